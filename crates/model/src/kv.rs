@@ -1,0 +1,46 @@
+//! The key-value store: strings and bounded counters, ordered by key within a partition.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Condition;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    Text(String),
+    Counter(i64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Op {
+    pub partition: String,
+    pub key: String,
+    pub change: Change,
+    pub condition: Option<Condition<Value>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Put(String),
+    Delete,
+    /// Changes nothing: the operation is its condition.
+    Check,
+    /// Adds to a counter, within bounds on the result. A missing key counts as 0.
+    Add {
+        delta: i64,
+        min: Option<i64>,
+        max: Option<i64>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    Get { partition: String, key: String },
+    Scan { partition: String, after: Option<String>, limit: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub key: String,
+    pub value: Value,
+    pub version: crate::Timestamp,
+}

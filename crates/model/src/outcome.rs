@@ -1,0 +1,108 @@
+//! How a request ends.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+/// The final word on a transaction id. It is replicated before anyone hears it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Timestamp),
+    /// `op` is the index of the operation to blame, if one is.
+    Aborted {
+        reason: Reason,
+        op: Option<u16>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    ConditionFailed,
+    InsufficientFunds,
+    /// A counter would leave its bounds, a sum would overflow, or a patch would outgrow a document.
+    OutOfBounds,
+    UnknownAccount,
+    WrongType,
+    /// Something that an interactive transaction read has changed.
+    Conflict,
+    /// A queue was full, or a key stayed held until the deadline.
+    Busy,
+    /// A store did not vote before the deadline.
+    Unavailable,
+    /// The id was resolved before it had an outcome.
+    Cancelled,
+}
+
+impl Reason {
+    pub const ALL: [Self; 9] = [
+        Self::ConditionFailed,
+        Self::InsufficientFunds,
+        Self::OutOfBounds,
+        Self::UnknownAccount,
+        Self::WrongType,
+        Self::Conflict,
+        Self::Busy,
+        Self::Unavailable,
+        Self::Cancelled,
+    ];
+
+    /// Whether a new try, under a new id, is worth it. The other reasons are true of committed data.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Conflict | Self::Busy | Self::Unavailable | Self::Cancelled)
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::ConditionFailed => "condition_failed",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::OutOfBounds => "out_of_bounds",
+            Self::UnknownAccount => "unknown_account",
+            Self::WrongType => "wrong_type",
+            Self::Conflict => "conflict",
+            Self::Busy => "busy",
+            Self::Unavailable => "unavailable",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+/// A request that changed nothing, and that would fare no better if it were sent again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("id: was already used for a transaction with other content")]
+    IdReused,
+    #[error("id: is older than the outcomes that are kept, so its outcome is no longer known")]
+    IdExpired,
+    #[error("snapshot: is older than the versions that are kept; read again without it")]
+    SnapshotExpired,
+}
+
+/// Bad input. `field` is a path into the request, such as `ops[2].amount`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{field}: {problem}")]
+pub struct Invalid {
+    pub field: String,
+    pub problem: String,
+}
+
+impl Invalid {
+    pub fn new(field: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self { field: field.into(), problem: problem.into() }
+    }
+
+    /// Places the field inside the element `list[index]`.
+    pub fn within(self, list: &str, index: usize) -> Self {
+        Self { field: format!("{list}[{index}].{}", self.field), ..self }
+    }
+}

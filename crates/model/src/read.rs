@@ -1,0 +1,82 @@
+//! Snapshot reads: any number of questions to any stores, all answered as of one instant.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Json, StoreKind, Timestamp, doc, kv, ledger};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    /// Without one, the snapshot includes every commit acknowledged before the request.
+    pub snapshot: Option<Timestamp>,
+    pub reads: Vec<Read>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub store: String,
+    pub query: Query,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    Kv(kv::Query),
+    Ledger(ledger::Query),
+    Doc(doc::Query),
+}
+
+impl Query {
+    pub fn kind(&self) -> StoreKind {
+        match self {
+            Self::Kv(_) => StoreKind::Kv,
+            Self::Ledger(_) => StoreKind::Ledger,
+            Self::Doc(_) => StoreKind::Documents,
+        }
+    }
+
+    pub fn partition(&self) -> &str {
+        match self {
+            Self::Kv(kv::Query::Get { partition, .. } | kv::Query::Scan { partition, .. })
+            | Self::Doc(doc::Query::Get { partition, .. } | doc::Query::Scan { partition, .. }) => {
+                partition
+            }
+            Self::Ledger(
+                ledger::Query::Balance { account } | ledger::Query::Entries { account, .. },
+            ) => account,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadResponse {
+    pub snapshot: Timestamp,
+    /// One for each read, in order.
+    pub results: Vec<Answer>,
+    /// The request named a snapshot, and one of its reads would already answer differently:
+    /// a transaction based on it is doomed.
+    pub stale: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Value(Option<Versioned<kv::Value>>),
+    Values(Page<kv::Item>),
+    Document(Option<Versioned<Json>>),
+    Documents(Page<doc::Item>),
+    /// `None` for an account that was never opened.
+    Balance(Option<i64>),
+    Entries(Page<ledger::Entry>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versioned<T> {
+    pub value: T,
+    /// The commit that last changed it.
+    pub version: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// Pass it as `after` to go on. A short page may still have one; the last page has none.
+    pub next: Option<String>,
+}

@@ -1,0 +1,218 @@
+//! What a node tells operators about itself. Counters count from the node's start.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, NodeId, Reason, Term, TxnId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    /// Every replica here is sound and knows a leader, and a coordinator knows every leader.
+    pub ready: bool,
+    pub replicas: Vec<ReplicaStatus>,
+    /// How long snapshot reads took, on a coordinator.
+    pub reads: Histogram,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub standing: Standing,
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    /// This replica leads, and has applied everything from earlier terms.
+    pub serving: bool,
+    pub last_index: u64,
+    pub applied_index: u64,
+    pub storage: StorageStats,
+    pub work: Work,
+}
+
+/// How far a replica's disk can be believed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// The disk may be old, or is known to have `lost` data. The replica takes no part until the
+    /// `silent` replicas have said how far the log went. A new cluster waits here for bootstrap.
+    Suspect {
+        lost: bool,
+        silent: Vec<NodeId>,
+    },
+    /// It neither stands for election nor serves until its log reaches this index.
+    CatchingUp {
+        floor_index: u64,
+    },
+    Sound,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StorageStats {
+    pub elections_won: u64,
+    pub log_entries: u64,
+    pub log_bytes: u64,
+    /// Its count is the number of writes to the log.
+    pub log_syncs: Histogram,
+    pub checkpoints: u64,
+    pub snapshots_installed: u64,
+    /// Sizes now.
+    pub log_disk_bytes: u64,
+    pub table_disk_bytes: u64,
+    pub table_runs: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Work {
+    Catalog { timestamps: u64 },
+    Decision(Box<DecisionStats>),
+    Shard(Box<ShardStats>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DecisionStats {
+    /// Transactions being driven now.
+    pub in_flight: u64,
+    pub committed: u64,
+    pub aborted: BTreeMap<Reason, u64>,
+    /// Requests turned away, with no outcome, because too many were in flight.
+    pub shed: u64,
+    /// Attempts undone in order to try again.
+    pub restarts: u64,
+    /// From a request's arrival until its first branch is claimed or refused.
+    pub validate: Histogram,
+    /// From then until the last vote.
+    pub vote: Histogram,
+    pub timestamp: Histogram,
+    /// From queueing an outcome until it is replicated.
+    pub decide: Histogram,
+    pub total: Histogram,
+    /// From learning that an attempt must abort until a shard reports its keys free (sampled).
+    pub undo: Histogram,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardStats {
+    /// Attempts that hold keys now.
+    pub holders: u64,
+    /// Those of them that have gone so long without a decision that the shard is asking.
+    pub in_doubt: u64,
+    pub waiters: u64,
+    /// Stage requests and finishes received from coordinators.
+    pub messages: u64,
+    /// Branches claimed and put in the log.
+    pub staged: u64,
+    /// Those of them that were then undone: wasted work.
+    pub undone: u64,
+    pub undone_bytes: u64,
+    pub refused: u64,
+    /// Branches that had to queue.
+    pub queued: u64,
+    pub reads: u64,
+    /// From claim to finish.
+    pub held: Histogram,
+    /// Time in a wait queue.
+    pub waited: Histogram,
+    /// Recently busiest partitions and their approximate branches a second, busiest first.
+    pub hottest: Vec<(String, u64)>,
+}
+
+/// An attempt that holds keys of a shard, or waits for one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockHolder {
+    pub transaction: TxnId,
+    pub state: LockState,
+    pub age_ms: u64,
+    /// Partition and key. A ledger account has an empty key.
+    pub keys: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LockState {
+    Waiting,
+    Claimed,
+    Voted,
+    InDoubt,
+}
+
+/// Durations, in buckets that split each power of two of microseconds in eight.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Histogram {
+    counts: Vec<u64>,
+    sum_us: u64,
+}
+
+impl Histogram {
+    pub fn record(&mut self, duration: Duration) {
+        let us = duration.as_micros().min(u128::from(u32::MAX)) as u64;
+        let shift = (us | 8).ilog2() - 3;
+        *self.bucket(shift as usize * 8 + (us >> shift) as usize) += 1;
+        self.sum_us += us;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    pub fn sum(&self) -> Duration {
+        Duration::from_micros(self.sum_us)
+    }
+
+    /// Each bucket's exclusive upper bound and its count, in ascending order.
+    pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
+        self.counts.iter().enumerate().map(|(index, &count)| {
+            let shift = (index / 8).saturating_sub(1);
+            (Duration::from_micros(((index - shift * 8 + 1) as u64) << shift), count)
+        })
+    }
+
+    /// An upper bound on the quantile, at most an eighth too high.
+    pub fn quantile(&self, quantile: f64) -> Option<Duration> {
+        let wanted = ((self.count() as f64 * quantile).ceil() as u64).max(1);
+        let mut seen = 0;
+        self.buckets().find_map(|(bound, count)| {
+            seen += count;
+            (seen >= wanted).then_some(bound)
+        })
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (index, count) in other.counts.iter().enumerate() {
+            *self.bucket(index) += count;
+        }
+        self.sum_us += other.sum_us;
+    }
+
+    /// What was recorded after `earlier`, a copy taken from the same histogram.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let before = earlier.counts.iter().chain(std::iter::repeat(&0));
+        Self {
+            counts: self.counts.iter().zip(before).map(|(a, b)| a.saturating_sub(*b)).collect(),
+            sum_us: self.sum_us.saturating_sub(earlier.sum_us),
+        }
+    }
+
+    fn bucket(&mut self, index: usize) -> &mut u64 {
+        if self.counts.len() <= index {
+            self.counts.resize(index + 1, 0);
+        }
+        &mut self.counts[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quantile_is_just_above_the_true_value() {
+        for us in [0, 7, 8, 15, 16, 17, 999, 50_000, 9_999_999] {
+            let mut histogram = Histogram::default();
+            histogram.record(Duration::from_micros(us));
+            let bound = histogram.quantile(0.99).unwrap().as_micros() as u64;
+            assert!(us < bound && bound <= us + us / 8 + 1, "{us} was put below {bound}");
+        }
+    }
+}

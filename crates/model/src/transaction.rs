@@ -1,0 +1,92 @@
+//! What an application asks to have done, all or nothing.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Read, Timestamp, TxnId, doc, kv, ledger};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub id: TxnId,
+    /// They take effect in this order.
+    pub ops: Vec<Op>,
+    pub basis: Option<Basis>,
+}
+
+impl Transaction {
+    /// A one-shot transaction under a new id.
+    pub fn new(ops: Vec<Op>) -> Self {
+        Self { id: TxnId::generate(), ops, basis: None }
+    }
+}
+
+/// What an interactive transaction read. It is aborted if any read would now answer differently.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    pub snapshot: Timestamp,
+    pub reads: Vec<Read>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Op {
+    pub store: String,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Kv(kv::Op),
+    Ledger(ledger::Op),
+    Doc(doc::Op),
+}
+
+impl Action {
+    pub fn kind(&self) -> StoreKind {
+        match self {
+            Self::Kv(_) => StoreKind::Kv,
+            Self::Ledger(_) => StoreKind::Ledger,
+            Self::Doc(_) => StoreKind::Documents,
+        }
+    }
+
+    /// The partitions touched, in order. Each is one *leg*: a transfer has two, perhaps on
+    /// different shards.
+    pub fn partitions(&self) -> impl Iterator<Item = &str> {
+        let (first, second) = match self {
+            Self::Kv(kv::Op { partition, .. }) | Self::Doc(doc::Op { partition, .. }) => {
+                (partition, None)
+            }
+            Self::Ledger(ledger::Op::Open { account, .. }) => (account, None),
+            Self::Ledger(ledger::Op::Transfer { from, to, .. }) => (from, Some(to)),
+        };
+        std::iter::once(first).chain(second).map(String::as_str)
+    }
+}
+
+/// What must be true of a key for its operation to go ahead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition<V> {
+    Absent,
+    Present,
+    Equals(V),
+    Version(Timestamp),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreKind {
+    Kv,
+    Ledger,
+    Documents,
+}
+
+impl fmt::Display for StoreKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Kv => "kv",
+            Self::Ledger => "ledger",
+            Self::Documents => "documents",
+        })
+    }
+}

@@ -1,0 +1,30 @@
+//! The one binary encoding, for messages and for files.
+
+use serde::{Deserialize, Serialize};
+
+pub use postcard::Error as Malformed;
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("our types encode, and a vector has room");
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes)
+}
+
+/// Decodes values that were encoded one after another.
+pub fn decode_each<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = Result<T, Malformed>> {
+    std::iter::from_fn(move || {
+        let next = (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?;
+        bytes = next.as_ref().map_or(&[], |(_, rest)| rest);
+        Some(next.map(|(value, _)| value))
+    })
+}

@@ -1,0 +1,18 @@
+//! What nodes say to each other, and how an application's request becomes branches.
+//!
+//! Everything here is plain data, shared by the state machines and by the layer that drives them.
+
+mod check;
+pub mod codec;
+mod plan;
+mod request;
+mod time;
+mod tuning;
+
+pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
+pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
+pub use time::{Clock, Moment};
+pub use tuning::Tuning;
+
+/// Hashes alike in every process, so that a simulated run replays exactly.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

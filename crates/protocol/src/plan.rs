@@ -1,0 +1,188 @@
+//! Checks a request and splits it by shard.
+//!
+//! This is the only work on a coordinator that grows with a request's content, and it needs no
+//! state, so the API layer does it on its own threads. From here on a branch is opaque bytes.
+
+use bytes::Bytes;
+use ledgerline_model::{
+    Action, AppId, GroupId, Invalid, Query, Read, ReadRequest, Timestamp, Topology, Transaction,
+    TxnId, doc, kv, ledger, limits,
+};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{check, codec};
+
+/// An id within its application's own space, so that none can see or cancel another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnKey {
+    pub id: TxnId,
+    pub app: AppId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitPlan {
+    pub key: TxnKey,
+    /// Of the content, to tell a repeat from a reused id.
+    pub digest: u64,
+    /// An interactive transaction's snapshot.
+    pub snapshot: Option<Timestamp>,
+    /// In order of shard: the global order in which it is safe to wait.
+    pub branches: Vec<Branch>,
+    /// The branch most likely to be refused, which is validated before the others are sent.
+    pub first: usize,
+}
+
+/// A transaction's part for one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    pub shard: GroupId,
+    /// An encoded [`BranchBody`].
+    pub body: Bytes,
+}
+
+/// Generic so that it can be encoded from references and decoded into values.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BranchBody<A = Action, Q = Query> {
+    pub snapshot: Option<Timestamp>,
+    pub reads: Vec<Q>,
+    pub steps: Vec<Step<A>>,
+}
+
+/// One leg of the transaction's operation number `op`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Step<A = Action> {
+    pub op: u16,
+    pub leg: u8,
+    pub action: A,
+}
+
+impl CommitPlan {
+    pub fn new(topology: &Topology, app: AppId, txn: &Transaction) -> Result<Self, Invalid> {
+        let snapshot = txn.basis.as_ref().map(|basis| basis.snapshot);
+        let reads = txn.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
+        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits::OPS)?;
+        check::count("reads", reads.len(), 0, limits::READS)?;
+
+        let mut bodies = ByShard(Vec::new());
+        let empty = || BranchBody { snapshot, reads: Vec::new(), steps: Vec::new() };
+        let mut likeliest = None;
+        let mut consider = |shard, risk| {
+            if likeliest.is_none_or(|(_, highest)| risk > highest) {
+                likeliest = Some((shard, risk));
+            }
+        };
+        for (index, op) in txn.ops.iter().enumerate() {
+            let store = check::op(topology, op).map_err(|bad| bad.within("ops", index))?;
+            for (leg, partition) in op.action.partitions().enumerate() {
+                let shard = store.shard_of(partition);
+                let step = Step { op: index as u16, leg: leg as u8, action: &op.action };
+                bodies.entry(shard, empty).steps.push(step);
+                consider(shard, Risk::of(&op.action));
+            }
+        }
+        for (index, read) in reads.iter().enumerate() {
+            let shard = shard_of(topology, read, index)?;
+            bodies.entry(shard, empty).reads.push(&read.query);
+            consider(shard, Risk::Stale);
+        }
+
+        let branches: Vec<_> = (bodies.0.iter())
+            .map(|(shard, body)| Branch { shard: *shard, body: codec::encode(body).into() })
+            .collect();
+        let digest = branches.iter().fold(0, |digest, branch| {
+            xxh3_64_with_seed(&branch.body, digest ^ u64::from(branch.shard.0))
+        });
+        let (first, _) = likeliest.expect("there is an operation or a read");
+        let first = branches.partition_point(|branch| branch.shard < first);
+        let plan = Self { key: TxnKey { id: txn.id, app }, digest, snapshot, branches, first };
+        check::size("ops", plan.bytes())?;
+        Ok(plan)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.branches.iter().map(|branch| branch.body.len()).sum()
+    }
+}
+
+/// How likely a branch is to lose a race, judged by its form alone. Ties go to the earlier
+/// operation. A wrong guess costs a second attempt, never a wrong answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Risk {
+    None,
+    GuardedDocument,
+    Funds,
+    Stale,
+    GuardedKey,
+}
+
+impl Risk {
+    fn of(action: &Action) -> Self {
+        use kv::Change::Add;
+        match action {
+            Action::Kv(kv::Op { condition: Some(_), .. }) => Self::GuardedKey,
+            Action::Kv(kv::Op { change: Add { min, max, .. }, .. }) if min.or(*max).is_some() => {
+                Self::GuardedKey
+            }
+            Action::Ledger(ledger::Op::Transfer { .. }) => Self::Funds,
+            Action::Doc(doc::Op { condition: Some(_), .. }) => Self::GuardedDocument,
+            _ => Self::None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPlan {
+    pub snapshot: Option<Timestamp>,
+    pub parts: Vec<ReadPart>,
+}
+
+/// A read request's part for one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPart {
+    pub shard: GroupId,
+    /// Where each answer belongs among the results.
+    pub places: Vec<u16>,
+    /// An encoded `Vec<Query>`.
+    pub queries: Bytes,
+}
+
+impl ReadPlan {
+    /// A request without reads is allowed: it just takes a snapshot.
+    pub fn new(topology: &Topology, request: &ReadRequest) -> Result<Self, Invalid> {
+        check::count("reads", request.reads.len(), 0, limits::READS)?;
+        let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::default();
+        for (index, read) in request.reads.iter().enumerate() {
+            let (places, queries) = parts.entry(shard_of(topology, read, index)?, Default::default);
+            places.push(index as u16);
+            queries.push(&read.query);
+        }
+        let parts = parts.0.into_iter().map(|(shard, (places, queries))| ReadPart {
+            shard,
+            places,
+            queries: codec::encode(&queries).into(),
+        });
+        let parts: Vec<_> = parts.collect();
+        check::size("reads", parts.iter().map(|part| part.queries.len()).sum())?;
+        Ok(Self { snapshot: request.snapshot, parts })
+    }
+}
+
+fn shard_of(topology: &Topology, read: &Read, index: usize) -> Result<GroupId, Invalid> {
+    let store = check::read(topology, read).map_err(|bad| bad.within("reads", index))?;
+    Ok(store.shard_of(read.query.partition()))
+}
+
+/// A sorted map, for the handful of shards that a request touches.
+#[derive(Default)]
+struct ByShard<T>(Vec<(GroupId, T)>);
+
+impl<T> ByShard<T> {
+    fn entry(&mut self, shard: GroupId, empty: impl FnOnce() -> T) -> &mut T {
+        let at = self.0.binary_search_by_key(&shard, |(shard, _)| *shard).unwrap_or_else(|at| {
+            self.0.insert(at, (shard, empty()));
+            at
+        });
+        &mut self.0[at].1
+    }
+}

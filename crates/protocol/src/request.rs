@@ -1,0 +1,95 @@
+//! What the API layer asks of a node. Every request gets exactly one response, by its timeout.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use ledgerline_model::status::{LockHolder, NodeStatus};
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection};
+use serde::{Deserialize, Serialize};
+
+use crate::{CommitPlan, ReadPlan, TxnKey};
+
+/// Pairs a response with its request. The caller chooses it, unique among those unanswered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// Any coordinator takes any request. A store node takes only [`Request::Admin`] for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with [`Response::Decided`].
+    Commit(CommitPlan),
+    /// Changes nothing. Answered with [`Response::Decided`] or [`Response::Undecided`].
+    Lookup(TxnKey),
+    /// Cancels the id if it has no outcome. Answered with [`Response::Decided`].
+    Resolve(TxnKey),
+    /// Answered with [`Response::Read`].
+    Read(ReadPlan),
+    /// Answered with [`Response::Registry`], as of some instant after the request.
+    Registry,
+    /// Sets or removes one entry. Answered with [`Response::Done`] once that is replicated.
+    Register { name: String, value: Option<Bytes> },
+    /// Answered with [`Response::Leaders`], from what this coordinator has heard.
+    Leaders,
+    /// Carried out by the node named.
+    Admin(NodeId, Admin),
+}
+
+/// The catalog's few cluster-wide settings, such as access tokens.
+pub type Registry = BTreeMap<String, Bytes>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Admin {
+    /// Answered with [`Response::Status`].
+    Status,
+    /// Answered with [`Response::Locks`], oldest first. Only a shard's leader has any.
+    Locks { limit: u32 },
+    /// Declares that this replica's empty disk is new rather than lost. The group forms once all
+    /// three have been told. Does nothing to a disk that was ever in use.
+    Bootstrap(GroupId),
+    /// An operator's word that the replica may stop waiting: for silent replicas if it is
+    /// suspect, or for its floor if it is catching up. A wrong word can lose commits.
+    Vouch(GroupId),
+    /// Hands over every leadership, and takes none until the node restarts.
+    Drain,
+    /// Answered with [`Response::Digest`]. Reads the whole table: for tests, on a quiet cluster.
+    Digest(GroupId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Decided(Outcome),
+    /// The id is in flight or was never seen.
+    Undecided,
+    Read(ReadResponse),
+    Registry(Registry),
+    /// Indexed by group.
+    Leaders(Vec<Option<NodeId>>),
+    Status(Box<NodeStatus>),
+    Locks(Vec<LockHolder>),
+    /// Replicas at the same index have the same digest.
+    Digest {
+        applied_index: u64,
+        digest: u64,
+    },
+    Done,
+    /// Any request may be rejected...
+    Rejected(Rejection),
+    /// ...or go without an answer. That says nothing about a transaction's outcome.
+    Unavailable(Unavailable),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unavailable {
+    TimedOut,
+    Overloaded,
+}
+
+impl fmt::Display for Unavailable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::TimedOut => "no answer came before the timeout",
+            Self::Overloaded => "too many requests are in flight",
+        })
+    }
+}

@@ -1,0 +1,31 @@
+//! Time is an argument. It drives timeouts and clean-up, never correctness.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+/// Microseconds on one node's monotonic clock. Meaningless on any other node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(pub u64);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    pub now: Moment,
+    /// The wall clock, which may be wrong and may jump.
+    pub unix_ms: u64,
+}
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration.as_micros() as u64)
+    }
+}
+
+impl Sub for Moment {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}

@@ -1,0 +1,53 @@
+//! The bound on every queue and file.
+//!
+//! Servers always use the defaults. They are values, not constants, so that the simulator can
+//! shrink them until checkpoints, snapshots and full queues happen all the time.
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The size of one file of the write-ahead log: a multiple of 4,096.
+    pub segment_bytes: u64,
+    /// A checkpoint is taken once this much has been logged since the last one...
+    pub checkpoint_log_bytes: u64,
+    /// ...or once this much of the table is in memory only.
+    pub checkpoint_table_bytes: usize,
+    /// Checkpointed log kept in memory for a follower that lags. Beyond it, it gets a snapshot.
+    pub catch_up_bytes: usize,
+    /// The unit in which a table's files are checksummed and read.
+    pub block_bytes: usize,
+    /// How many runs of like size are merged into one. At least 2.
+    pub merge_runs: usize,
+    /// One piece of a snapshot in transit.
+    pub chunk_bytes: usize,
+    /// A shard takes no new branch while this much waits for its log.
+    pub backlog_bytes: usize,
+    /// Branches that may wait for keys in one shard.
+    pub waiters: usize,
+    /// Reads that may be under way in one shard.
+    pub shard_reads: usize,
+    /// Transactions that one decision group drives at once, and their total size.
+    pub transactions: usize,
+    pub transaction_bytes: usize,
+    /// Requests that one coordinator may have taken and not yet answered.
+    pub requests: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 4 << 20,
+            checkpoint_log_bytes: 32 << 20,
+            checkpoint_table_bytes: 16 << 20,
+            catch_up_bytes: 64 << 20,
+            block_bytes: 4 << 10,
+            merge_runs: 8,
+            chunk_bytes: 512 << 10,
+            backlog_bytes: 16 << 20,
+            waiters: 20_000,
+            shard_reads: 20_000,
+            transactions: 20_000,
+            transaction_bytes: 128 << 20,
+            requests: 100_000,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The boundary between storage code and a disk, real or simulated.
+
+use std::{io, sync::Arc};
+
+/// The unit in which the log is written. A synced page is never written again while it is needed,
+/// so a torn write cannot harm an earlier one.
+pub const PAGE_BYTES: usize = 4096;
+
+/// One replica's flat directory. A file's creation, renaming or removal survives a power loss
+/// only after [`Disk::sync`], and its content only after [`File::sync`].
+pub trait Disk: Send + Sync {
+    /// File names, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file, replacing any of that name.
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Whoever has the file open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+
+    /// A few bytes kept *outside* the directory, that outlive the process but not the boot.
+    /// They are how a replica knows that its directory was not replaced by an older one.
+    fn witness(&self) -> io::Result<Option<Vec<u8>>>;
+    /// Called after every sync of the log, so it must be cheap. It is never synced.
+    fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()>;
+}
+
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills the whole buffer, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Offsets and lengths are multiples of [`PAGE_BYTES`], each write is synced at once, and it
+    /// is read only at start-up: the page cache is of no use.
+    Log,
+    /// Written once from start to end in the background, then read at random.
+    Bulk,
+}
+
+/// Why a replica cannot go on. Neither is ever retried: the node stops.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// The disk refused: it is full, or a sync failed.
+    #[error("disk error: {0}")]
+    Io(io::Error),
+    /// The disk returned something other than what was written. On its next start the replica
+    /// sets its files aside and is rebuilt from the others.
+    #[error("damaged data: {0}")]
+    Damaged(String),
+    /// The directory belongs to another cluster, node or group. It is left untouched.
+    #[error("wrong data directory: {0}")]
+    Foreign(String),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => {
+                Self::Damaged(format!("a file is missing or cut short: {error}"))
+            }
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Blocking disk work that a state machine hands out instead of doing it.
+pub struct Job<T> {
+    pub lane: Lane,
+    work: Box<dyn FnOnce() -> T + Send>,
+}
+
+/// A replica's jobs in one lane run one at a time, in order. Lanes run side by side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Someone is waiting.
+    Log,
+    /// Checkpoints, snapshots and housekeeping.
+    Checkpoint,
+    /// Long, and never urgent.
+    Merge,
+}
+
+impl<T: 'static> Job<T> {
+    pub fn new(lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> Self {
+        Self { lane, work: Box::new(work) }
+    }
+
+    pub fn run(self) -> T {
+        (self.work)()
+    }
+
+    pub fn map<U: 'static>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Job<U> {
+        Job::new(self.lane, move || wrap(self.run()))
+    }
+}
