@@ -1,0 +1,21 @@
+//! Lays out a cluster, and runs one as child processes on this machine.
+//!
+//! ```no_run
+//! # use ledgerline_local::{LocalCluster, Shape};
+//! # fn main() -> anyhow::Result<()> {
+//! let cluster = LocalCluster::start("ledgerline".as_ref(), None, &Shape::Small)?;
+//! let leader = cluster.topology().decision_groups()[0].members[0];
+//! cluster.kill(leader);
+//! cluster.start_node(leader)?;
+//! cluster.wait_ready()?;
+//! # Ok(()) }
+//! ```
+
+mod cluster;
+mod layout;
+mod ports;
+mod shape;
+
+pub use cluster::LocalCluster;
+pub use layout::{Host, Layout, StoreLayout};
+pub use shape::Shape;

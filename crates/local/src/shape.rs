@@ -1,0 +1,98 @@
+//! The named sizes of a local cluster. All have the stores `seats`, `payments` and `orders`.
+
+use std::{fmt, str::FromStr};
+
+use anyhow::{Context, Result, bail};
+use ledgerline_model::StoreKind;
+
+use crate::{Layout, StoreLayout};
+
+const STORES: [(&str, StoreKind); 3] =
+    [("seats", StoreKind::Kv), ("payments", StoreKind::Ledger), ("orders", StoreKind::Documents)];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Shape {
+    /// 3 coordinators and 9 store nodes.
+    #[default]
+    Small,
+    /// 12 and 18.
+    Medium,
+    /// 12 and 150.
+    Brambleway,
+    /// Written like `groups=6,seats=4,payments=6,orders=4`. What is left out is 1, and each
+    /// decision group has three coordinators of its own unless `coordinators` says otherwise.
+    Custom(Layout),
+}
+
+impl Shape {
+    pub fn layout(&self) -> Layout {
+        match self {
+            Self::Small => layout(3, 2, [1, 1, 1]),
+            Self::Medium => layout(12, 4, [2, 2, 2]),
+            Self::Brambleway => layout(12, 4, [17, 17, 16]),
+            Self::Custom(layout) => layout.clone(),
+        }
+    }
+}
+
+fn layout(coordinators: usize, decision_groups: usize, shards: [usize; 3]) -> Layout {
+    let store =
+        |((name, kind), shards): ((&str, _), _)| StoreLayout { name: name.into(), kind, shards };
+    let stores = STORES.into_iter().zip(shards).map(store).collect();
+    Layout { coordinators, decision_groups, stores }
+}
+
+impl FromStr for Shape {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        const HELP: &str =
+            "a shape is small, medium, brambleway, or like groups=6,seats=4,orders=2";
+        let mut named = [Self::Small, Self::Medium, Self::Brambleway].into_iter();
+        if let Some(shape) = named.find(|shape| shape.to_string() == text) {
+            return Ok(shape);
+        }
+        let (mut coordinators, mut groups, mut shards) = (None, 1, [1; 3]);
+        for part in text.split(',') {
+            let (name, count) = part.split_once('=').context(HELP)?;
+            let count = count.parse::<u8>().context(HELP)?.into();
+            match (name, STORES.iter().position(|(store, _)| *store == name)) {
+                (_, Some(store)) => shards[store] = count,
+                ("groups", _) => groups = count,
+                ("coordinators", _) => coordinators = Some(count),
+                _ => bail!(HELP),
+            }
+        }
+        Ok(Self::Custom(layout(coordinators.unwrap_or(3 * groups), groups, shards)))
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Small => f.write_str("small"),
+            Self::Medium => f.write_str("medium"),
+            Self::Brambleway => f.write_str("brambleway"),
+            Self::Custom(Layout { coordinators, decision_groups, stores }) => {
+                write!(f, "coordinators={coordinators},groups={decision_groups}")?;
+                stores.iter().try_for_each(|store| write!(f, ",{}={}", store.name, store.shards))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shapes_parse_to_their_sizes() {
+        let sizes = [("small", 12), ("medium", 30), ("brambleway", 162), ("groups=6,seats=4", 36)];
+        for (text, nodes) in sizes {
+            let shape: Shape = text.parse().unwrap();
+            assert_eq!(shape.layout().nodes(), nodes);
+            assert_eq!(shape.to_string().parse::<Shape>().unwrap(), shape);
+        }
+        assert!("tickets=2".parse::<Shape>().is_err());
+    }
+}
