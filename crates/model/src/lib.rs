@@ -10,6 +10,7 @@ pub mod kv;
 pub mod ledger;
 pub mod limits;
 mod outcome;
+pub mod overview;
 mod read;
 pub mod status;
 mod topology;

@@ -1,0 +1,230 @@
+//! The queue between the API's threads and the node's own thread.
+//!
+//! Waking another core costs more than handling a transaction, so everything crosses in batches.
+//! The node is woken only when its queue stops being empty, and a [`Mailbox`] only once a turn,
+//! after all of that turn's responses are in it.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+use std::{future::poll_fn, mem, time::Duration};
+
+use ledgerline_protocol::{Request, RequestId, Response, Unavailable};
+use slab::Slab;
+
+/// What may wait for the node's next turn. The node bounds what it has taken.
+const QUEUED_REQUESTS: usize = 32_768;
+const QUEUED_BYTES: usize = 64 << 20;
+/// Further places for status and leader requests: an overloaded node must not look dead.
+const RESERVED_REQUESTS: usize = 1_024;
+/// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
+const GRACE: Duration = Duration::from_millis(250);
+
+/// `wake` must make the node's thread call [`Inbox::drain`] again, even if it is awake just now.
+pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
+    let shared = Arc::new(Shared { queue: Mutex::default(), wake: Box::new(wake) });
+    let inbox = Inbox {
+        shared: shared.clone(),
+        taken: Vec::new(),
+        unanswered: Slab::new(),
+        serial: 0,
+        to_wake: Vec::new(),
+    };
+    (NodeHandle(shared), inbox)
+}
+
+struct Shared {
+    queue: Mutex<Queue>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
+
+#[derive(Default)]
+struct Queue {
+    letters: Vec<(Mailbox, Letter)>,
+    bytes: usize,
+}
+
+/// A request, and the tag under which its response comes back.
+pub(crate) struct Letter {
+    pub tag: u64,
+    pub request: Request,
+    pub timeout: Duration,
+}
+
+/// The API's end.
+#[derive(Clone)]
+pub struct NodeHandle(Arc<Shared>);
+
+impl NodeHandle {
+    /// Each letter gets one response in `mailbox`: at once, if the queue is full.
+    pub(crate) fn submit(&self, mailbox: &Mailbox, letters: impl IntoIterator<Item = Letter>) {
+        let mut queue = lock(&self.0.queue);
+        let was_empty = queue.letters.is_empty();
+        for letter in letters {
+            if queue.admit(&letter.request) {
+                queue.letters.push((mailbox.clone(), letter));
+            } else {
+                mailbox.deliver(letter.tag, Response::Unavailable(Unavailable::Overloaded));
+            }
+        }
+        let needs_waking = was_empty && !queue.letters.is_empty();
+        drop(queue);
+        if needs_waking {
+            (self.0.wake)();
+        }
+    }
+
+    /// One request on its own.
+    pub async fn call(&self, request: Request, timeout: Duration) -> Response {
+        let (mailbox, mut responses) = (Mailbox::default(), Vec::new());
+        self.submit(&mailbox, [Letter { tag: 0, request, timeout }]);
+        let arrival = poll_fn(|context| mailbox.poll_take(context, &mut responses));
+        match tokio::time::timeout(timeout + GRACE, arrival).await {
+            Ok(()) => responses.remove(0).1,
+            Err(_) => Response::Unavailable(Unavailable::TimedOut),
+        }
+    }
+}
+
+impl Queue {
+    fn admit(&mut self, request: &Request) -> bool {
+        let bytes = match request {
+            Request::Leaders | Request::Admin(..) => {
+                return self.letters.len() < QUEUED_REQUESTS + RESERVED_REQUESTS;
+            }
+            Request::Commit(plan) => plan.bytes(),
+            Request::Read(plan) => plan.parts.iter().map(|part| part.queries.len()).sum(),
+            _ => 0,
+        };
+        let fits = self.letters.len() < QUEUED_REQUESTS && self.bytes + bytes <= QUEUED_BYTES;
+        self.bytes += if fits { bytes } else { 0 };
+        fits
+    }
+}
+
+/// The node's end.
+pub struct Inbox {
+    shared: Arc<Shared>,
+    taken: Vec<(Mailbox, Letter)>,
+    unanswered: Slab<(Mailbox, u64)>,
+    /// A request's id is this, then its place in `unanswered`. Places are reused at once, and a
+    /// late message about an earlier request must not be taken for the answer to a new one.
+    serial: u64,
+    to_wake: Vec<Waker>,
+}
+
+const PLACE_BITS: u32 = 24;
+
+impl Inbox {
+    /// Everything that has arrived since the last call.
+    pub fn drain(&mut self) -> impl Iterator<Item = (RequestId, Request, Duration)> {
+        let mut queue = lock(&self.shared.queue);
+        mem::swap(&mut queue.letters, &mut self.taken);
+        queue.bytes = 0;
+        drop(queue);
+        self.taken.drain(..).map(|(mailbox, Letter { tag, request, timeout })| {
+            let place = self.unanswered.insert((mailbox, tag)) as u64;
+            assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
+            self.serial += 1;
+            (RequestId(self.serial << PLACE_BITS | place), request, timeout)
+        })
+    }
+
+    /// Delivers one turn's responses.
+    pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
+        for (id, response) in responses {
+            let (mailbox, tag) = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
+            self.to_wake.extend(mailbox.deliver(tag, response));
+        }
+        self.to_wake.drain(..).for_each(Waker::wake);
+    }
+}
+
+/// Where the responses for one stream, or one call, collect. Its owner must poll it after
+/// submitting, and bounds it by bounding what it submits.
+#[derive(Clone, Default)]
+pub(crate) struct Mailbox(Arc<Mutex<Mail>>);
+
+#[derive(Default)]
+struct Mail {
+    responses: Vec<(u64, Response)>,
+    reader: Option<Waker>,
+}
+
+impl Mailbox {
+    /// Moves whatever has arrived to `empty`.
+    pub fn poll_take(&self, context: &Context, empty: &mut Vec<(u64, Response)>) -> Poll<()> {
+        let mut mail = lock(&self.0);
+        if mail.responses.is_empty() {
+            mail.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        mem::swap(&mut mail.responses, empty);
+        Poll::Ready(())
+    }
+
+    /// Returns the reader, if it is waiting.
+    fn deliver(&self, tag: u64, response: Response) -> Option<Waker> {
+        let mut mail = lock(&self.0);
+        mail.responses.push((tag, response));
+        mail.reader.take()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::task::Wake;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Wakes(AtomicUsize);
+
+    impl Wake for Wakes {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, SeqCst);
+        }
+    }
+
+    fn letters(count: usize, request: Request) -> impl Iterator<Item = Letter> {
+        let timeout = Duration::from_secs(1);
+        (0..count as u64).map(move |tag| Letter { tag, request: request.clone(), timeout })
+    }
+
+    #[test]
+    fn each_side_is_woken_once_for_a_whole_turn() {
+        let (node, reader) = (Arc::new(Wakes::default()), Arc::new(Wakes::default()));
+        let (node_waker, reader_waker) = (Waker::from(node.clone()), Waker::from(reader.clone()));
+        let (handle, mut inbox) = channel(move || node_waker.wake_by_ref());
+        let (mailbox, context) = (Mailbox::default(), Context::from_waker(&reader_waker));
+        let mut responses = Vec::new();
+
+        handle.submit(&mailbox, letters(3, Request::Registry));
+        handle.submit(&mailbox, letters(2, Request::Registry));
+        assert!(mailbox.poll_take(&context, &mut responses).is_pending());
+        let turn: Vec<_> = inbox.drain().map(|(id, ..)| (id, Response::Done)).collect();
+        inbox.respond(turn.iter().cloned().rev());
+        assert_eq!((node.0.load(SeqCst), reader.0.load(SeqCst)), (1, 1));
+        assert!(mailbox.poll_take(&context, &mut responses).is_ready());
+        assert_eq!(responses.iter().map(|(tag, _)| *tag).collect::<Vec<_>>(), [1, 0, 2, 1, 0]);
+
+        handle.submit(&mailbox, letters(5, Request::Registry));
+        assert_eq!(node.0.load(SeqCst), 2);
+        assert!(inbox.drain().all(|(id, ..)| turn.iter().all(|(earlier, _)| *earlier != id)));
+    }
+
+    #[test]
+    fn a_full_queue_sheds_work_but_still_takes_questions_about_health() {
+        let (handle, mut inbox) = channel(|| ());
+        let (mailbox, mut shed) = (Mailbox::default(), Vec::new());
+        handle.submit(&mailbox, letters(QUEUED_REQUESTS + 1, Request::Registry));
+        handle.submit(&mailbox, letters(1, Request::Leaders));
+        assert!(mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut shed).is_ready());
+        assert!(matches!(shed[..], [(_, Response::Unavailable(Unavailable::Overloaded))]));
+        assert_eq!(inbox.drain().count(), QUEUED_REQUESTS + 1);
+    }
+}

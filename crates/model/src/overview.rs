@@ -1,0 +1,108 @@
+//! What operators are told about the whole cluster, put together from each node's own status.
+
+use serde::{Deserialize, Serialize};
+
+use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
+use crate::{Group, GroupKind, NodeId, Term, Topology};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Attempts that shard leaders are asking about, counted once for each shard.
+    pub in_doubt: u64,
+    /// In the order of [`Topology::groups`].
+    pub groups: Vec<GroupStatus>,
+    /// In the order of [`Topology::nodes`].
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub name: String,
+    /// `catalog`, `decision` or `shard`.
+    pub kind: String,
+    /// The member that is serving, by its own word.
+    pub leader: Option<String>,
+    pub members: Vec<String>,
+    pub term: Term,
+    /// How many entries the slowest member that answered has applied fewer than the fastest.
+    pub lag: u64,
+    pub in_doubt: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub api: String,
+    /// `None` if the node did not answer in time.
+    pub status: Option<NodeStatus>,
+}
+
+/// Who holds, and who waits for, the keys of each shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locks {
+    /// Oldest first.
+    pub locks: Vec<ShardLock>,
+    /// Shards whose leader did not answer, and whose locks are therefore missing.
+    pub silent: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLock {
+    pub shard: String,
+    #[serde(flatten)]
+    pub holder: LockHolder,
+}
+
+/// Replicas of a group that have applied the same index have the same digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub applied_index: u64,
+    /// In hexadecimal, because many JSON parsers would round the number.
+    pub digest: String,
+}
+
+impl ClusterStatus {
+    /// `statuses` has one entry for each of [`Topology::nodes`].
+    pub fn new(topology: &Topology, statuses: Vec<Option<NodeStatus>>) -> Self {
+        let groups: Vec<_> =
+            topology.groups().iter().map(|g| GroupStatus::new(topology, g, &statuses)).collect();
+        let nodes = topology.file().nodes.iter().zip(statuses).map(|(node, status)| NodeReport {
+            name: node.name.clone(),
+            api: node.api.clone(),
+            status,
+        });
+        let in_doubt = groups.iter().map(|group| group.in_doubt).sum();
+        Self { in_doubt, groups, nodes: nodes.collect() }
+    }
+}
+
+impl GroupStatus {
+    fn new(topology: &Topology, group: &Group, statuses: &[Option<NodeStatus>]) -> Self {
+        let replica_on = |node: NodeId| -> Option<(NodeId, &ReplicaStatus)> {
+            let replicas = &statuses[usize::from(node.0)].as_ref()?.replicas;
+            Some((node, replicas.iter().find(|replica| replica.group == group.id)?))
+        };
+        let replicas = || group.members.into_iter().filter_map(replica_on);
+        let applied = || replicas().map(|(_, replica)| replica.applied_index);
+        // A deposed leader may not know it yet, so the latest term has the say.
+        let leader = replicas().filter(|(_, r)| r.serving).max_by_key(|(_, r)| r.term);
+        let name_of = |node| topology.node(node).name.clone();
+        let kind = match group.kind {
+            GroupKind::Catalog => "catalog",
+            GroupKind::Decision => "decision",
+            GroupKind::Shard { .. } => "shard",
+        };
+        Self {
+            name: group.name.clone(),
+            kind: kind.into(),
+            leader: leader.map(|(node, _)| name_of(node)),
+            members: group.members.map(name_of).into(),
+            term: replicas().map(|(_, replica)| replica.term).max().unwrap_or_default(),
+            lag: applied().max().unwrap_or(0) - applied().min().unwrap_or(0),
+            in_doubt: match leader.map(|(_, replica)| &replica.work) {
+                Some(Work::Shard(stats)) => stats.in_doubt,
+                _ => 0,
+            },
+        }
+    }
+}
