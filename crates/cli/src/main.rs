@@ -1,6 +1,9 @@
 //! The `ledgerline` command. Each subcommand is a module with its `Args` and its `run`.
 
+mod cluster;
 mod dev;
+mod init;
+mod node;
 
 use std::process::ExitCode;
 
@@ -14,11 +17,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "ledgerline", version)]
 enum Command {
     Dev(dev::Args),
+    Init(init::Args),
+    Node(node::Args),
 }
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Dev(args) => dev::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Node(args) => node::run(args),
     };
     result.map_or_else(
         |error| {

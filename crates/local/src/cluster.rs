@@ -326,7 +326,13 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.kill_all();
-        if self.temporary.is_some() && std::thread::panicking() {
+        if self.temporary.is_none() {
+            return;
+        }
+        if let Ok(witnesses) = ledgerline_server::witness_directory(&self.topology.file().id) {
+            let _ = fs::remove_dir_all(witnesses);
+        }
+        if std::thread::panicking() {
             // The logs are about to be removed, and a failed test needs them.
             for node in self.topology.nodes() {
                 eprintln!("--- {}\n{}", self.name(node), self.log_tail(node));

@@ -1,0 +1,58 @@
+//! `ledgerline init`: a cluster file for real hosts.
+
+use std::{fs::File, io::Write, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_local::{Host, Layout, StoreLayout};
+use ledgerline_model::TxnId;
+
+/// Write a cluster file, spreading replicas and leaders evenly over hosts and zones
+#[derive(clap::Args)]
+pub struct Args {
+    /// At least three, each `name` or `name@zone`. A host gets as many nodes as it takes
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,...")]
+    hosts: Vec<Host>,
+    /// A store; repeat for each. The types are kv, ledger and documents
+    #[arg(long = "store", required = true, value_name = "NAME:TYPE:SHARDS")]
+    stores: Vec<StoreLayout>,
+    /// Coordinator nodes: a multiple of three
+    #[arg(long, default_value_t = 3)]
+    coordinators: usize,
+    /// Groups that decide transactions [default: one for every three coordinators]
+    #[arg(long)]
+    decision_groups: Option<usize>,
+    /// Each node takes its host's next two ports from here
+    #[arg(long, default_value_t = 7400)]
+    base_port: u16,
+    /// Where to write it. An existing file is never replaced
+    #[arg(long, default_value = "cluster.toml", value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Args { hosts, stores, coordinators, decision_groups, base_port, out } = args;
+    let decision_groups = decision_groups.unwrap_or(coordinators / 3);
+    let layout = Layout { coordinators, decision_groups, stores };
+    let mut ports = vec![u32::from(base_port); hosts.len()];
+    let file = layout.cluster_file(TxnId::generate().to_string(), &hosts, |host| {
+        ports[host] += 1;
+        format!("{}:{}", hosts[host].name, ports[host] - 1)
+    })?;
+    ensure!(ports.iter().all(|&next| next <= 1 << 16), "--base-port leaves too few ports");
+
+    // The file holds the cluster's id, without which its disks cannot be opened.
+    File::create_new(&out)
+        .and_then(|mut created| created.write_all(file.to_toml().as_bytes()))
+        .with_context(|| format!("writing {}", out.display()))?;
+
+    let out = out.display();
+    println!("Wrote {out}. Copy it to every host, and run there, for each NAME below:\n");
+    println!("  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME\n");
+    for Host { name: host, .. } in &hosts {
+        let here = file.nodes.iter().filter(|node| node.peer.starts_with(&format!("{host}:")));
+        let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
+        println!("  {host}: {}", names.join(" "));
+    }
+    println!("\nThen, once: ledgerline bootstrap --cluster {out}");
+    Ok(())
+}

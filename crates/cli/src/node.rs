@@ -1,0 +1,85 @@
+//! `ledgerline node`: one node, as one process.
+
+use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
+use std::{env, panic, path::PathBuf, process, thread, time::Duration};
+
+use anyhow::{Context, Result};
+use ledgerline_server::{Config, Fault};
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+use crate::cluster::{ClusterArg, node_named};
+
+/// Run one node. Set LEDGERLINE_LOG (like RUST_LOG) for more or less logging
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Which of the cluster file's nodes this is
+    #[arg(long)]
+    name: String,
+    /// Where this node alone keeps its data
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where to listen for other nodes [default: the cluster file's port, on every interface
+    /// unless its host is loopback]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen_peer: Option<String>,
+    /// Where to listen for clients [default: likewise]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen_api: Option<String>,
+    /// Exit when standard input closes. It is how a local cluster ends with its parent.
+    #[arg(long, hide = true)]
+    exit_with_stdin: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Args { cluster, name, data_dir, listen_peer, listen_api, exit_with_stdin } = args;
+    let topology = cluster.load()?;
+    let me = node_named(&topology, &name)?;
+    start_logging();
+    abort_on_panic();
+    if exit_with_stdin {
+        thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            process::exit(0);
+        });
+    }
+    let result = ledgerline_server::run(Config { topology, me, data_dir, listen_peer, listen_api });
+    match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+        Some(fault @ Fault::Damaged(_)) => {
+            tracing::error!(%fault, "restarting, to rebuild the replica from the others");
+            restart()
+        }
+        _ => result,
+    }
+}
+
+fn start_logging() {
+    let filter = EnvFilter::builder().with_env_var("LEDGERLINE_LOG");
+    let filter = filter.with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
+    // A full disk under the log must not be what stops the node.
+    logger
+        .log_internal_errors(false)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+}
+
+/// A broken invariant on any thread stops the node, in every kind of build.
+fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}
+
+/// Keeps the process id, so that whatever supervises the node need not notice.
+fn restart() -> Result<()> {
+    // A disk that damages everything written to it must not keep a core busy.
+    thread::sleep(Duration::from_millis(100));
+    let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+    Err(error).context("restarting")
+}

@@ -1,0 +1,94 @@
+//! The two ways of writing a file. Both serve one end: a short wait for a sync of the log.
+
+use std::os::unix::fs::FileExt;
+use std::{cell::RefCell, fs, io, sync::Arc};
+
+use ledgerline_storage::{Access, File, PAGE_BYTES};
+
+use crate::os;
+
+/// The most that the device is given at once, and so the most that a log sync can queue behind.
+const PIECE_BYTES: usize = 256 << 10;
+
+pub struct RealFile {
+    file: fs::File,
+    access: Access,
+}
+
+impl RealFile {
+    pub fn wrap(file: fs::File, access: Access) -> io::Result<Arc<dyn File>> {
+        if access == Access::Log {
+            os::bypass_page_cache(&file)?;
+        }
+        Ok(Arc::new(Self { file, access }))
+    }
+
+    /// Each piece goes to the device once it is whole. Left in the page cache, the file would all
+    /// go at its sync, and stall every log on the same disk.
+    fn write_bulk(&self, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let room = PIECE_BYTES - (offset % PIECE_BYTES as u64) as usize;
+            let (part, rest) = bytes.split_at(room.min(bytes.len()));
+            self.file.write_all_at(part, offset)?;
+            (offset, bytes) = (offset + part.len() as u64, rest);
+            if part.len() == room {
+                os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.access == Access::Bulk {
+            return self.file.read_exact_at(buffer, offset);
+        }
+        // Checked first, since reading on after a short, unaligned read would be refused.
+        if offset + buffer.len() as u64 > self.size()? {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        piece_offsets(offset).zip(buffer.chunks_mut(PIECE_BYTES)).try_for_each(|(offset, piece)| {
+            with_aligned(piece.len(), |aligned| {
+                self.file.read_exact_at(aligned, offset)?;
+                piece.copy_from_slice(aligned);
+                Ok(())
+            })
+        })
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.access == Access::Bulk {
+            return self.write_bulk(offset, bytes);
+        }
+        piece_offsets(offset).zip(bytes.chunks(PIECE_BYTES)).try_for_each(|(offset, piece)| {
+            with_aligned(piece.len(), |aligned| {
+                aligned.copy_from_slice(piece);
+                self.file.write_all_at(aligned, offset)
+            })
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+fn piece_offsets(first: u64) -> impl Iterator<Item = u64> {
+    (first..).step_by(PIECE_BYTES)
+}
+
+/// Direct I/O needs memory that starts on a page boundary.
+fn with_aligned<T>(length: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    thread_local! {
+        static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES + PAGE_BYTES]);
+    }
+    BUFFER.with_borrow_mut(|buffer| {
+        let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        work(&mut buffer[start..start + length])
+    })
+}

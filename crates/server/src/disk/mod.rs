@@ -1,0 +1,175 @@
+//! The real disk: a locked data directory, with a subdirectory for each replica.
+//!
+//! Only its owner can read anything in it.
+
+mod file;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{self, Path, PathBuf};
+use std::{io, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_storage::{Access, Disk, File};
+
+pub use witness::witness_directory;
+
+use self::{file::RealFile, witness::Witness};
+use crate::outwait_predecessor;
+
+pub struct DataDir {
+    replicas: BTreeMap<GroupId, Arc<ReplicaDir>>,
+}
+
+impl DataDir {
+    pub fn open(path: &Path, topology: &Topology, me: NodeId) -> Result<Self> {
+        let path = path::absolute(path)?;
+        create_durably(&path)?;
+        let lock = fs::File::open(&path)?;
+        outwait_predecessor(io::ErrorKind::WouldBlock, || Ok(lock.try_lock()?))
+            .context("another process is using it")?;
+        // Held until the process ends, because a disk thread may be writing until then.
+        std::mem::forget(lock);
+
+        // Replicas check whose their own directory is, but would take a missing one for lost.
+        for group in topology.groups().iter().filter(|group| !group.members.contains(&me)) {
+            let name = &group.name;
+            ensure!(!path.join(name).exists(), "it holds {name}, so it is another node's");
+        }
+
+        let witnesses = witness_directory(&topology.file().id)?;
+        let mut replicas = BTreeMap::new();
+        for group in topology.groups_of(me) {
+            let witness = witnesses.join(format!("{}.{}", topology.node(me).name, group.name));
+            let witness =
+                Witness::open(&witness).with_context(|| format!("opening {witness:?}"))?;
+            let path = path.join(&group.name);
+            create_durably(&path)?;
+            replicas.insert(group.id, Arc::new(ReplicaDir { path, witness }));
+        }
+        Ok(Self { replicas })
+    }
+
+    pub fn disk(&self, group: GroupId) -> Arc<dyn Disk> {
+        self.replicas[&group].clone()
+    }
+}
+
+struct ReplicaDir {
+    path: PathBuf,
+    witness: Witness,
+}
+
+impl Disk for ReplicaDir {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let names =
+            fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().display().to_string()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        // Not by truncating: whoever has the old file open must still be able to read it.
+        match self.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+        RealFile::wrap(private_file().create_new(true).open(self.path.join(name))?, access)
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        RealFile::wrap(private_file().open(self.path.join(name))?, access)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.path)?.sync_all()
+    }
+
+    fn witness(&self) -> io::Result<Option<Vec<u8>>> {
+        self.witness.get()
+    }
+
+    fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
+        self.witness.set(witness)
+    }
+}
+
+fn private_file() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).mode(0o600);
+    options
+}
+
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// A synced file is of no use if a power loss can take its directory.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    create_private_directory(path)?;
+    let mut parents = path.ancestors().skip(1).take(missing);
+    parents.try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use ledgerline_storage::PAGE_BYTES;
+
+    use super::*;
+
+    fn replica_in(dir: &Path) -> ReplicaDir {
+        let path = dir.join("data/replica");
+        create_durably(&path).unwrap();
+        ReplicaDir { path, witness: Witness::open(&dir.join("witness")).unwrap() }
+    }
+
+    #[test]
+    fn both_kinds_of_file_read_back_what_was_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = replica_in(dir.path());
+        let bytes: Vec<u8> = (0..700 * PAGE_BYTES + 1).map(|_| fastrand::u8(..)).collect();
+        // Not aligned in memory, and longer than the pieces in which either kind is written.
+        let (first, second) = bytes[1..].split_at(3 * PAGE_BYTES);
+        for access in [Access::Log, Access::Bulk] {
+            let file = disk.create("file", access).unwrap();
+            file.write_at(0, first).unwrap();
+            file.write_at(first.len() as u64, second).unwrap();
+            file.sync().unwrap();
+
+            let file = disk.open("file", access).unwrap();
+            let mut read = vec![0; file.size().unwrap() as usize];
+            file.read_at(0, &mut read).unwrap();
+            assert!(read == bytes[1..]);
+            let past_the_end = file.read_at(PAGE_BYTES as u64, &mut read).unwrap_err();
+            assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
+        }
+    }
+
+    #[test]
+    fn a_replaced_file_stays_readable_and_everything_is_private() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = replica_in(dir.path());
+        let old = disk.create("run", Access::Bulk).unwrap();
+        old.write_at(0, b"old").unwrap();
+        assert_eq!(disk.create("run", Access::Bulk).unwrap().size().unwrap(), 0);
+        assert_eq!(old.size().unwrap(), 3);
+
+        let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!((mode(&disk.path), mode(&disk.path.join("run"))), (0o700, 0o600));
+    }
+}

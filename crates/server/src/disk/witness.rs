@@ -1,0 +1,82 @@
+//! Where a replica's witness is kept: in memory that outlives the process, but not the boot.
+//!
+//! A missing witness is safe, because it only makes the replica ask the others. A stale one is
+//! not. So one from another boot is ignored, since its last writes may have been lost, and a node
+//! must be given the same runtime directory on every start.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_protocol::codec;
+
+use super::{create_private_directory, private_file};
+use crate::os;
+
+/// The private directory, created if need be, that holds one cluster's witnesses on this machine.
+pub fn witness_directory(cluster_id: &str) -> Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let named = ["LEDGERLINE_RUNTIME_DIR", "XDG_RUNTIME_DIR"]
+        .into_iter()
+        .find_map(|name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from));
+    let in_memory = || Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir());
+    let base = named.or_else(in_memory).unwrap_or_else(env::temp_dir);
+
+    let ours = base.join(format!("ledgerline-{user}"));
+    create_private_directory(&ours).with_context(|| format!("creating {ours:?}"))?;
+    let found = fs::symlink_metadata(&ours)?;
+    ensure!(
+        found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0,
+        "{ours:?} is not private to this user; remove it, or set LEDGERLINE_RUNTIME_DIR"
+    );
+    let path = ours.join(cluster_id.replace(|c: char| !c.is_ascii_alphanumeric(), "-"));
+    create_private_directory(&path)?;
+    Ok(path)
+}
+
+pub struct Witness {
+    file: fs::File,
+    boot_id: Vec<u8>,
+}
+
+impl Witness {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { file: private_file().create(true).open(path)?, boot_id: os::boot_id()? })
+    }
+
+    pub fn get(&self) -> io::Result<Option<Vec<u8>>> {
+        let mut bytes = vec![0; self.file.metadata()?.len() as usize];
+        self.file.read_exact_at(&mut bytes, 0)?;
+        Ok(match codec::decode::<(&[u8], Option<Vec<u8>>)>(&bytes) {
+            Ok((boot_id, witness)) if boot_id == self.boot_id => witness,
+            _ => None,
+        })
+    }
+
+    /// One small write, which the death of the process cannot tear. The record says where it
+    /// ends, so the tail of a longer one does no harm.
+    pub fn set(&self, witness: Option<&[u8]>) -> io::Result<()> {
+        self.file.write_all_at(&codec::encode(&(&self.boot_id, witness)), 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_outlives_the_process_but_not_the_boot() {
+        let dir = tempfile::tempdir().unwrap();
+        let reopen = || Witness::open(&dir.path().join("witness")).unwrap();
+        assert_eq!(reopen().get().unwrap(), None);
+        reopen().set(Some(b"a longer one")).unwrap();
+        reopen().set(Some(b"short")).unwrap();
+        assert_eq!(reopen().get().unwrap().unwrap(), b"short");
+
+        let rebooted = Witness { boot_id: b"another boot".into(), ..reopen() };
+        assert_eq!(rebooted.get().unwrap(), None);
+        reopen().set(None).unwrap();
+        assert_eq!(reopen().get().unwrap(), None);
+    }
+}

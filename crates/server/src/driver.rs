@@ -1,0 +1,74 @@
+//! The core thread's loop: sleep, hand the node all that arrived, turn it, carry out its output.
+
+use anyhow::Result;
+use ledgerline_node::{Done, Message, Node, Output};
+use ledgerline_protocol::Moment;
+
+use crate::network::{Arrival, Network};
+use crate::{edge::Edge, lanes::Lanes, sleep::Sleeper};
+
+pub struct Driver {
+    /// Dropped first, so that peers hear at once that this node is gone.
+    network: Network<Message>,
+    edge: Edge,
+    node: Node,
+    lanes: Lanes<Done>,
+    sleeper: Sleeper,
+    output: Output,
+}
+
+impl Driver {
+    pub fn new(
+        node: Node,
+        network: Network<Message>,
+        lanes: Lanes<Done>,
+        edge: Edge,
+        sleeper: Sleeper,
+    ) -> Self {
+        Self { node, network, lanes, edge, sleeper, output: Output::default() }
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let mut due = Moment::default();
+        while !self.edge.has_ended()? {
+            due = self.turn(due)?;
+        }
+        Ok(())
+    }
+
+    /// Returns when the next turn is due.
+    fn turn(&mut self, due: Moment) -> Result<Moment> {
+        let Self { node, network, lanes, edge, sleeper, output } = self;
+        let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
+        node.set_clock(clock);
+
+        for (group, done) in lanes.finished() {
+            node.handle_done(group, done)?;
+        }
+        for arrival in network.receive(clock.now) {
+            match arrival {
+                Arrival::Message(from, message) => node.handle_message(from, message)?,
+                Arrival::Gone(peer) => node.handle_peer_gone(peer),
+            }
+        }
+        let mut taken = 0;
+        for (id, request, timeout) in edge.inbox.drain() {
+            node.handle_request(id, request, timeout)?;
+            taken += 1;
+        }
+
+        let due = node.turn(output)?;
+
+        // The disk is the slowest, so it starts first.
+        for (group, job) in output.jobs.drain(..) {
+            lanes.submit(group, job)?;
+        }
+        for (to, message) in output.messages.drain(..) {
+            network.send(to, &message);
+        }
+        let network_due = network.flush(clock.now);
+        edge.count(taken, output.responses.len());
+        edge.inbox.respond(output.responses.drain(..));
+        Ok(due.min(network_due))
+    }
+}

@@ -1,0 +1,65 @@
+//! The threads that run disk jobs: one for each replica and lane, started when first needed.
+//!
+//! The channels need no bound of their own, because a replica bounds the jobs that it has out.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::{io, thread};
+
+use ledgerline_model::GroupId;
+use ledgerline_storage::{Job, Lane};
+
+use crate::{os, sleep::Bell};
+
+pub struct Lanes<T> {
+    queues: BTreeMap<(GroupId, Lane), Sender<Job<T>>>,
+    report: Sender<(GroupId, T)>,
+    finished: Receiver<(GroupId, T)>,
+    bell: Arc<Bell>,
+}
+
+impl<T: Send + 'static> Lanes<T> {
+    pub fn new(bell: Arc<Bell>) -> Self {
+        let (report, finished) = channel();
+        Self { queues: BTreeMap::new(), report, finished, bell }
+    }
+
+    pub fn submit(&mut self, group: GroupId, job: Job<T>) -> io::Result<()> {
+        let lane = job.lane;
+        let queue = match self.queues.entry((group, lane)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let (queue, jobs) = channel();
+                let (report, bell) = (self.report.clone(), self.bell.clone());
+                let thread =
+                    thread::Builder::new().name(format!("{lane:?}-{group}").to_lowercase());
+                thread.spawn(move || work(group, lane, jobs, report, &bell))?;
+                entry.insert(queue)
+            }
+        };
+        queue.send(job).map_err(|_| io::Error::other("a disk thread has panicked"))
+    }
+
+    pub fn finished(&self) -> impl Iterator<Item = (GroupId, T)> {
+        self.finished.try_iter()
+    }
+}
+
+fn work<T: 'static>(
+    group: GroupId,
+    lane: Lane,
+    jobs: Receiver<Job<T>>,
+    report: Sender<(GroupId, T)>,
+    bell: &Bell,
+) {
+    if lane == Lane::Merge {
+        os::lower_thread_priority();
+    }
+    for job in jobs {
+        if report.send((group, job.run())).is_err() {
+            return;
+        }
+        bell.ring();
+    }
+}

@@ -1,0 +1,127 @@
+//! The one layer that owns a node's sockets, files, threads and clocks.
+//!
+//! ```text
+//!  clients ── API threads ── inbox ──┐                    ┌── log lane ────────┐
+//!                                    ├── the core thread ─┼── checkpoint lane ─┼── disk
+//!  other nodes ── peer sockets ──────┘     owns the Node  └── merge lane ──────┘
+//! ```
+//!
+//! System calls and waking other threads cost more than the protocol does. So the core thread
+//! reads and writes the peer sockets itself, and whatever crosses to another thread crosses once
+//! a turn.
+
+mod disk;
+mod driver;
+mod edge;
+mod lanes;
+mod network;
+mod os;
+mod sleep;
+
+use std::net::{IpAddr, TcpListener, ToSocketAddrs};
+use std::time::{Duration, Instant};
+use std::{io, path::PathBuf, sync::Arc, thread};
+
+use anyhow::{Context, Result};
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_node::Node;
+use ledgerline_protocol::Tuning;
+use socket2::{Domain, Socket, Type};
+use tracing::info;
+
+pub use disk::witness_directory;
+pub use ledgerline_storage::Fault;
+
+use crate::{disk::DataDir, driver::Driver, lanes::Lanes, network::Network, sleep::Sleeper};
+
+pub struct Config {
+    pub topology: Arc<Topology>,
+    pub me: NodeId,
+    pub data_dir: PathBuf,
+    /// Where to listen, if not where the cluster file implies.
+    pub listen_peer: Option<String>,
+    pub listen_api: Option<String>,
+}
+
+/// Runs the node on this thread until SIGTERM or SIGINT, or until an error, which may be a
+/// [`Fault`]. Other threads may still be writing then: the caller must end the process.
+pub fn run(config: Config) -> Result<()> {
+    let Config { topology, me, data_dir, listen_peer, listen_api } = config;
+    let entry = topology.node(me);
+    os::raise_open_file_limit();
+    let data = DataDir::open(&data_dir, &topology, me)
+        .with_context(|| format!("data directory {}", data_dir.display()))?;
+    let peers = listen(&listen_peer.unwrap_or_else(|| local_address(&entry.peer)))?;
+    let clients = listen(&listen_api.unwrap_or_else(|| local_address(&entry.api)))?;
+
+    let (started, seed) = (Instant::now(), fastrand::u64(..));
+    let node = Node::open(topology.clone(), me, Tuning::default(), seed, os::clock(), |group| {
+        data.disk(group.id)
+    })?;
+    let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
+    info!(node = entry.name, %peer, %api, recovery = ?started.elapsed(), "started");
+
+    let sleeper = Sleeper::new()?;
+    let edge = edge::start(clients, topology.clone(), me, sleeper.bell())?;
+    let network = Network::new(peers, topology, me, sleeper.registry()?)?;
+    Driver::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
+    info!("stopped");
+    Ok(())
+}
+
+/// Where to listen in order to be reached at `advertised`. That name may belong to a NAT or
+/// resolve differently here, so anything but loopback means every interface.
+fn local_address(advertised: &str) -> String {
+    let Some((host, port)) = advertised.rsplit_once(':') else { return advertised.into() };
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => advertised.into(),
+        Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
+        _ if host == "localhost" => advertised.into(),
+        _ => format!("0.0.0.0:{port}"),
+    }
+}
+
+fn listen(address: &str) -> Result<TcpListener> {
+    let bind = || {
+        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(4096)?;
+        Ok(socket.into())
+    };
+    outwait_predecessor(io::ErrorKind::AddrInUse, bind)
+        .with_context(|| format!("cannot listen on {address}"))
+}
+
+/// A process that was killed a moment ago may still hold its lock and its ports.
+fn outwait_predecessor<T>(
+    held: io::ErrorKind,
+    mut take: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let deadline = Instant::now() + Duration::from_secs(2);
+    loop {
+        match take() {
+            Err(error) if error.kind() == held && Instant::now() < deadline => {
+                thread::sleep(Duration::from_millis(10));
+            }
+            result => return result,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_loopback_address_is_listened_on_as_it_is() {
+        for loopback in ["127.0.0.1:7000", "[::1]:7000", "localhost:7000"] {
+            assert_eq!(local_address(loopback), loopback);
+        }
+        assert_eq!(local_address("db3.example:7000"), "0.0.0.0:7000");
+        assert_eq!(local_address("10.0.0.3:7000"), "0.0.0.0:7000");
+        assert_eq!(local_address("[fd00::3]:7000"), "[::]:7000");
+    }
+}

@@ -1,0 +1,176 @@
+//! One connection: frames in, bytes out, and what is left over in either direction.
+
+use std::{io, mem, net::SocketAddr};
+
+use ledgerline_model::NodeId;
+use ledgerline_protocol::Moment;
+use mio::event::Event;
+
+use super::frame::{self, BadFrame};
+use super::{hello::HELLO_BYTES, stream::Stream};
+
+/// How often one connection is read in a turn. A snapshot in transit must not starve the others.
+const READS_PER_TURN: usize = 8;
+/// A buffer that a rare large message grew beyond this is given back once it is empty.
+const KEPT_BYTES: usize = 1 << 20;
+
+pub struct Connection {
+    stream: Stream,
+    pub remote: SocketAddr,
+    /// Known from the start if we dialled, and otherwise from its hello.
+    pub peer: Option<NodeId>,
+    pub state: State,
+    pub since: Moment,
+    readable: bool,
+    /// The stream's end has arrived behind its data, and will raise no event of its own.
+    ending: bool,
+    /// The start of a frame whose rest has not arrived.
+    partial: Vec<u8>,
+    outgoing: Vec<u8>,
+    written: usize,
+    blocked: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Dialling,
+    AwaitingHello,
+    Greeted,
+}
+
+/// Why a connection is closed.
+#[derive(Debug, thiserror::Error)]
+pub enum Closed {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Frame(#[from] BadFrame),
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl Closed {
+    /// Whether the other machine answered that no process is there. Silence says no such thing.
+    pub fn means_gone(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        matches!(self, Self::Io(error)
+            if matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof))
+    }
+}
+
+impl Connection {
+    /// `hello` is the first thing to be written.
+    pub fn new(
+        stream: Stream,
+        remote: SocketAddr,
+        dialled: Option<NodeId>,
+        hello: Vec<u8>,
+        now: Moment,
+    ) -> Self {
+        Self {
+            stream,
+            remote,
+            peer: dialled,
+            state: if dialled.is_some() { State::Dialling } else { State::AwaitingHello },
+            since: now,
+            readable: false,
+            ending: false,
+            partial: Vec::new(),
+            outgoing: hello,
+            written: 0,
+            blocked: true,
+        }
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.ending |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.ending;
+        self.blocked &= !event.is_writable();
+    }
+
+    /// Returns whether the dial has just succeeded.
+    pub fn finish_dial(&mut self) -> io::Result<bool> {
+        let finished = self.state == State::Dialling && self.stream.is_open()?;
+        if finished {
+            self.state = State::AwaitingHello;
+        }
+        Ok(finished)
+    }
+
+    /// There is more to read, for which no event will come.
+    pub fn has_more(&self) -> bool {
+        self.readable
+    }
+
+    /// Passes on each whole frame, with the state in which it was found. The first is the hello.
+    /// Frames are handled where they lie in `scratch`, so most bytes are never copied.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        mut handle: impl FnMut(State, &[u8]) -> Result<(), Closed>,
+    ) -> Result<(), Closed> {
+        for _ in 0..READS_PER_TURN {
+            if !self.readable {
+                break;
+            }
+            let count = self.stream.read(scratch)?;
+            self.readable = count == scratch.len() || (self.ending && count > 0);
+            let mut partial = mem::take(&mut self.partial);
+            if partial.is_empty() {
+                partial.extend_from_slice(self.take_frames(&scratch[..count], &mut handle)?);
+            } else {
+                partial.extend_from_slice(&scratch[..count]);
+                let left = self.take_frames(&partial, &mut handle)?.len();
+                partial.drain(..partial.len() - left);
+            }
+            self.partial = trimmed(partial);
+        }
+        Ok(())
+    }
+
+    fn take_frames<'a>(
+        &mut self,
+        mut bytes: &'a [u8],
+        handle: &mut impl FnMut(State, &[u8]) -> Result<(), Closed>,
+    ) -> Result<&'a [u8], Closed> {
+        loop {
+            let limit =
+                if self.state == State::Greeted { frame::PAYLOAD_BYTES } else { HELLO_BYTES };
+            let Some(payload) = frame::take(&mut bytes, limit)? else { return Ok(bytes) };
+            handle(self.state, payload)?;
+            self.state = State::Greeted;
+        }
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.outgoing.len() - self.written
+    }
+
+    /// Takes all of `frames`, to be written after what it already has.
+    pub fn queue(&mut self, frames: &mut Vec<u8>) {
+        if self.outgoing.is_empty() {
+            mem::swap(&mut self.outgoing, frames);
+        } else {
+            self.outgoing.append(frames);
+            *frames = trimmed(mem::take(frames));
+        }
+    }
+
+    /// Writes as much as the stream will take.
+    pub fn write(&mut self) -> io::Result<()> {
+        if self.blocked || self.state == State::Dialling || self.outgoing.is_empty() {
+            return Ok(());
+        }
+        self.written += self.stream.write(&self.outgoing[self.written..])?;
+        self.blocked = self.unwritten_bytes() > 0;
+        if self.written >= self.unwritten_bytes() {
+            self.outgoing.drain(..mem::take(&mut self.written));
+            self.outgoing = trimmed(mem::take(&mut self.outgoing));
+        }
+        Ok(())
+    }
+}
+
+fn trimmed(buffer: Vec<u8>) -> Vec<u8> {
+    if buffer.is_empty() && buffer.capacity() > KEPT_BYTES { Vec::new() } else { buffer }
+}

@@ -1,0 +1,69 @@
+//! How values are laid on a byte stream: a length, a CRC32C of the payload, then the payload.
+
+use ledgerline_protocol::codec;
+use serde::Serialize;
+
+const HEADER_BYTES: usize = 8;
+/// Well above the largest message that the limits on a request allow.
+pub const PAYLOAD_BYTES: usize = 64 << 20;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("a frame of {0} bytes is too large")]
+    TooLarge(usize),
+    #[error("a frame failed its checksum")]
+    Checksum,
+}
+
+/// Leaves `bytes` as it was if the value is too large.
+pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), BadFrame> {
+    let start = bytes.len();
+    bytes.extend([0; HEADER_BYTES]);
+    codec::encode_into(value, bytes);
+    let (header, payload) = bytes[start..].split_at_mut(HEADER_BYTES);
+    let length = payload.len();
+    if length > PAYLOAD_BYTES {
+        bytes.truncate(start);
+        return Err(BadFrame::TooLarge(length));
+    }
+    header[..4].copy_from_slice(&(length as u32).to_le_bytes());
+    header[4..].copy_from_slice(&crc_fast::crc32_iscsi(payload).to_le_bytes());
+    Ok(())
+}
+
+/// Takes the first frame off `bytes` and returns its payload, unless it has not all arrived.
+pub fn take<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, BadFrame> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(BadFrame::TooLarge(length));
+    }
+    let Some((checksum, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    if crc_fast::crc32_iscsi(payload) != u32::from_le_bytes(*checksum) {
+        return Err(BadFrame::Checksum);
+    }
+    *bytes = rest;
+    Ok(Some(payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_taken_only_when_whole_and_undamaged() {
+        let mut frame = Vec::new();
+        append(&"a vote", &mut frame).unwrap();
+        assert_eq!(take(&mut &frame[..], 100), Ok(Some(&codec::encode("a vote")[..])));
+        assert_eq!(take(&mut &frame[..], 3), Err(BadFrame::TooLarge(7)));
+        for cut in 0..frame.len() {
+            assert_eq!(take(&mut &frame[..cut], 100), Ok(None));
+        }
+        for bit in 0..frame.len() * 8 {
+            let mut damaged = frame.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(take(&mut &damaged[..], 100), Ok(Some(_))));
+        }
+    }
+}

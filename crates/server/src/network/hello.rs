@@ -1,0 +1,66 @@
+//! The first frame in each direction: who is speaking, and of which cluster.
+
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_protocol::codec;
+use serde::{Deserialize, Serialize};
+
+/// Raised whenever the encoding of any message changes.
+const VERSION: u32 = 1;
+/// All that a stranger can make us buffer.
+pub const HELLO_BYTES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    version: u32,
+    cluster_id: String,
+    fingerprint: u64,
+    from: String,
+    /// Whom the sender dialled. Its messages follow without waiting for our hello, so it is we
+    /// who must notice if its address for that node is out of date.
+    to: Option<String>,
+    /// Where the sender listens, by its own cluster file.
+    pub address: String,
+}
+
+impl Hello {
+    pub fn new(topology: &Topology, fingerprint: u64, me: NodeId, to: Option<NodeId>) -> Self {
+        Self {
+            version: VERSION,
+            cluster_id: topology.file().id.clone(),
+            fingerprint,
+            from: topology.node(me).name.clone(),
+            to: to.map(|node| topology.node(node).name.clone()),
+            address: topology.node(me).peer.clone(),
+        }
+    }
+
+    pub fn decode(payload: &[u8]) -> Result<Self, String> {
+        match codec::decode::<u32>(payload) {
+            Ok(version) if version != VERSION => {
+                Err(format!("it speaks protocol version {version}, and this node {VERSION}"))
+            }
+            _ => codec::decode(payload).map_err(|_| "it is not a Ledgerline node".into()),
+        }
+    }
+
+    /// Returns the sender if this hello fits `ours`, and otherwise what an operator should hear.
+    pub fn check(&self, ours: &Self, topology: &Topology) -> Result<NodeId, String> {
+        let Self { cluster_id, from, .. } = self;
+        if *cluster_id != ours.cluster_id {
+            return Err(format!(
+                "{from:?} is of cluster {cluster_id:?}, not {:?}",
+                ours.cluster_id
+            ));
+        }
+        if self.fingerprint != ours.fingerprint {
+            return Err(format!("{from:?} has a cluster file with other nodes, groups or stores"));
+        }
+        for (wanted, found) in [(&self.to, &ours.from), (&ours.to, from)] {
+            if let Some(wanted) = wanted.as_ref().filter(|&wanted| wanted != found) {
+                return Err(format!("{found:?} listens where {wanted:?} was expected"));
+            }
+        }
+        let node = topology.node_named(from).filter(|_| *from != ours.from);
+        node.ok_or_else(|| format!("{from:?} is not another node of this cluster"))
+    }
+}

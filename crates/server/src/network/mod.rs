@@ -1,0 +1,356 @@
+//! Messages between nodes, on non-blocking sockets that the core thread serves itself.
+//!
+//! In a turn, each ready socket is read once, and each peer's messages are encoded into one buffer
+//! and written once. Either end may dial, and both then use that connection. Delivery is best
+//! effort: what cannot be sent soon is dropped, and the protocol sends it again.
+
+mod address;
+mod connection;
+mod frame;
+mod hello;
+mod peer;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
+
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_protocol::{Moment, codec};
+use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
+use serde::{Serialize, de::DeserializeOwned};
+use slab::Slab;
+use tracing::{debug, info, warn};
+
+use self::connection::{Closed, Connection, State};
+use self::{hello::Hello, peer::Peer, stream::Stream};
+
+const LISTENER: Token = Token(usize::MAX - 1);
+const SCRATCH_BYTES: usize = 256 << 10;
+/// Messages for a peer are dropped while this much waits for it.
+const QUEUED_BYTES: usize = 32 << 20;
+/// Connections beyond two for each node. They can only be strangers, yet to say hello.
+const STRANGERS: usize = 256;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest between two looks at the timers.
+const TIMER_INTERVAL: Duration = Duration::from_secs(1);
+/// A refused peer dials again and again. The log says so this often.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival<M> {
+    Message(NodeId, M),
+    /// The peer's last connection was closed from its end, or a dial was refused.
+    Gone(NodeId),
+}
+
+pub struct Network<M> {
+    topology: Arc<Topology>,
+    fingerprint: u64,
+    me: NodeId,
+    registry: Registry,
+    listener: TcpListener,
+    has_callers: bool,
+    /// A connection's key is its token.
+    connections: Slab<Connection>,
+    /// By node.
+    peers: Vec<Peer>,
+    /// Connections with an event, or with more to read.
+    ready: Vec<usize>,
+    /// Peers whose queue may be able to move.
+    to_flush: Vec<NodeId>,
+    arrivals: Vec<Arrival<M>>,
+    scratch: Vec<u8>,
+    now: Moment,
+    timers_due: Moment,
+    next_warning: Moment,
+}
+
+impl<M: Serialize + DeserializeOwned> Network<M> {
+    pub fn new(
+        listener: std::net::TcpListener,
+        topology: Arc<Topology>,
+        me: NodeId,
+        registry: Registry,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let is_neighbour = |node| {
+            topology.is_coordinator(me)
+                || topology.is_coordinator(node)
+                || topology.groups_of(me).any(|group| group.members.contains(&node))
+        };
+        let peer =
+            |node| Peer::new(topology.node(node).peer.clone(), node != me && is_neighbour(node));
+        Ok(Self {
+            peers: topology.nodes().map(peer).collect(),
+            fingerprint: topology.fingerprint(),
+            topology,
+            me,
+            registry,
+            listener,
+            has_callers: false,
+            connections: Slab::new(),
+            ready: Vec::new(),
+            to_flush: Vec::new(),
+            arrivals: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES],
+            now: Moment::default(),
+            timers_due: Moment::default(),
+            next_warning: Moment::default(),
+        })
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        if event.token() == LISTENER {
+            self.has_callers = true;
+        } else if let Some(connection) = self.connections.get_mut(event.token().0) {
+            connection.handle_event(event);
+            self.ready.push(event.token().0);
+        }
+    }
+
+    /// Reads every ready connection.
+    pub fn receive(&mut self, now: Moment) -> impl Iterator<Item = Arrival<M>> {
+        self.now = now;
+        let mut ready = mem::take(&mut self.ready);
+        ready.sort_unstable();
+        ready.dedup();
+        ready.retain(|&key| {
+            self.connections.contains(key)
+                && self.serve(key).map_err(|why| self.close(key, &why)).unwrap_or(false)
+        });
+        self.ready = ready;
+        if mem::take(&mut self.has_callers) {
+            self.accept();
+        }
+        self.arrivals.drain(..)
+    }
+
+    /// Nothing is written before [`Self::flush`].
+    pub fn send(&mut self, to: NodeId, message: &M) {
+        let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
+        let queue = &mut self.peers[usize::from(to.0)].queue;
+        if queue.len() + unwritten >= QUEUED_BYTES {
+            return;
+        }
+        if queue.is_empty() {
+            self.to_flush.push(to);
+        }
+        if let Err(error) = frame::append(message, queue) {
+            warn!(to = self.name(to), %error, "dropped a message");
+        }
+    }
+
+    /// Writes what was sent, and returns when the network needs another turn.
+    pub fn flush(&mut self, now: Moment) -> Moment {
+        self.now = now;
+        while let Some(node) = self.to_flush.pop() {
+            if let Some(key) = self.link(node) {
+                let connection = &mut self.connections[key];
+                connection.queue(&mut self.peers[usize::from(node.0)].queue);
+                if let Err(error) = connection.write() {
+                    self.close(key, &error.into());
+                }
+            } else {
+                self.dial_if_due(node);
+            }
+        }
+        if self.timers_due <= now {
+            self.run_timers();
+        }
+        if self.ready.is_empty() && self.arrivals.is_empty() { self.timers_due } else { now }
+    }
+
+    /// The connection to send on. Given two, both ends pick the one that the lower node dialled:
+    /// traffic in both directions carries TCP's acknowledgments for free.
+    fn link(&self, node: NodeId) -> Option<usize> {
+        let Peer { dialled, accepted, .. } = self.peers[usize::from(node.0)];
+        match dialled.map(|key| self.connections[key].state) {
+            Some(State::Greeted) if self.me < node => dialled,
+            Some(State::Greeted | State::AwaitingHello) => accepted.or(dialled),
+            Some(State::Dialling) | None => accepted,
+        }
+    }
+
+    /// Returns whether there is more to read.
+    fn serve(&mut self, key: usize) -> Result<bool, Closed> {
+        let Self { connections, arrivals, topology, .. } = self;
+        let connection = &mut connections[key];
+        if connection.finish_dial()? {
+            self.to_flush.extend(connection.peer);
+        }
+        if connection.state != State::Greeted {
+            // Our hello goes first, so that a peer that we refuse can say why too.
+            connection.write()?;
+        }
+        let (mut peer, mut greeting) = (connection.peer, None);
+        let result = connection.read(&mut self.scratch, |state, payload| {
+            if let (State::Greeted, Some(from)) = (state, peer) {
+                let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
+                arrivals.push(Arrival::Message(from, codec::decode(payload).map_err(malformed)?));
+            } else {
+                let ours = Hello::new(topology, self.fingerprint, self.me, peer);
+                let theirs = Hello::decode(payload).map_err(Closed::Refused)?;
+                peer = Some(theirs.check(&ours, topology).map_err(Closed::Refused)?);
+                greeting = Some(theirs.address);
+            }
+            Ok(())
+        });
+        if let Some((node, address)) = peer.zip(greeting) {
+            self.handle_hello(key, node, address);
+        }
+        result?;
+        self.connections[key].write()?;
+        Ok(self.connections[key].has_more())
+    }
+
+    fn handle_hello(&mut self, key: usize, node: NodeId, address: String) {
+        let name = &self.topology.node(node).name;
+        let peer = &mut self.peers[usize::from(node.0)];
+        peer.reset_backoff();
+        if self.connections[key].peer.replace(node).is_some() {
+            return;
+        }
+        // Only a caller's word counts. An address that we have just dialled needs no correction.
+        if peer.learn_address(&address) {
+            info!(peer = name, address, "a peer has a new address");
+        }
+        // A node dials only when it has no connection, so any that we have had for long is dead.
+        let is_old = |key: &mut usize| self.now - self.connections[*key].since > DIAL_TIMEOUT;
+        for dead in [peer.dialled.take_if(is_old), peer.accepted.replace(key)].into_iter().flatten()
+        {
+            self.connections.remove(dead);
+        }
+        self.to_flush.push(node);
+    }
+
+    fn accept(&mut self) {
+        loop {
+            match self.listener.accept() {
+                Ok(_) if self.connections.len() >= 2 * self.peers.len() + STRANGERS => {}
+                Ok((socket, remote)) => {
+                    if let Err(error) = Stream::new(socket).and_then(|s| self.add(s, remote, None))
+                    {
+                        debug!(%remote, %error, "a caller left at once");
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    // Probably out of descriptors. The next turn tries again.
+                    self.has_callers = true;
+                    return self.warn(format_args!("cannot accept a peer: {error}"));
+                }
+            }
+        }
+    }
+
+    fn dial_if_due(&mut self, node: NodeId) {
+        let peer = &mut self.peers[usize::from(node.0)];
+        if peer.dial_due().is_some_and(|due| due <= self.now) {
+            let Some(remote) = peer.address.next() else {
+                // The name is being looked up. Its messages wait, within their bound.
+                peer.try_other_address();
+                peer.back_off(self.now);
+                return self.schedule_dial(node);
+            };
+            match Stream::dial(remote).and_then(|stream| self.add(stream, remote, Some(node))) {
+                Ok(key) => self.peers[usize::from(node.0)].dialled = Some(key),
+                Err(error) => {
+                    self.peers[usize::from(node.0)].try_other_address();
+                    self.handle_failure(node, &error.into());
+                }
+            }
+        }
+        self.schedule_dial(node);
+    }
+
+    fn add(
+        &mut self,
+        mut stream: Stream,
+        remote: SocketAddr,
+        to: Option<NodeId>,
+    ) -> io::Result<usize> {
+        stream.register(&self.registry, Token(self.connections.vacant_key()))?;
+        let mut hello = Vec::new();
+        frame::append(&Hello::new(&self.topology, self.fingerprint, self.me, to), &mut hello)
+            .expect("a hello is small");
+        self.timers_due = self.timers_due.min(self.now + DIAL_TIMEOUT);
+        Ok(self.connections.insert(Connection::new(stream, remote, to, hello, self.now)))
+    }
+
+    fn close(&mut self, key: usize, why: &Closed) {
+        let Connection { peer, remote, state, .. } = self.connections.remove(key);
+        if !matches!(why, Closed::Io(_)) {
+            self.warn(format_args!("refused the peer at {remote}: {why}"));
+        }
+        let Some(node) = peer else { return };
+        let peer = &mut self.peers[usize::from(node.0)];
+        if peer.dialled.take_if(|dialled| *dialled == key).is_some() && state != State::Greeted {
+            peer.try_other_address();
+        }
+        peer.accepted.take_if(|accepted| *accepted == key);
+        if !peer.is_connected() {
+            if state == State::Greeted {
+                info!(peer = self.name(node), %why, "disconnected");
+            }
+            self.handle_failure(node, why);
+        }
+    }
+
+    /// There is no connection to `node` left.
+    fn handle_failure(&mut self, node: NodeId, why: &Closed) {
+        let peer = &mut self.peers[usize::from(node.0)];
+        peer.queue = Vec::new();
+        peer.back_off(self.now);
+        self.schedule_dial(node);
+        if why.means_gone() {
+            self.arrivals.push(Arrival::Gone(node));
+        }
+    }
+
+    fn schedule_dial(&mut self, node: NodeId) {
+        if let Some(due) = self.peers[usize::from(node.0)].dial_due() {
+            self.timers_due = self.timers_due.min(due);
+        }
+    }
+
+    fn run_timers(&mut self) {
+        self.timers_due = self.now + TIMER_INTERVAL;
+        let mut late = Vec::new();
+        for (key, connection) in &self.connections {
+            let deadline = match connection.state {
+                State::Dialling => connection.since + DIAL_TIMEOUT,
+                // A paused process says no hello, but will read what we sent when it wakes.
+                State::AwaitingHello if connection.peer.is_none() => {
+                    connection.since + HELLO_TIMEOUT
+                }
+                State::AwaitingHello | State::Greeted => continue,
+            };
+            if deadline <= self.now {
+                late.push(key);
+            } else {
+                self.timers_due = self.timers_due.min(deadline);
+            }
+        }
+        for key in late {
+            self.close(key, &io::Error::from(io::ErrorKind::TimedOut).into());
+        }
+        for node in self.topology.nodes() {
+            self.dial_if_due(node);
+        }
+    }
+
+    fn warn(&mut self, problem: std::fmt::Arguments) {
+        if self.next_warning <= self.now {
+            self.next_warning = self.now + WARNING_INTERVAL;
+            warn!("{problem}");
+        }
+    }
+
+    fn name(&self, node: NodeId) -> &str {
+        &self.topology.node(node).name
+    }
+}

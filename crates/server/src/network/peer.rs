@@ -1,0 +1,85 @@
+//! What is known about one other node: its address, its connections, and when to dial it.
+
+use std::time::Duration;
+
+use ledgerline_protocol::Moment;
+
+use super::address::Address;
+
+const BACKOFF_FIRST: Duration = Duration::from_millis(10);
+const BACKOFF_LONGEST: Duration = Duration::from_millis(250);
+/// How much longer a neighbour for which there is no message waits to be dialled again.
+const BACKOFF_IDLE: Duration = Duration::from_millis(750);
+
+pub struct Peer {
+    /// The one to dial. It starts as our cluster file's.
+    pub address: Address,
+    /// The peer's own word, if it differs. Either file may be the stale one, so whenever a dial
+    /// fails the two change places.
+    alternative: Option<Address>,
+    configured: String,
+    /// Kept connected even when there is nothing to say, so that it knows where we listen.
+    neighbour: bool,
+    /// Keys of connections. There are two when both ends dialled at once.
+    pub dialled: Option<usize>,
+    pub accepted: Option<usize>,
+    /// Frames that no connection has taken yet.
+    pub queue: Vec<u8>,
+    backoff: Duration,
+    not_before: Moment,
+}
+
+impl Peer {
+    pub fn new(address: String, neighbour: bool) -> Self {
+        Self {
+            address: Address::new(address.clone()),
+            alternative: None,
+            configured: address,
+            neighbour,
+            dialled: None,
+            accepted: None,
+            queue: Vec::new(),
+            backoff: Duration::ZERO,
+            not_before: Moment::default(),
+        }
+    }
+
+    /// Returns whether that is news.
+    pub fn learn_address(&mut self, text: &str) -> bool {
+        let is_known = self.address.text == text || self.alternative.iter().any(|a| a.text == text);
+        if !is_known {
+            self.address = Address::new(self.configured.clone());
+            self.alternative = Some(Address::new(text.into()));
+        }
+        !is_known
+    }
+
+    pub fn try_other_address(&mut self) {
+        if let Some(alternative) = &mut self.alternative {
+            std::mem::swap(&mut self.address, alternative);
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.dialled.is_some() || self.accepted.is_some()
+    }
+
+    pub fn dial_due(&self) -> Option<Moment> {
+        if self.is_connected() {
+            None
+        } else if self.queue.is_empty() {
+            self.neighbour.then(|| self.not_before + BACKOFF_IDLE)
+        } else {
+            Some(self.not_before)
+        }
+    }
+
+    pub fn back_off(&mut self, now: Moment) {
+        self.not_before = now + self.backoff;
+        self.backoff = (self.backoff * 2).clamp(BACKOFF_FIRST, BACKOFF_LONGEST);
+    }
+
+    pub fn reset_backoff(&mut self) {
+        self.backoff = Duration::ZERO;
+    }
+}

@@ -1,0 +1,171 @@
+//! Networks on real loopback sockets, all turned by the test's thread.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Instant;
+
+use ledgerline_model::cluster::{ClusterFile, NodeEntry, Retention};
+
+use super::*;
+use crate::{os, sleep::Sleeper};
+
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const C: NodeId = NodeId(2);
+
+struct End {
+    network: Network<String>,
+    sleeper: Sleeper,
+    arrivals: Vec<Arrival<String>>,
+}
+
+fn cluster() -> (ClusterFile, [TcpListener; 3]) {
+    let listeners = [(); 3].map(|()| listener());
+    let names = ["a", "b", "c"].map(String::from);
+    let entry = |(name, listener): (&String, _)| NodeEntry {
+        name: name.clone(),
+        peer: address(listener),
+        api: String::new(),
+    };
+    let file = ClusterFile {
+        id: "test".into(),
+        retention: Retention::default(),
+        catalog: names.clone(),
+        decision_groups: vec![names.clone()],
+        stores: Vec::new(),
+        nodes: names.iter().zip(&listeners).map(entry).collect(),
+    };
+    (file, listeners)
+}
+
+fn listener() -> TcpListener {
+    crate::listen("127.0.0.1:0").unwrap()
+}
+
+fn address(listener: &TcpListener) -> String {
+    listener.local_addr().unwrap().to_string()
+}
+
+impl End {
+    fn new(file: &ClusterFile, me: NodeId, listener: TcpListener) -> Self {
+        let (sleeper, topology) = (Sleeper::new().unwrap(), Topology::new(file.clone()).unwrap());
+        let network = Network::new(listener, topology.into(), me, sleeper.registry().unwrap());
+        Self { network: network.unwrap(), sleeper, arrivals: Vec::new() }
+    }
+
+    fn turn(&mut self) {
+        let soon = os::monotonic() + Duration::from_micros(200);
+        let clock = self.sleeper.sleep_until(soon, |event| self.network.handle_event(event));
+        let now = clock.unwrap().now;
+        self.arrivals.extend(self.network.receive(now));
+        self.network.flush(now);
+    }
+
+    fn heard_from(&self, node: NodeId) -> Vec<&str> {
+        let texts = self.arrivals.iter().filter_map(|arrival| match arrival {
+            Arrival::Message(from, text) if *from == node => Some(text.as_str()),
+            _ => None,
+        });
+        texts.collect()
+    }
+
+    fn has_refused(&self) -> bool {
+        self.network.next_warning > Moment::default()
+    }
+}
+
+fn run_until<const N: usize>(mut ends: [&mut End; N], done: impl Fn(&[&mut End; N]) -> bool) {
+    let started = Instant::now();
+    while !done(&ends) {
+        assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+        ends.iter_mut().for_each(|end| end.turn());
+    }
+}
+
+#[test]
+fn messages_of_every_size_cross_in_both_directions() {
+    let (mut file, [a, b, _]) = cluster();
+    file.nodes[1].peer = file.nodes[1].peer.replace("127.0.0.1", "localhost");
+    let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+    let texts = [0, 1, SCRATCH_BYTES - 9, 3, 20 << 20, 5].map(|length| "x".repeat(length));
+    for text in &texts {
+        a.network.send(B, text);
+        b.network.send(A, text);
+    }
+    run_until([&mut a, &mut b], |[a, b]| a.heard_from(B).len() + b.heard_from(A).len() == 12);
+    assert!(a.heard_from(B) == texts && b.heard_from(A) == texts);
+}
+
+#[test]
+fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_new_address() {
+    let (mut file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+    b.network.send(A, &"first".into());
+    run_until([&mut a, &mut b], |[a, _]| a.heard_from(B) == ["first"]);
+    b.network.send(A, &"last".into());
+    b.turn();
+    drop(b);
+    run_until([&mut a], |[a]| a.arrivals.contains(&Arrival::Gone(B)));
+    assert_eq!(a.heard_from(B), ["first", "last"]);
+
+    let moved = listener();
+    file.nodes[1].peer = address(&moved);
+    let mut b = End::new(&file, B, moved.try_clone().unwrap());
+    run_until([&mut a, &mut b], |[a, _]| a.network.peers[1].accepted.is_some());
+
+    // This time it cannot dial, so it has to be dialled.
+    drop(b);
+    file.nodes[0].peer = "127.0.0.1:1".into();
+    let mut b = End::new(&file, B, moved);
+    run_until([&mut a, &mut b], |[_, b]| b.network.peers[0].accepted.is_some());
+    a.network.send(B, &"found".into());
+    run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["found"]);
+}
+
+#[test]
+fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
+    let changes: [fn(&mut ClusterFile); 2] =
+        [|file| file.id = "other".into(), |file| file.catalog.reverse()];
+    for change in changes {
+        let (mut file, [a, b, _]) = cluster();
+        let mut a = End::new(&file, A, a);
+        change(&mut file);
+        let mut b = End::new(&file, B, b);
+        a.network.send(B, &"vote".into());
+        run_until([&mut a, &mut b], |[a, b]| a.has_refused() && b.has_refused());
+        assert!(b.heard_from(A).is_empty());
+    }
+}
+
+#[test]
+fn a_message_never_reaches_the_wrong_node_at_the_right_address() {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut c) = (End::new(&file, A, a), End::new(&file, C, b));
+    a.network.send(B, &"for b".into());
+    run_until([&mut a, &mut c], |[a, _]| a.has_refused());
+    assert!(c.heard_from(A).is_empty());
+}
+
+#[test]
+fn what_waits_for_a_peer_that_does_not_read_is_bounded() {
+    let (file, [a, _paused, _]) = cluster();
+    let (mut a, text) = (End::new(&file, A, a), "x".repeat(1 << 20));
+    for _ in 0..100 {
+        a.network.send(B, &text);
+        a.turn();
+        let unwritten: usize = a.network.connections.iter().map(|(_, c)| c.unwritten_bytes()).sum();
+        assert!(unwritten + a.network.peers[1].queue.len() < QUEUED_BYTES + 2 * text.len());
+    }
+}
+
+#[test]
+fn strangers_are_hung_up_on_whether_they_babble_or_say_nothing() {
+    let (file, [a, ..]) = cluster();
+    let mut a = End::new(&file, A, a);
+    for words in ["GET / HTTP/1.1\r\n\r\n", ""] {
+        let mut stranger = TcpStream::connect(&file.nodes[0].peer).unwrap();
+        stranger.write_all(words.as_bytes()).unwrap();
+        let hung_up = std::thread::spawn(move || stranger.read_to_end(&mut Vec::new()));
+        run_until([&mut a], |_| hung_up.is_finished());
+    }
+}

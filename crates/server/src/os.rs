@@ -1,0 +1,146 @@
+//! Clocks, and everything that differs between Linux and other systems.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use ledgerline_protocol::{Clock, Moment};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+#[cfg(target_os = "linux")]
+pub use linux::*;
+#[cfg(not(target_os = "linux"))]
+pub use portable::*;
+
+pub fn monotonic() -> Moment {
+    let time = clock_gettime(ClockId::Monotonic);
+    Moment(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
+}
+
+pub fn clock() -> Clock {
+    let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Clock { now: monotonic(), unix_ms: unix.as_millis() as u64 }
+}
+
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // macOS reports no maximum, yet refuses to go without one.
+    let current = maximum.or(Some(10_240));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::os::fd::{AsRawFd, OwnedFd};
+    use std::{fs, io, time::Duration};
+
+    use ledgerline_protocol::Moment;
+    use mio::{Interest, Registry, Token, unix::SourceFd};
+    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+    use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
+
+    /// Ends a poll with microsecond precision, where the poll's own timeout rounds up to 1 ms.
+    pub struct Alarm {
+        timer: OwnedFd,
+        set_for: Moment,
+    }
+
+    impl Alarm {
+        pub fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+            let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+            // Edge-triggered, so it never has to be read.
+            registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
+            Ok(Self { timer, set_for: Moment::default() })
+        }
+
+        /// Returns the timeout for a poll that must end by `due`. An alarm already set for
+        /// sooner is left alone: one needless turn is cheaper than a system call in every turn.
+        pub fn set(&mut self, now: Moment, due: Moment) -> io::Result<Option<Duration>> {
+            if self.set_for <= now || due < self.set_for {
+                let it_value = (due - Moment(0)).try_into().map_err(io::Error::other)?;
+                let once = Itimerspec { it_interval: Default::default(), it_value };
+                time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
+                self.set_for = due;
+            }
+            Ok(None)
+        }
+    }
+
+    pub fn boot_id() -> io::Result<Vec<u8>> {
+        fs::read("/proc/sys/kernel/random/boot_id")
+    }
+
+    /// A file system that cannot do it goes on buffering, which is as safe.
+    pub fn bypass_page_cache(file: &fs::File) -> io::Result<()> {
+        match fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT) {
+            Err(rustix::io::Errno::INVAL) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    /// Sends a range to the device and waits for it, without making it durable. An error is
+    /// reported here *instead of* by the next sync.
+    #[allow(unsafe_code)]
+    pub fn write_back(file: &fs::File, offset: u64, bytes: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+        if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, bytes as _, flags) } == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
+    }
+
+    pub fn lower_thread_priority() {
+        // On Linux this applies to the calling thread. Failing costs only latency.
+        let _ = rustix::process::setpriority_process(None, 10);
+    }
+
+    pub fn limit_unacknowledged(socket: socket2::SockRef, timeout: Duration) -> io::Result<()> {
+        socket.set_tcp_user_timeout(Some(timeout))
+    }
+}
+
+/// Correct everywhere, but without Linux's fine control over latency.
+#[cfg(not(target_os = "linux"))]
+mod portable {
+    use std::{fs, io, process::Command, time::Duration};
+
+    use ledgerline_protocol::Moment;
+    use mio::{Registry, Token};
+
+    /// A kqueue's own timeout is precise enough.
+    pub struct Alarm;
+
+    impl Alarm {
+        pub fn new(_: &Registry, _: Token) -> io::Result<Self> {
+            Ok(Self)
+        }
+
+        pub fn set(&mut self, now: Moment, due: Moment) -> io::Result<Option<Duration>> {
+            Ok(Some(due - now))
+        }
+    }
+
+    pub fn boot_id() -> io::Result<Vec<u8>> {
+        let id = Command::new("/usr/sbin/sysctl").args(["-n", "kern.bootsessionuuid"]).output()?;
+        if id.stdout.is_empty() { Err(io::Error::other("no boot id")) } else { Ok(id.stdout) }
+    }
+
+    pub fn bypass_page_cache(_: &fs::File) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn write_back(_: &fs::File, _offset: u64, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn lower_thread_priority() {}
+
+    pub fn limit_unacknowledged(_: socket2::SockRef, _: Duration) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! How the core thread sleeps: until a socket is ready, another thread rings, or a deadline.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::{io, time::Duration};
+
+use ledgerline_protocol::{Clock, Moment};
+use mio::{Events, Poll, Registry, Token, Waker, event::Event};
+
+use crate::os::{self, Alarm};
+
+/// Stands for the bell and the alarm. Every other token is the network's.
+const WAKE: Token = Token(usize::MAX);
+/// Waking this late means that the process was stalled.
+const STALL: Duration = Duration::from_millis(10);
+
+const AWAKE: u8 = 0;
+const ASLEEP: u8 = 1;
+const RUNG: u8 = 2;
+
+pub struct Sleeper {
+    poll: Poll,
+    events: Events,
+    alarm: Alarm,
+    bell: Arc<Bell>,
+}
+
+/// Makes the core thread take another turn. It costs a system call only if that thread sleeps.
+pub struct Bell {
+    state: AtomicU8,
+    waker: Waker,
+}
+
+impl Bell {
+    pub fn ring(&self) {
+        if self.state.swap(RUNG, SeqCst) == ASLEEP {
+            self.waker.wake().expect("the waker is open");
+        }
+    }
+}
+
+impl Sleeper {
+    pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), WAKE)?;
+        Ok(Self {
+            events: Events::with_capacity(4096),
+            alarm: Alarm::new(poll.registry(), WAKE)?,
+            bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
+            poll,
+        })
+    }
+
+    pub fn bell(&self) -> Arc<Bell> {
+        self.bell.clone()
+    }
+
+    pub fn registry(&self) -> io::Result<Registry> {
+        self.poll.registry().try_clone()
+    }
+
+    /// Reports the ready sockets and returns the time. It may return early.
+    pub fn sleep_until(&mut self, due: Moment, mut ready: impl FnMut(&Event)) -> io::Result<Clock> {
+        let now = os::monotonic();
+        let timeout = if due <= now || self.bell.state.swap(ASLEEP, SeqCst) == RUNG {
+            Some(Duration::ZERO)
+        } else {
+            self.alarm.set(now, due)?
+        };
+        self.poll(timeout, &mut ready)?;
+        // A swap, so that whatever was queued before a ring that this erases is visible.
+        self.bell.state.swap(AWAKE, SeqCst);
+
+        let clock = os::clock();
+        if clock.now - due > STALL {
+            // The stall may have come after the poll. The node must hear what arrived during it
+            // before it sees how much time has passed, or it would take its leader for dead.
+            self.poll(Some(Duration::ZERO), &mut ready)?;
+        }
+        Ok(clock)
+    }
+
+    fn poll(&mut self, timeout: Option<Duration>, ready: impl FnMut(&Event)) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Ok(()) => self.events.iter().filter(|event| event.token() != WAKE).for_each(ready),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn an_earlier_deadline_replaces_a_later_one_and_the_later_is_still_met() {
+        let mut sleeper = Sleeper::new().unwrap();
+        sleeper.alarm.set(os::monotonic(), os::monotonic() + HOUR).unwrap();
+        for _ in 0..20 {
+            let due = os::monotonic() + Duration::from_micros(300);
+            assert!(sleeper.sleep_until(due, |_| ()).unwrap().now < due + HOUR / 2);
+        }
+    }
+
+    /// A lost ring makes this hang.
+    #[test]
+    fn no_ring_is_lost() {
+        let mut sleeper = Sleeper::new().unwrap();
+        let (bell, (queue, queued)) = (sleeper.bell(), mpsc::channel());
+        let (ask, asked) = mpsc::channel();
+        std::thread::spawn(move || {
+            for () in asked {
+                queue.send(()).unwrap();
+                bell.ring();
+            }
+        });
+        for _ in 0..5_000 {
+            ask.send(()).unwrap();
+            while queued.try_recv().is_err() {
+                sleeper.sleep_until(os::monotonic() + HOUR, |_| ()).unwrap();
+            }
+        }
+    }
+}
