@@ -5,6 +5,7 @@
 mod check;
 pub mod codec;
 mod plan;
+pub mod probe;
 mod request;
 mod time;
 mod tuning;
