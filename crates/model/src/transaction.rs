@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Read, Timestamp, TxnId, doc, kv, ledger};
+use crate::{Invalid, Read, Timestamp, TxnId, doc, kv, ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -26,6 +26,16 @@ impl Transaction {
 pub struct Basis {
     pub snapshot: Timestamp,
     pub reads: Vec<Read>,
+}
+
+impl Basis {
+    /// From the two optional fields of a request.
+    pub fn of(snapshot: Option<Timestamp>, reads: Vec<Read>) -> Result<Option<Self>, Invalid> {
+        if snapshot.is_none() && !reads.is_empty() {
+            return Err(Invalid::new("snapshot", "is needed with `reads`"));
+        }
+        Ok(snapshot.map(|snapshot| Self { snapshot, reads }))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

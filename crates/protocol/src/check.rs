@@ -47,10 +47,10 @@ pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
 }
 
 pub fn count(field: &str, count: usize, least: usize, most: usize) -> Checked {
-    if (least..=most).contains(&count) {
-        return Ok(());
+    if count > most {
+        return Err(Invalid::too_large(field, most, "elements"));
     }
-    Err(Invalid::new(field, format!("must number from {least} to {most}, not {count}")))
+    require(count >= least, field, "must not be empty")
 }
 
 pub fn size(field: &str, bytes: usize) -> Checked {
@@ -105,10 +105,14 @@ fn doc_op(op: &doc::Op) -> Checked {
 
 fn page(after: &Option<String>, limit: u32) -> Checked {
     length("after", after.as_ref().map_or(0, String::len), limits::NAME_BYTES)?;
-    count("limit", limit as usize, 1, limits::PAGE_ITEMS as usize)
+    if (1..=limits::PAGE_ITEMS).contains(&limit) {
+        return Ok(());
+    }
+    Err(Invalid::new("limit", format!("must be from 1 to {}", limits::PAGE_ITEMS)))
 }
 
 fn json(field: &str, json: &Json) -> Checked {
+    length(field, json.as_str().len(), limits::VALUE_BYTES)?;
     json.check().map_err(|problem| Invalid::new(field, problem))
 }
 
@@ -118,10 +122,7 @@ fn name(field: &str, name: &str) -> Checked {
 }
 
 fn length(field: &str, bytes: usize, most: usize) -> Checked {
-    if bytes <= most {
-        return Ok(());
-    }
-    Err(Invalid::new(field, format!("is too large: {bytes} bytes, and the limit is {most}")))
+    if bytes <= most { Ok(()) } else { Err(Invalid::too_large(field, most, "bytes")) }
 }
 
 fn require(holds: bool, field: &str, problem: &str) -> Checked {

@@ -1,0 +1,294 @@
+//! Builders for operations and reads. Each turns into an [`Op`] or a [`Read`] with `into()`.
+//!
+//! A store's type decides which methods it has, so an operation for the wrong type, or a bound
+//! on anything but a counter, does not compile.
+
+use ledgerline_model::{
+    Action, Condition, Json, Op, Query, Read, Timestamp, doc, kv, ledger, limits,
+};
+
+/// Anything that turns into a `String`.
+pub trait Text: Into<String> {}
+impl<T: Into<String>> Text for T {}
+
+/// A key-value store, by name.
+#[derive(Clone, Debug)]
+pub struct Kv(String);
+
+impl Kv {
+    pub fn new(store: impl Text) -> Self {
+        Self(store.into())
+    }
+
+    pub fn put(&self, partition: impl Text, key: impl Text, value: impl Text) -> Change<kv::Op> {
+        self.change(partition.into(), key.into(), kv::Change::Put(value.into()))
+    }
+
+    pub fn delete(&self, partition: impl Text, key: impl Text) -> Change<kv::Op> {
+        self.change(partition.into(), key.into(), kv::Change::Delete)
+    }
+
+    /// Changes nothing: give it a condition.
+    pub fn check(&self, partition: impl Text, key: impl Text) -> Change<kv::Op> {
+        self.change(partition.into(), key.into(), kv::Change::Check)
+    }
+
+    /// A missing key counts as 0. Additions to one counter do not wait for each other.
+    pub fn add(&self, partition: impl Text, key: impl Text, delta: i64) -> Add {
+        Add { target: self.check(partition, key), delta, min: None, max: None }
+    }
+
+    pub fn get(&self, partition: impl Text, key: impl Text) -> Read {
+        let query = kv::Query::Get { partition: partition.into(), key: key.into() };
+        Read { store: self.0.clone(), query: Query::Kv(query) }
+    }
+
+    pub fn scan(&self, partition: impl Text) -> Scan<Self> {
+        Scan::new(self.clone(), partition.into())
+    }
+
+    fn change(&self, partition: String, key: String, change: kv::Change) -> Change<kv::Op> {
+        Change { store: self.0.clone(), op: kv::Op { partition, key, change, condition: None } }
+    }
+}
+
+/// A document store, by name.
+#[derive(Clone, Debug)]
+pub struct Documents(String);
+
+impl Documents {
+    pub fn new(store: impl Text) -> Self {
+        Self(store.into())
+    }
+
+    pub fn put(
+        &self,
+        partition: impl Text,
+        key: impl Text,
+        body: impl Into<Json>,
+    ) -> Change<doc::Op> {
+        self.change(partition.into(), key.into(), doc::Change::Put(body.into()))
+    }
+
+    /// Applies an RFC 7396 merge patch.
+    pub fn patch(
+        &self,
+        partition: impl Text,
+        key: impl Text,
+        patch: impl Into<Json>,
+    ) -> Change<doc::Op> {
+        self.change(partition.into(), key.into(), doc::Change::Patch(patch.into()))
+    }
+
+    pub fn delete(&self, partition: impl Text, key: impl Text) -> Change<doc::Op> {
+        self.change(partition.into(), key.into(), doc::Change::Delete)
+    }
+
+    /// Changes nothing: give it a condition.
+    pub fn check(&self, partition: impl Text, key: impl Text) -> Change<doc::Op> {
+        self.change(partition.into(), key.into(), doc::Change::Check)
+    }
+
+    pub fn get(&self, partition: impl Text, key: impl Text) -> Read {
+        let query = doc::Query::Get { partition: partition.into(), key: key.into() };
+        Read { store: self.0.clone(), query: Query::Doc(query) }
+    }
+
+    pub fn scan(&self, partition: impl Text) -> Scan<Self> {
+        Scan::new(self.clone(), partition.into())
+    }
+
+    fn change(&self, partition: String, key: String, change: doc::Change) -> Change<doc::Op> {
+        Change { store: self.0.clone(), op: doc::Op { partition, key, change, condition: None } }
+    }
+}
+
+/// A ledger, by name.
+#[derive(Clone, Debug)]
+pub struct Ledger(String);
+
+impl Ledger {
+    pub fn new(store: impl Text) -> Self {
+        Self(store.into())
+    }
+
+    pub fn open(&self, account: impl Text) -> Open {
+        Open { store: self.0.clone(), account: account.into(), overdraft: false }
+    }
+
+    pub fn transfer(&self, from: impl Text, to: impl Text, amount: i64) -> Transfer {
+        Transfer { store: self.0.clone(), from: from.into(), to: to.into(), amount, memo: None }
+    }
+
+    pub fn balance(&self, account: impl Text) -> Read {
+        let query = ledger::Query::Balance { account: account.into() };
+        Read { store: self.0.clone(), query: Query::Ledger(query) }
+    }
+
+    /// The account's history, oldest first.
+    pub fn entries(&self, account: impl Text) -> Scan<Self> {
+        Scan::new(self.clone(), account.into())
+    }
+}
+
+/// An operation on one key, which may be given a condition.
+#[derive(Clone, Debug)]
+pub struct Change<O> {
+    store: String,
+    op: O,
+}
+
+macro_rules! conditional {
+    ($op:ty, $value:ty, $action:path) => {
+        impl Change<$op> {
+            pub fn if_absent(self) -> Self {
+                self.only_if(Condition::Absent)
+            }
+
+            pub fn if_present(self) -> Self {
+                self.only_if(Condition::Present)
+            }
+
+            pub fn if_equals(self, value: impl Into<$value>) -> Self {
+                self.only_if(Condition::Equals(value.into()))
+            }
+
+            pub fn if_version(self, version: Timestamp) -> Self {
+                self.only_if(Condition::Version(version))
+            }
+
+            fn only_if(mut self, condition: Condition<$value>) -> Self {
+                self.op.condition = Some(condition);
+                self
+            }
+        }
+
+        impl From<Change<$op>> for Op {
+            fn from(Change { store, op }: Change<$op>) -> Self {
+                Self { store, action: $action(op) }
+            }
+        }
+    };
+}
+
+conditional!(kv::Op, kv::Value, Action::Kv);
+conditional!(doc::Op, Json, Action::Doc);
+
+/// An addition to a counter, which may be given bounds on its result.
+#[derive(Clone, Debug)]
+pub struct Add {
+    target: Change<kv::Op>,
+    delta: i64,
+    min: Option<i64>,
+    max: Option<i64>,
+}
+
+impl Add {
+    pub fn min(self, min: i64) -> Self {
+        Self { min: Some(min), ..self }
+    }
+
+    pub fn max(self, max: i64) -> Self {
+        Self { max: Some(max), ..self }
+    }
+}
+
+impl From<Add> for Op {
+    fn from(Add { mut target, delta, min, max }: Add) -> Self {
+        target.op.change = kv::Change::Add { delta, min, max };
+        target.into()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Open {
+    store: String,
+    account: String,
+    overdraft: bool,
+}
+
+impl Open {
+    /// Lets the balance go below zero, which is how money enters the ledger.
+    pub fn overdraft(self) -> Self {
+        Self { overdraft: true, ..self }
+    }
+}
+
+impl From<Open> for Op {
+    fn from(Open { store, account, overdraft }: Open) -> Self {
+        Self { store, action: Action::Ledger(ledger::Op::Open { account, overdraft }) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Transfer {
+    store: String,
+    from: String,
+    to: String,
+    amount: i64,
+    memo: Option<String>,
+}
+
+impl Transfer {
+    pub fn memo(self, memo: impl Text) -> Self {
+        Self { memo: Some(memo.into()), ..self }
+    }
+}
+
+impl From<Transfer> for Op {
+    fn from(Transfer { store, from, to, amount, memo }: Transfer) -> Self {
+        Self { store, action: Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) }
+    }
+}
+
+/// One page of a partition, or of an account's history, in a store of type `S`.
+#[derive(Clone, Debug)]
+pub struct Scan<S> {
+    store: S,
+    partition: String,
+    after: Option<String>,
+    limit: u32,
+    filter: Option<Json>,
+}
+
+impl<S> Scan<S> {
+    fn new(store: S, partition: String) -> Self {
+        Self { store, partition, after: None, limit: limits::PAGE_ITEMS_DEFAULT, filter: None }
+    }
+
+    /// Goes on from the `next` of an earlier page.
+    pub fn after(self, next: impl Text) -> Self {
+        Self { after: Some(next.into()), ..self }
+    }
+
+    pub fn limit(self, limit: u32) -> Self {
+        Self { limit, ..self }
+    }
+}
+
+impl Scan<Documents> {
+    /// Keeps the documents in which each top-level field of this object is equal.
+    pub fn matching(self, fields: impl Into<Json>) -> Self {
+        Self { filter: Some(fields.into()), ..self }
+    }
+}
+
+impl From<Scan<Kv>> for Read {
+    fn from(Scan { store, partition, after, limit, .. }: Scan<Kv>) -> Self {
+        Self { store: store.0, query: Query::Kv(kv::Query::Scan { partition, after, limit }) }
+    }
+}
+
+impl From<Scan<Documents>> for Read {
+    fn from(Scan { store, partition, after, limit, filter }: Scan<Documents>) -> Self {
+        let query = doc::Query::Scan { partition, after, limit, filter };
+        Self { store: store.0, query: Query::Doc(query) }
+    }
+}
+
+impl From<Scan<Ledger>> for Read {
+    fn from(Scan { store, partition: account, after, limit, .. }: Scan<Ledger>) -> Self {
+        let query = ledger::Query::Entries { account, after, limit };
+        Self { store: store.0, query: Query::Ledger(query) }
+    }
+}

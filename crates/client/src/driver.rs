@@ -1,0 +1,258 @@
+//! The one task that owns every call in flight.
+//!
+//! It sends each call to its coordinator and hands back the reply. Everything else (deadlines,
+//! resends, noticing a dead coordinator) happens in a *sweep* over all calls, a few dozen times a
+//! second while there are any.
+//!
+//! Sending a call twice is always safe, because an id has one outcome. It is not free, so a call
+//! is sent again only if its stream broke, its route changed, or it was turned away.
+
+use std::task::{Context, Poll};
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
+
+use ledgerline_model::{NodeId, Topology, limits};
+use ledgerline_proto::pb::{self, reply::Response};
+use ledgerline_proto::{self as proto, Encoded};
+use slab::Slab;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::link::Link;
+use crate::routes::{Route, Routes};
+
+/// Beyond these, a new call ends at once as if the cluster were overloaded.
+const IN_FLIGHT_CALLS: usize = 1 << PLACE_BITS;
+const IN_FLIGHT_BYTES: usize = 512 << 20;
+/// Callers wait when this many calls have yet to reach the driver.
+const QUEUED_CALLS: usize = 16_384;
+/// A tag is a serial number and then the call's place, so a late reply finds no stranger there.
+const PLACE_BITS: u32 = 18;
+
+const SWEEP: Duration = Duration::from_millis(20);
+/// A call that has waited this long hints at a change of leader, and follows one.
+const SLOW: Duration = Duration::from_millis(100);
+/// The coordinator is told to finish up to this much early, so that its answer arrives in time.
+const MARGIN: Duration = Duration::from_millis(100);
+
+/// An overloaded cluster gets one resend for this many answers that it gave, or for each sweep.
+const ANSWERS_PER_RESEND: u32 = 10;
+const RESENDS_SAVED: u32 = 1_000;
+
+pub struct Call {
+    pub request: Encoded,
+    pub route: Route,
+    pub deadline: Instant,
+    pub caller: oneshot::Sender<Ending>,
+}
+
+#[derive(Default)]
+pub struct Ending {
+    pub response: Option<Response>,
+    /// How many times the call was sent.
+    pub sends: u32,
+}
+
+struct Flight {
+    call: Call,
+    tag: u64,
+    sends: u32,
+    state: State,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Sent { link: usize, stream: u32, at: Instant },
+    Waiting { until: Instant },
+}
+
+struct Driver {
+    links: Vec<Link>,
+    routes: Routes,
+    flights: Slab<Flight>,
+    bytes: usize,
+    serial: u64,
+    /// Counted in answers.
+    resend_credit: u32,
+    /// The last sweep found a slow call.
+    worried: bool,
+    now: Instant,
+    next_sweep: Instant,
+}
+
+/// The driver runs until the sender is dropped.
+pub fn spawn(
+    topology: Arc<Topology>,
+    leaders: watch::Sender<Vec<Option<NodeId>>>,
+) -> mpsc::Sender<Call> {
+    let (sender, calls) = mpsc::channel(QUEUED_CALLS);
+    let addresses = topology.coordinators().iter().map(|&node| topology.node(node).api.clone());
+    let driver = Driver {
+        links: addresses.map(Link::new).collect(),
+        routes: Routes::new(topology, leaders),
+        flights: Slab::new(),
+        bytes: 0,
+        serial: 0,
+        resend_credit: RESENDS_SAVED * ANSWERS_PER_RESEND,
+        worried: false,
+        now: Instant::now(),
+        next_sweep: Instant::now(),
+    };
+    tokio::spawn(driver.run(calls));
+    sender
+}
+
+impl Driver {
+    async fn run(mut self, mut calls: mpsc::Receiver<Call>) {
+        let mut timer = pin!(sleep_until(self.next_sweep));
+        let mut arrived = Vec::new();
+        poll_fn(|context| {
+            self.now = Instant::now();
+            self.take_replies(context);
+            while let Poll::Ready(count) = calls.poll_recv_many(context, &mut arrived, 1_024) {
+                if count == 0 {
+                    return Poll::Ready(());
+                }
+                arrived.drain(..).for_each(|call| self.start(call));
+            }
+            if self.flights.is_empty() {
+                return Poll::Pending;
+            }
+            if self.now >= self.next_sweep {
+                self.sweep();
+                timer.as_mut().reset(self.next_sweep);
+                // A stream that the sweep opened has yet to be polled.
+                self.take_replies(context);
+            }
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn start(&mut self, call: Call) {
+        let bytes = call.request.encoded_len();
+        if self.flights.len() == IN_FLIGHT_CALLS || self.bytes + bytes > IN_FLIGHT_BYTES {
+            let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
+            let _ = call.caller.send(Ending { response: Some(overloaded), sends: 0 });
+            return;
+        }
+        self.bytes += bytes;
+        self.serial += 1;
+        let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
+        let mut flight = Flight { call, tag, sends: 0, state: State::Waiting { until: self.now } };
+        flight.send(&self.links, &self.routes, self.now);
+        self.flights.insert(flight);
+    }
+
+    fn take_replies(&mut self, context: &mut Context) {
+        for link in 0..self.links.len() {
+            while let Poll::Ready(replies) = self.links[link].poll_replies(context) {
+                self.routes.set_trusted(link, self.links[link].is_trusted());
+                replies.into_iter().flatten().for_each(|reply| self.take_reply(link, reply));
+            }
+        }
+    }
+
+    fn take_reply(&mut self, from: usize, pb::Reply { tag, response }: pb::Reply) {
+        if let Some(Response::Leaders(leaders)) = response {
+            return self.routes.set_view(from, leaders.into());
+        }
+        let place = (tag % (1 << PLACE_BITS)) as usize;
+        let Some(flight) = self.flights.get_mut(place).filter(|flight| flight.tag == tag) else {
+            return;
+        };
+        let Some(refusal @ Response::Unavailable(_)) = &response else {
+            self.earn_credit(1);
+            return self.end(place, response);
+        };
+        // If it has been sent elsewhere since, that send may yet be answered.
+        if !matches!(flight.state, State::Sent { link, .. } if link == from) {
+            return;
+        }
+        let until = self.now + back_off(flight.sends);
+        let price = if is_overload(refusal) { ANSWERS_PER_RESEND } else { 0 };
+        if until + MARGIN < flight.call.deadline && price <= self.resend_credit {
+            self.resend_credit -= price;
+            flight.state = State::Waiting { until };
+        } else {
+            self.end(place, response);
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.next_sweep = self.now + SWEEP;
+        self.earn_credit(ANSWERS_PER_RESEND);
+        for (index, link) in self.links.iter_mut().enumerate() {
+            link.sweep(self.worried);
+            self.routes.set_trusted(index, link.is_trusted());
+        }
+
+        self.worried = false;
+        let mut overdue = Vec::new();
+        for (place, flight) in &mut self.flights {
+            let due = match flight.state {
+                State::Waiting { until } => until <= self.now,
+                State::Sent { link, stream, at } => {
+                    let slow = at + SLOW <= self.now;
+                    self.worried |= slow;
+                    self.links[link].stream() != Some(stream)
+                        || slow && self.routes.target(flight.call.route) != link
+                }
+            };
+            if flight.call.deadline <= self.now || due && flight.call.caller.is_closed() {
+                overdue.push(place);
+            } else if due {
+                flight.send(&self.links, &self.routes, self.now);
+            }
+        }
+        overdue.into_iter().for_each(|place| self.end(place, None));
+        // A sweep costs as much as the slab is long, so a burst must not leave it long.
+        if self.flights.capacity() > 1_024.max(8 * self.flights.len()) {
+            self.flights.shrink_to_fit();
+        }
+    }
+
+    fn earn_credit(&mut self, answers: u32) {
+        self.resend_credit = (self.resend_credit + answers).min(RESENDS_SAVED * ANSWERS_PER_RESEND);
+    }
+
+    fn end(&mut self, place: usize, response: Option<Response>) {
+        let Flight { call, sends, .. } = self.flights.remove(place);
+        self.bytes -= call.request.encoded_len();
+        // The caller may have lost interest.
+        let _ = call.caller.send(Ending { response, sends });
+    }
+}
+
+impl Flight {
+    fn send(&mut self, links: &[Link], routes: &Routes, now: Instant) {
+        let left = self.call.deadline - now;
+        let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
+        let call = proto::Call {
+            tag: self.tag,
+            timeout_ms: (timeout.as_millis() as u32).max(1),
+            request: Some(self.call.request.clone()),
+        };
+        let link = routes.target(self.call.route);
+        self.state = match links[link].send(call) {
+            Some(stream) => {
+                self.sends += 1;
+                State::Sent { link, stream, at: now }
+            }
+            None => State::Waiting { until: now },
+        };
+    }
+}
+
+pub fn is_overload(response: &Response) -> bool {
+    *response == Response::Unavailable(pb::Unavailable::Overloaded.into())
+}
+
+/// 10 to 20 ms after the first try, doubling up to about a second. Random, so that calls that
+/// were turned away together do not come back together.
+pub fn back_off(tries: u32) -> Duration {
+    let least_us = 5_000 << tries.min(7);
+    Duration::from_micros(fastrand::u64(least_us..2 * least_us))
+}

@@ -1,0 +1,98 @@
+//! Transactions that read before they decide what to write.
+//!
+//! The servers keep nothing for one. Its reads share a snapshot, and its commit carries them as
+//! conditions, so dropping it costs nothing and holds up nobody.
+
+use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction, TxnId};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Client, Error, Rejection, Verdict, driver::back_off};
+
+pub struct Interactive {
+    client: Client,
+    basis: Option<Basis>,
+    ops: Vec<Op>,
+    doomed: bool,
+}
+
+impl Client {
+    pub fn interactive(&self) -> Interactive {
+        Interactive { client: self.clone(), basis: None, ops: Vec::new(), doomed: false }
+    }
+
+    /// Runs `body` and commits what it pushed. After a conflict or another passing abort it runs
+    /// `body` again, until the timeout has passed. Returns the last verdict and that run's value.
+    ///
+    /// ```no_run
+    /// # use ledgerline_client::{Client, Error, Ledger, model::Answer};
+    /// # async fn sweep(client: Client) -> Result<(), Error> {
+    /// let payments = Ledger::new("payments");
+    /// let (verdict, moved) = client.transact(async |txn| {
+    ///     let answers = txn.read(vec![payments.balance("till")]).await?;
+    ///     let [Answer::Balance(Some(amount @ 1..))] = answers[..] else { return Ok(0) };
+    ///     txn.push(payments.transfer("till", "bank", amount));
+    ///     Ok::<_, Error>(amount)
+    /// }).await?;
+    /// # Ok(()) }
+    /// ```
+    pub async fn transact<T, E: From<Error>>(
+        &self,
+        mut body: impl AsyncFnMut(&mut Interactive) -> Result<T, E>,
+    ) -> Result<(Verdict, T), E> {
+        let (deadline, mut tries) = (Instant::now() + self.timeout, 0);
+        loop {
+            let mut transaction = self.interactive();
+            let value = body(&mut transaction).await?;
+            let mut verdict = transaction.commit().await.map_err(Error::from)?;
+            // The body may run again only once this run is sure never to commit.
+            if let Verdict::Unknown(id) = verdict {
+                verdict = self.resolve(id).await.map_or(verdict, Verdict::from);
+            }
+            let again_at = Instant::now() + back_off(tries);
+            match verdict {
+                Verdict::Aborted { reason, .. } if reason.is_transient() && again_at < deadline => {
+                    sleep_until(again_at).await;
+                    tries += 1;
+                }
+                _ => return Ok((verdict, value)),
+            }
+        }
+    }
+}
+
+impl Interactive {
+    /// The first read takes the snapshot. Reads do not see this transaction's own operations.
+    pub async fn read(&mut self, reads: Vec<Read>) -> Result<Vec<Answer>, Error> {
+        let response = match &self.basis {
+            None => self.client.read(reads.clone()).await?,
+            Some(basis) => self.client.read_at(basis.snapshot, reads.clone()).await?,
+        };
+        let empty = Basis { snapshot: response.snapshot, reads: Vec::new() };
+        self.basis.get_or_insert(empty).reads.extend(reads);
+        self.doomed |= response.stale;
+        Ok(response.results)
+    }
+
+    /// Adds an operation. Nothing is sent until the commit.
+    pub fn push(&mut self, op: impl Into<Op>) {
+        self.ops.push(op.into());
+    }
+
+    /// A read has shown that something changed after the snapshot, so no write can commit.
+    pub fn is_doomed(&self) -> bool {
+        self.doomed
+    }
+
+    /// Aborted with [`Reason::Conflict`] if any read would now answer differently.
+    /// A transaction that only read takes its place at its snapshot, and sends nothing.
+    pub async fn commit(self) -> Result<Verdict, Rejection> {
+        match self.basis {
+            Some(basis) if self.ops.is_empty() => Ok(Verdict::Committed(basis.snapshot)),
+            _ if self.doomed => Ok(Verdict::Aborted { reason: Reason::Conflict, op: None }),
+            basis => {
+                let transaction = Transaction { id: TxnId::generate(), ops: self.ops, basis };
+                self.client.commit(transaction).await
+            }
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! The Rust client.
+//!
+//! ```no_run
+//! use ledgerline_client::{Client, Documents, Kv, Ledger, Verdict};
+//!
+//! # async fn checkout() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&["127.0.0.1:7400"]).await?;
+//! let (seats, payments) = (Kv::new("seats"), Ledger::new("payments"));
+//! let (orders, order) = (Documents::new("orders"), serde_json::json!({"seats": ["A12"]}));
+//! let checkout = vec![
+//!     seats.put("gala/A", "12", "order-1").if_absent().into(),
+//!     payments.transfer("buyer-7", "gala", 4500).into(),
+//!     orders.put("buyer-7", "order-1", order).if_absent().into(),
+//! ];
+//! match client.commit(checkout).await? {
+//!     Verdict::Committed(at) => println!("bought at {at}"),
+//!     Verdict::Aborted { reason, .. } => println!("refused: {reason}"),
+//!     Verdict::Unknown(id) => println!("in the end: {:?}", client.resolve(id).await?),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! A call is encoded by its caller and handed to one task, the `driver`, which owns every call in
+//! flight and one stream to each coordinator. A call has no task, timer or lock of its own.
+
+mod admin;
+mod builders;
+mod dial;
+mod driver;
+mod interactive;
+mod link;
+mod routes;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use ledgerline_model::{
+    GroupId, Invalid, NodeId, Op, Outcome, Read, ReadRequest, ReadResponse, Reason, Rejection,
+    Timestamp, Topology, Transaction, TxnId, cluster::ClusterFile, limits,
+};
+use ledgerline_proto as proto;
+use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
+use prost::Message;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+pub use admin::NodeClient;
+pub use builders::{Add, Change, Documents, Kv, Ledger, Open, Scan, Text, Transfer};
+use driver::{Call, Ending};
+pub use interactive::Interactive;
+pub use ledgerline_model as model;
+use routes::Route;
+
+/// What became of a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use = "the transaction may not have committed"]
+pub enum Verdict {
+    /// Final.
+    Committed(Timestamp),
+    /// Final. `op` is the index of the operation to blame, if one is.
+    Aborted { reason: Reason, op: Option<u16> },
+    /// It may have committed, or may yet. Commit it again under this id, or
+    /// [`resolve`](Client::resolve) the id.
+    Unknown(TxnId),
+}
+
+impl From<Outcome> for Verdict {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Committed(timestamp) => Self::Committed(timestamp),
+            Outcome::Aborted { reason, op } => Self::Aborted { reason, op },
+        }
+    }
+}
+
+/// Why a call other than a commit has no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Asking again would not help.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// Asking again may help.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+}
+
+/// A transaction, ready to be sent. Keep one to send it again without encoding it again.
+#[derive(Clone, Debug)]
+pub struct Encoded {
+    id: TxnId,
+    bytes: Bytes,
+}
+
+impl Encoded {
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+}
+
+impl From<Transaction> for Encoded {
+    fn from(transaction: Transaction) -> Self {
+        let id = transaction.id;
+        Self { id, bytes: pb::CommitRequest::from(transaction).encode_to_vec().into() }
+    }
+}
+
+impl From<&Transaction> for Encoded {
+    fn from(transaction: &Transaction) -> Self {
+        transaction.clone().into()
+    }
+}
+
+/// Under a new id.
+impl From<Vec<Op>> for Encoded {
+    fn from(ops: Vec<Op>) -> Self {
+        Transaction::new(ops).into()
+    }
+}
+
+impl From<&Encoded> for Encoded {
+    fn from(encoded: &Encoded) -> Self {
+        encoded.clone()
+    }
+}
+
+/// Cheap to clone. Clones share their connections, and their calls are batched together.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    timeout: Duration,
+    via: Option<NodeId>,
+}
+
+struct Shared {
+    topology: Arc<Topology>,
+    calls: mpsc::Sender<Call>,
+    leaders: watch::Receiver<Vec<Option<NodeId>>>,
+}
+
+impl Client {
+    /// Connects when it is first used. Must be called within a Tokio runtime.
+    pub fn new(topology: Arc<Topology>) -> Self {
+        let (leaders_sender, leaders) = watch::channel(vec![None; topology.groups().len()]);
+        let calls = driver::spawn(topology.clone(), leaders_sender);
+        let shared = Arc::new(Shared { topology, calls, leaders });
+        Self { shared, timeout: limits::TIMEOUT_DEFAULT, via: None }
+    }
+
+    /// Learns the cluster from the first of these nodes (`host:port` or a URL) to answer.
+    pub async fn connect(seeds: &[impl AsRef<str>]) -> Result<Self, Error> {
+        let describe = |seed| async move {
+            let mut node = LedgerlineClient::new(dial::connect(seed).await?);
+            let cluster = node.describe(pb::Empty {}).await.map_err(Error::unavailable)?;
+            let file = ClusterFile::parse(&cluster.into_inner().file);
+            file.and_then(Topology::new).map_err(Error::unavailable)
+        };
+        let tries = seeds.iter().map(AsRef::as_ref).map(describe).collect();
+        Ok(Self::new(Arc::new(dial::first_answer(tries, limits::TIMEOUT_DEFAULT).await?)))
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.shared.topology
+    }
+
+    /// A clone whose calls each take at most this long, resends included. The default is 5 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// A clone that sends everything through one coordinator, whoever leads.
+    pub fn via(&self, coordinator: NodeId) -> Self {
+        assert!(self.topology().is_coordinator(coordinator), "only coordinators take calls");
+        Self { via: Some(coordinator), ..self.clone() }
+    }
+
+    /// As most coordinators last said. They are asked only while this client is in use.
+    pub fn leader_of(&self, group: GroupId) -> Option<NodeId> {
+        self.shared.leaders.borrow()[usize::from(group.0)]
+    }
+
+    /// Sends the transaction, and sends it again under the same id until it has an outcome or
+    /// the timeout has passed. An overloaded cluster may make it [`Verdict::Unknown`] sooner.
+    ///
+    /// An error means that this call changed nothing.
+    pub async fn commit(&self, transaction: impl Into<Encoded>) -> Result<Verdict, Rejection> {
+        let Encoded { id, bytes } = transaction.into();
+        check_size("ops", &bytes)?;
+        let ending = self.call(proto::Encoded::Commit(bytes), self.route_of(id)).await;
+        verdict(id, ending)
+    }
+
+    /// Reads as of one instant, which is after every commit acknowledged so far.
+    pub async fn read(&self, reads: Vec<Read>) -> Result<ReadResponse, Error> {
+        self.send_read(ReadRequest { snapshot: None, reads }).await
+    }
+
+    /// Reads as of an earlier read's snapshot, or a commit's timestamp.
+    pub async fn read_at(&self, at: Timestamp, reads: Vec<Read>) -> Result<ReadResponse, Error> {
+        self.send_read(ReadRequest { snapshot: Some(at), reads }).await
+    }
+
+    /// Changes nothing. `None` if the id is in flight or was never seen.
+    pub async fn lookup(&self, id: TxnId) -> Result<Option<Outcome>, Error> {
+        self.ask_about(id, proto::Encoded::Lookup).await
+    }
+
+    /// The id's final outcome. If it had none, it is cancelled and can never commit.
+    pub async fn resolve(&self, id: TxnId) -> Result<Outcome, Error> {
+        self.ask_about(id, proto::Encoded::Resolve).await?.ok_or_else(|| failure(None))
+    }
+
+    async fn send_read(&self, request: ReadRequest) -> Result<ReadResponse, Error> {
+        let bytes = pb::ReadRequest::from(request).encode_to_vec();
+        check_size("reads", &bytes)?;
+        // Any coordinator would do, but the streams to leaders are busy already and batch best.
+        let groups = self.topology().decision_groups();
+        let route = Route::Leader(groups[fastrand::usize(..groups.len())].id);
+        match self.call(proto::Encoded::Read(bytes.into()), route).await.response {
+            Some(Response::Read(response)) => response.try_into().map_err(Error::unavailable),
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn ask_about(
+        &self,
+        id: TxnId,
+        question: fn(Bytes) -> proto::Encoded,
+    ) -> Result<Option<Outcome>, Error> {
+        let bytes = pb::IdRequest { id: id.to_bytes().into(), timeout_ms: 0 }.encode_to_vec();
+        match self.call(question(bytes.into()), self.route_of(id)).await.response {
+            Some(Response::Outcome(outcome)) => outcome.decided().map_err(Error::unavailable),
+            other => Err(failure(other)),
+        }
+    }
+
+    fn route_of(&self, id: TxnId) -> Route {
+        Route::Leader(self.topology().decision_group_of(id))
+    }
+
+    async fn call(&self, request: proto::Encoded, route: Route) -> Ending {
+        let route = self.via.map_or(route, Route::Via);
+        let (caller, ending) = oneshot::channel();
+        let call = Call { request, route, deadline: Instant::now() + self.timeout, caller };
+        // The driver is gone only if its runtime is. Then the call is dropped, and has no response.
+        let _ = self.shared.calls.send(call).await;
+        ending.await.unwrap_or_default()
+    }
+}
+
+/// A larger message would break the stream that other calls share.
+fn check_size(field: &str, bytes: &[u8]) -> Result<(), Rejection> {
+    if bytes.len() > limits::REQUEST_BYTES {
+        return Err(Invalid::too_large(field, limits::REQUEST_BYTES, "bytes").into());
+    }
+    Ok(())
+}
+
+fn verdict(id: TxnId, Ending { response, sends }: Ending) -> Result<Verdict, Rejection> {
+    let outcome = match response {
+        Some(Response::Outcome(outcome)) => outcome.decided().ok().flatten(),
+        // A rejection speaks only of the send that it answers: another may have committed before
+        // the id or the snapshot expired. But if other content has the id, none of them can.
+        Some(Response::Rejected(rejection)) => match Rejection::from(rejection) {
+            rejection if sends == 1 || rejection == Rejection::IdReused => return Err(rejection),
+            _ => None,
+        },
+        _ => None,
+    };
+    Ok(outcome.map_or(Verdict::Unknown(id), Verdict::from))
+}
+
+fn failure(response: Option<Response>) -> Error {
+    match response {
+        Some(Response::Rejected(rejection)) => Error::Rejected(rejection.into()),
+        Some(response) if driver::is_overload(&response) => {
+            Error::unavailable("too many requests are in flight")
+        }
+        _ => Error::unavailable("no answer came before the timeout"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rejection_is_an_error_only_if_no_send_can_have_committed() {
+        let id = TxnId::generate();
+        let after = |sends, rejection: Rejection| {
+            verdict(id, Ending { response: Some(Response::Rejected(rejection.into())), sends })
+        };
+        let from_the_future = Invalid::new("id", "is dated too far ahead").into();
+        for rejection in [Rejection::IdExpired, Rejection::SnapshotExpired, from_the_future] {
+            assert_eq!(after(1, rejection.clone()), Err(rejection.clone()));
+            assert_eq!(after(2, rejection), Ok(Verdict::Unknown(id)));
+        }
+        assert_eq!(after(2, Rejection::IdReused), Err(Rejection::IdReused));
+    }
+}

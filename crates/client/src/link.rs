@@ -1,0 +1,153 @@
+//! The stream to one coordinator, and whether that coordinator seems to be alive.
+//!
+//! Silence is counted in the driver's sweeps rather than in time, so a client that was itself
+//! paused or starved does not blame the coordinators.
+
+use std::task::{Context, Poll, ready};
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
+use ledgerline_proto::{BATCH_BYTES, Call, Encoded};
+use prost::Message;
+use tokio::sync::mpsc;
+
+use crate::{Error, dial};
+
+/// Calls that may wait for room in the socket.
+const QUEUED_CALLS: usize = 65_536;
+/// No call has this tag.
+const PROBE_TAG: u64 = 0;
+const PROBE_TIMEOUT_MS: u32 = 1_000;
+
+/// Sweeps between probes, and between tries at connecting.
+const PROBE_SWEEPS: u32 = 10;
+const WORRIED_PROBE_SWEEPS: u32 = 2;
+/// After this many sweeps without a sign of life, calls go elsewhere.
+const DISTRUST_SWEEPS: u32 = 15;
+/// After this many the connection is replaced: its far end may be gone without a word.
+const CLOSE_SWEEPS: u32 = 150;
+
+pub struct Link {
+    address: String,
+    stream: Option<Stream>,
+    /// Counts the streams opened, so that a call knows whether its own is still there.
+    opened: u32,
+    trusted: bool,
+    sweeps_since_probe: u32,
+    /// `None` unless a probe is waiting for a sign of life.
+    silent_sweeps: Option<u32>,
+}
+
+struct Stream {
+    calls: mpsc::Sender<Call>,
+    replies: BoxStream<'static, Result<pb::Replies, Error>>,
+}
+
+impl Link {
+    pub fn new(address: String) -> Self {
+        let sweeps_since_probe = PROBE_SWEEPS;
+        Self {
+            address,
+            stream: None,
+            opened: 0,
+            trusted: true,
+            sweeps_since_probe,
+            silent_sweeps: None,
+        }
+    }
+
+    /// Names the open stream, if there is one.
+    pub fn stream(&self) -> Option<u32> {
+        self.stream.as_ref().map(|_| self.opened)
+    }
+
+    /// It has not broken or fallen silent since it last spoke.
+    pub fn is_trusted(&self) -> bool {
+        self.trusted
+    }
+
+    /// Returns the stream that took the call, unless there is none or it is full.
+    pub fn send(&self, call: Call) -> Option<u32> {
+        self.stream.as_ref()?.calls.try_send(call).ok().map(|()| self.opened)
+    }
+
+    /// Connects, asks who leads, and notices silence. A `worried` driver asks more often.
+    pub fn sweep(&mut self, worried: bool) {
+        self.sweeps_since_probe += 1;
+        let hurry = worried && self.stream.is_some();
+        let between_probes = if hurry { WORRIED_PROBE_SWEEPS } else { PROBE_SWEEPS };
+        match &mut self.silent_sweeps {
+            Some(CLOSE_SWEEPS) => self.close(),
+            Some(sweeps) => {
+                *sweeps += 1;
+                self.trusted &= *sweeps < DISTRUST_SWEEPS;
+            }
+            None if self.sweeps_since_probe >= between_probes => self.probe(),
+            None => {}
+        }
+    }
+
+    /// `None` when the stream has just broken.
+    pub fn poll_replies(&mut self, context: &mut Context) -> Poll<Option<Vec<pb::Reply>>> {
+        let Some(stream) = &mut self.stream else { return Poll::Pending };
+        let Some(Ok(pb::Replies { replies })) = ready!(stream.replies.poll_next_unpin(context))
+        else {
+            self.close();
+            return Poll::Ready(None);
+        };
+        // The API's threads can turn calls away even while the node's own thread is stuck.
+        let is_from_the_node = |reply: &pb::Reply| {
+            !matches!(reply.response, Some(Response::Unavailable(_) | Response::Rejected(_)))
+        };
+        if replies.iter().any(is_from_the_node) {
+            (self.trusted, self.silent_sweeps) = (true, None);
+        }
+        Poll::Ready(Some(replies))
+    }
+
+    fn probe(&mut self) {
+        if self.stream.is_none() {
+            self.stream = Some(Stream::open(self.address.clone()));
+            self.opened = self.opened.wrapping_add(1);
+        }
+        let request = Some(Encoded::Leaders(pb::Empty {}));
+        self.send(Call { tag: PROBE_TAG, timeout_ms: PROBE_TIMEOUT_MS, request });
+        (self.sweeps_since_probe, self.silent_sweeps) = (0, Some(0));
+    }
+
+    fn close(&mut self) {
+        (self.stream, self.trusted, self.silent_sweeps) = (None, false, None);
+    }
+}
+
+impl Stream {
+    /// Takes calls at once. It connects as its replies are polled.
+    fn open(address: String) -> Self {
+        let (calls, mut queue) = mpsc::channel(QUEUED_CALLS);
+        let batches = stream::poll_fn(move |context| poll_batch(&mut queue, context));
+        let connect = async move {
+            let node = LedgerlineClient::new(dial::connect(&address).await?);
+            let replies = node.max_decoding_message_size(usize::MAX).stream(batches).await;
+            let replies = replies.map_err(Error::unavailable)?.into_inner();
+            Ok::<_, Error>(replies.map_err(Error::unavailable))
+        };
+        Self { calls, replies: stream::once(connect).try_flatten().boxed() }
+    }
+}
+
+/// Whatever is queued when the connection can take more. Batches grow with load, without a timer.
+fn poll_batch(queue: &mut mpsc::Receiver<Call>, context: &mut Context) -> Poll<Option<pb::Calls>> {
+    queue.poll_recv(context).map(|first| {
+        let mut bytes = first.as_ref()?.encoded_len();
+        let mut calls = Vec::with_capacity(1 + queue.len().min(1_024));
+        calls.extend(first);
+        while bytes < BATCH_BYTES
+            && let Ok(call) = queue.try_recv()
+        {
+            bytes += call.encoded_len();
+            calls.push(call);
+        }
+        Some(pb::Calls { calls })
+    })
+}

@@ -1,0 +1,96 @@
+//! How requests end, and who leads.
+
+use ledgerline_model::{Invalid, NodeId, Outcome, Reason, Rejection, Timestamp};
+
+use crate::pb::{self, outcome, rejection};
+use crate::required;
+
+impl From<Reason> for pb::Reason {
+    fn from(reason: Reason) -> Self {
+        match reason {
+            Reason::ConditionFailed => Self::ConditionFailed,
+            Reason::InsufficientFunds => Self::InsufficientFunds,
+            Reason::OutOfBounds => Self::OutOfBounds,
+            Reason::UnknownAccount => Self::UnknownAccount,
+            Reason::WrongType => Self::WrongType,
+            Reason::Conflict => Self::Conflict,
+            Reason::Busy => Self::Busy,
+            Reason::Unavailable => Self::Unavailable,
+            Reason::Cancelled => Self::Cancelled,
+        }
+    }
+}
+
+impl From<Outcome> for pb::Outcome {
+    fn from(outcome: Outcome) -> Self {
+        let kind = match outcome {
+            Outcome::Committed(timestamp) => outcome::Kind::Committed(timestamp.0),
+            Outcome::Aborted { reason, op } => outcome::Kind::Aborted(pb::Aborted {
+                reason: pb::Reason::from(reason).into(),
+                op: op.map(u32::from),
+            }),
+        };
+        Self { id: Vec::new(), kind: Some(kind) }
+    }
+}
+
+impl pb::Outcome {
+    pub fn unknown(detail: impl ToString) -> Self {
+        Self { id: Vec::new(), kind: Some(outcome::Kind::Unknown(detail.to_string())) }
+    }
+
+    /// `None` if the outcome is unknown.
+    pub fn decided(self) -> Result<Option<Outcome>, Invalid> {
+        Ok(match required("outcome", self.kind)? {
+            outcome::Kind::Committed(timestamp) => Some(Outcome::Committed(Timestamp(timestamp))),
+            outcome::Kind::Aborted(aborted) => {
+                let reason = Reason::ALL.into_iter().find(|&r| aborted.reason() == r.into());
+                let op = aborted.op.and_then(|op| op.try_into().ok());
+                Some(Outcome::Aborted { reason: required("reason", reason)?, op })
+            }
+            outcome::Kind::Unknown(_) => None,
+        })
+    }
+}
+
+impl From<Rejection> for pb::Rejection {
+    fn from(rejection: Rejection) -> Self {
+        let (field, message) = (rejection.field().to_owned(), rejection.to_string());
+        let kind = match rejection {
+            Rejection::Invalid(Invalid { too_large: false, .. }) => rejection::Kind::Invalid,
+            Rejection::Invalid(_) => rejection::Kind::TooLarge,
+            Rejection::IdReused => rejection::Kind::IdReused,
+            Rejection::IdExpired => rejection::Kind::IdExpired,
+            Rejection::SnapshotExpired => rejection::Kind::SnapshotExpired,
+        };
+        let problem = message[field.len() + ": ".len()..].to_owned();
+        Self { kind: kind.into(), field, problem }
+    }
+}
+
+impl From<pb::Rejection> for Rejection {
+    fn from(rejection: pb::Rejection) -> Self {
+        match rejection.kind() {
+            rejection::Kind::IdReused => Self::IdReused,
+            rejection::Kind::IdExpired => Self::IdExpired,
+            rejection::Kind::SnapshotExpired => Self::SnapshotExpired,
+            kind => Self::Invalid(Invalid {
+                field: rejection.field,
+                problem: rejection.problem,
+                too_large: kind == rejection::Kind::TooLarge,
+            }),
+        }
+    }
+}
+
+impl From<Vec<Option<NodeId>>> for pb::Leaders {
+    fn from(leaders: Vec<Option<NodeId>>) -> Self {
+        Self { nodes: leaders.iter().map(|node| node.map_or(-1, |node| node.0.into())).collect() }
+    }
+}
+
+impl From<pb::Leaders> for Vec<Option<NodeId>> {
+    fn from(leaders: pb::Leaders) -> Self {
+        leaders.nodes.into_iter().map(|node| node.try_into().ok().map(NodeId)).collect()
+    }
+}

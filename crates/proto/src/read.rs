@@ -1,0 +1,199 @@
+//! Reads and their answers.
+
+use ledgerline_model::{
+    Answer, Invalid, Json, Page, Query, Read, ReadRequest, ReadResponse, Timestamp, TxnId,
+    Versioned, doc, kv, ledger, limits,
+};
+
+use crate::pb::{self, answer, read};
+use crate::{convert_all, required, try_all};
+
+impl From<ReadRequest> for pb::ReadRequest {
+    fn from(ReadRequest { snapshot, reads }: ReadRequest) -> Self {
+        Self { snapshot: snapshot.map(|at| at.0), reads: convert_all(reads), timeout_ms: 0 }
+    }
+}
+
+impl TryFrom<pb::ReadRequest> for ReadRequest {
+    type Error = Invalid;
+
+    fn try_from(pb::ReadRequest { snapshot, reads, .. }: pb::ReadRequest) -> Result<Self, Invalid> {
+        Ok(Self { snapshot: snapshot.map(Timestamp), reads: try_all("reads", reads)? })
+    }
+}
+
+impl From<Read> for pb::Read {
+    fn from(Read { store, query }: Read) -> Self {
+        let query = match query {
+            Query::Kv(kv::Query::Get { partition, key }) => {
+                read::Query::KvGet(pb::Get { partition, key })
+            }
+            Query::Kv(kv::Query::Scan { partition, after, limit }) => {
+                read::Query::KvScan(pb::Scan { partition, after, limit: Some(limit) })
+            }
+            Query::Doc(doc::Query::Get { partition, key }) => {
+                read::Query::DocGet(pb::Get { partition, key })
+            }
+            Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
+                let r#where = filter.map(|filter| filter.0);
+                read::Query::DocScan(pb::DocScan { partition, after, limit: Some(limit), r#where })
+            }
+            Query::Ledger(ledger::Query::Balance { account }) => read::Query::Balance(account),
+            Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
+                read::Query::Entries(pb::Entries { account, after, limit: Some(limit) })
+            }
+        };
+        Self { store, query: Some(query) }
+    }
+}
+
+impl TryFrom<pb::Read> for Read {
+    type Error = Invalid;
+
+    fn try_from(pb::Read { store, query }: pb::Read) -> Result<Self, Invalid> {
+        let or_default = |limit: Option<u32>| limit.unwrap_or(limits::PAGE_ITEMS_DEFAULT);
+        let query = match required("op", query)? {
+            read::Query::KvGet(pb::Get { partition, key }) => {
+                Query::Kv(kv::Query::Get { partition, key })
+            }
+            read::Query::KvScan(pb::Scan { partition, after, limit }) => {
+                Query::Kv(kv::Query::Scan { partition, after, limit: or_default(limit) })
+            }
+            read::Query::DocGet(pb::Get { partition, key }) => {
+                Query::Doc(doc::Query::Get { partition, key })
+            }
+            read::Query::DocScan(pb::DocScan { partition, after, limit, r#where }) => {
+                let (limit, filter) = (or_default(limit), r#where.map(Json));
+                Query::Doc(doc::Query::Scan { partition, after, limit, filter })
+            }
+            read::Query::Balance(account) => Query::Ledger(ledger::Query::Balance { account }),
+            read::Query::Entries(pb::Entries { account, after, limit }) => {
+                Query::Ledger(ledger::Query::Entries { account, after, limit: or_default(limit) })
+            }
+        };
+        Ok(Self { store, query })
+    }
+}
+
+impl From<ReadResponse> for pb::ReadResponse {
+    fn from(ReadResponse { snapshot, results, stale }: ReadResponse) -> Self {
+        Self { snapshot: snapshot.0, results: convert_all(results), stale }
+    }
+}
+
+impl TryFrom<pb::ReadResponse> for ReadResponse {
+    type Error = Invalid;
+
+    fn try_from(response: pb::ReadResponse) -> Result<Self, Invalid> {
+        let results = try_all("results", response.results)?;
+        Ok(Self { snapshot: Timestamp(response.snapshot), results, stale: response.stale })
+    }
+}
+
+impl From<Answer> for pb::Answer {
+    fn from(answer: Answer) -> Self {
+        let kind = match answer {
+            Answer::Value(found) => answer::Kind::KvGet(found.into()),
+            Answer::Document(found) => answer::Kind::DocGet(found.into()),
+            Answer::Values(page) => answer::Kind::KvScan(page.into()),
+            Answer::Documents(page) => answer::Kind::DocScan(page.into()),
+            Answer::Balance(balance) => answer::Kind::Balance(pb::Balance { balance }),
+            Answer::Entries(Page { items, next }) => {
+                answer::Kind::Entries(pb::EntryPage { items: convert_all(items), next })
+            }
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<pb::Answer> for Answer {
+    type Error = Invalid;
+
+    fn try_from(answer: pb::Answer) -> Result<Self, Invalid> {
+        Ok(match required("kind", answer.kind)? {
+            answer::Kind::KvGet(item) => Self::Value(found(item)?),
+            answer::Kind::DocGet(item) => Self::Document(found(item)?),
+            answer::Kind::KvScan(page) => Self::Values(page_of(page.items, page.next)?),
+            answer::Kind::DocScan(page) => Self::Documents(page_of(page.items, page.next)?),
+            answer::Kind::Balance(pb::Balance { balance }) => Self::Balance(balance),
+            answer::Kind::Entries(page) => Self::Entries(page_of(page.items, page.next)?),
+        })
+    }
+}
+
+impl<V: Into<pb::Value>> From<Option<Versioned<V>>> for pb::Item {
+    fn from(found: Option<Versioned<V>>) -> Self {
+        found.map(|found| item(String::new(), found.value, found.version)).unwrap_or_default()
+    }
+}
+
+impl<T: Into<pb::Item>> From<Page<T>> for pb::ItemPage {
+    fn from(Page { items, next }: Page<T>) -> Self {
+        Self { items: items.into_iter().map(Into::into).collect(), next }
+    }
+}
+
+impl From<kv::Item> for pb::Item {
+    fn from(kv::Item { key, value, version }: kv::Item) -> Self {
+        item(key, value, version)
+    }
+}
+
+impl TryFrom<pb::Item> for kv::Item {
+    type Error = Invalid;
+
+    fn try_from(pb::Item { key, value, version }: pb::Item) -> Result<Self, Invalid> {
+        Ok(Self { key, value: required("value", value)?.try_into()?, version: Timestamp(version) })
+    }
+}
+
+impl From<doc::Item> for pb::Item {
+    fn from(doc::Item { key, body, version }: doc::Item) -> Self {
+        item(key, body, version)
+    }
+}
+
+impl TryFrom<pb::Item> for doc::Item {
+    type Error = Invalid;
+
+    fn try_from(pb::Item { key, value, version }: pb::Item) -> Result<Self, Invalid> {
+        Ok(Self { key, body: required("value", value)?.try_into()?, version: Timestamp(version) })
+    }
+}
+
+impl From<ledger::Entry> for pb::Entry {
+    fn from(entry: ledger::Entry) -> Self {
+        let ledger::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        let transaction = transaction.to_bytes().into();
+        Self { transaction, timestamp: timestamp.0, amount, counterparty, memo }
+    }
+}
+
+impl TryFrom<pb::Entry> for ledger::Entry {
+    type Error = Invalid;
+
+    fn try_from(entry: pb::Entry) -> Result<Self, Invalid> {
+        let pb::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        let transaction = TxnId::from_bytes(&transaction)?;
+        Ok(Self { transaction, timestamp: Timestamp(timestamp), amount, counterparty, memo })
+    }
+}
+
+fn item(key: String, value: impl Into<pb::Value>, version: Timestamp) -> pb::Item {
+    pb::Item { key, value: Some(value.into()), version: version.0 }
+}
+
+fn found<V>(item: pb::Item) -> Result<Option<Versioned<V>>, Invalid>
+where
+    V: TryFrom<pb::Value, Error = Invalid>,
+{
+    let value = item.value.map(V::try_from).transpose()?;
+    Ok(value.map(|value| Versioned { value, version: Timestamp(item.version) }))
+}
+
+fn page_of<A, B>(items: Vec<A>, next: Option<String>) -> Result<Page<B>, Invalid>
+where
+    B: TryFrom<A, Error = Invalid>,
+{
+    Ok(Page { items: try_all("items", items)?, next })
+}

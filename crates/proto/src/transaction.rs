@@ -1,0 +1,190 @@
+//! Transactions, operations and conditions.
+
+use ledgerline_model::{
+    Action, Basis, Condition, Invalid, Json, Op, Timestamp, Transaction, TxnId, doc, kv, ledger,
+};
+
+use crate::pb::{self, Empty, condition, doc_op, kv_op, op, value};
+use crate::{convert_all, required, try_all};
+
+impl From<Transaction> for pb::CommitRequest {
+    fn from(Transaction { id, ops, basis }: Transaction) -> Self {
+        Self {
+            id: id.to_bytes().into(),
+            ops: convert_all(ops),
+            snapshot: basis.as_ref().map(|basis| basis.snapshot.0),
+            reads: basis.map(|basis| convert_all(basis.reads)).unwrap_or_default(),
+            timeout_ms: 0,
+        }
+    }
+}
+
+impl TryFrom<pb::CommitRequest> for Transaction {
+    type Error = Invalid;
+
+    fn try_from(request: pb::CommitRequest) -> Result<Self, Invalid> {
+        let reads = try_all("reads", request.reads)?;
+        Ok(Self {
+            id: TxnId::from_bytes(&request.id)?,
+            ops: try_all("ops", request.ops)?,
+            basis: Basis::of(request.snapshot.map(Timestamp), reads)?,
+        })
+    }
+}
+
+impl From<Op> for pb::Op {
+    fn from(Op { store, action }: Op) -> Self {
+        let action = match action {
+            Action::Kv(op) => op::Action::Kv(op.into()),
+            Action::Doc(op) => op::Action::Doc(op.into()),
+            Action::Ledger(ledger::Op::Open { account, overdraft }) => {
+                op::Action::Open(pb::LedgerOpen { account, overdraft })
+            }
+            Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
+                op::Action::Transfer(pb::LedgerTransfer { from, to, amount, memo })
+            }
+        };
+        Self { store, action: Some(action) }
+    }
+}
+
+impl TryFrom<pb::Op> for Op {
+    type Error = Invalid;
+
+    fn try_from(pb::Op { store, action }: pb::Op) -> Result<Self, Invalid> {
+        let action = match required("op", action)? {
+            op::Action::Kv(op) => Action::Kv(op.try_into()?),
+            op::Action::Doc(op) => Action::Doc(op.try_into()?),
+            op::Action::Open(pb::LedgerOpen { account, overdraft }) => {
+                Action::Ledger(ledger::Op::Open { account, overdraft })
+            }
+            op::Action::Transfer(pb::LedgerTransfer { from, to, amount, memo }) => {
+                Action::Ledger(ledger::Op::Transfer { from, to, amount, memo })
+            }
+        };
+        Ok(Self { store, action })
+    }
+}
+
+impl From<kv::Op> for pb::KvOp {
+    fn from(kv::Op { partition, key, change, condition }: kv::Op) -> Self {
+        let change = match change {
+            kv::Change::Put(value) => kv_op::Change::Put(value),
+            kv::Change::Delete => kv_op::Change::Delete(Empty {}),
+            kv::Change::Check => kv_op::Change::Check(Empty {}),
+            kv::Change::Add { delta, min, max } => {
+                kv_op::Change::Add(pb::KvAdd { delta, min, max })
+            }
+        };
+        Self { partition, key, change: Some(change), condition: condition.map(Into::into) }
+    }
+}
+
+impl TryFrom<pb::KvOp> for kv::Op {
+    type Error = Invalid;
+
+    fn try_from(pb::KvOp { partition, key, change, condition }: pb::KvOp) -> Result<Self, Invalid> {
+        let change = match required("op", change)? {
+            kv_op::Change::Put(value) => kv::Change::Put(value),
+            kv_op::Change::Delete(_) => kv::Change::Delete,
+            kv_op::Change::Check(_) => kv::Change::Check,
+            kv_op::Change::Add(pb::KvAdd { delta, min, max }) => {
+                kv::Change::Add { delta, min, max }
+            }
+        };
+        let condition = condition.map(TryInto::try_into).transpose()?;
+        Ok(Self { partition, key, change, condition })
+    }
+}
+
+impl From<doc::Op> for pb::DocOp {
+    fn from(doc::Op { partition, key, change, condition }: doc::Op) -> Self {
+        let change = match change {
+            doc::Change::Put(body) => doc_op::Change::Put(body.0),
+            doc::Change::Patch(body) => doc_op::Change::Patch(body.0),
+            doc::Change::Delete => doc_op::Change::Delete(Empty {}),
+            doc::Change::Check => doc_op::Change::Check(Empty {}),
+        };
+        Self { partition, key, change: Some(change), condition: condition.map(Into::into) }
+    }
+}
+
+impl TryFrom<pb::DocOp> for doc::Op {
+    type Error = Invalid;
+
+    fn try_from(op: pb::DocOp) -> Result<Self, Invalid> {
+        let change = match required("op", op.change)? {
+            doc_op::Change::Put(body) => doc::Change::Put(Json(body)),
+            doc_op::Change::Patch(body) => doc::Change::Patch(Json(body)),
+            doc_op::Change::Delete(_) => doc::Change::Delete,
+            doc_op::Change::Check(_) => doc::Change::Check,
+        };
+        let condition = op.condition.map(TryInto::try_into).transpose()?;
+        Ok(Self { partition: op.partition, key: op.key, change, condition })
+    }
+}
+
+impl<V: Into<pb::Value>> From<Condition<V>> for pb::Condition {
+    fn from(condition: Condition<V>) -> Self {
+        let kind = match condition {
+            Condition::Absent => condition::Kind::Absent(Empty {}),
+            Condition::Present => condition::Kind::Present(Empty {}),
+            Condition::Equals(value) => condition::Kind::Equals(value.into()),
+            Condition::Version(version) => condition::Kind::Version(version.0),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl<V: TryFrom<pb::Value, Error = Invalid>> TryFrom<pb::Condition> for Condition<V> {
+    type Error = Invalid;
+
+    fn try_from(condition: pb::Condition) -> Result<Self, Invalid> {
+        Ok(match required("if", condition.kind)? {
+            condition::Kind::Absent(_) => Self::Absent,
+            condition::Kind::Present(_) => Self::Present,
+            condition::Kind::Equals(value) => Self::Equals(
+                V::try_from(value).map_err(|bad| Invalid::new("if.equals", bad.problem))?,
+            ),
+            condition::Kind::Version(version) => Self::Version(Timestamp(version)),
+        })
+    }
+}
+
+impl From<kv::Value> for pb::Value {
+    fn from(value: kv::Value) -> Self {
+        let kind = match value {
+            kv::Value::Text(text) => value::Kind::Text(text),
+            kv::Value::Counter(count) => value::Kind::Counter(count),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<pb::Value> for kv::Value {
+    type Error = Invalid;
+
+    fn try_from(value: pb::Value) -> Result<Self, Invalid> {
+        Ok(match required("value", value.kind)? {
+            value::Kind::Text(text) => Self::Text(text),
+            value::Kind::Counter(count) => Self::Counter(count),
+        })
+    }
+}
+
+impl From<Json> for pb::Value {
+    fn from(json: Json) -> Self {
+        Self { kind: Some(value::Kind::Text(json.0)) }
+    }
+}
+
+impl TryFrom<pb::Value> for Json {
+    type Error = Invalid;
+
+    fn try_from(value: pb::Value) -> Result<Self, Invalid> {
+        match value.kind {
+            Some(value::Kind::Text(text)) => Ok(Self(text)),
+            _ => Err(Invalid::new("value", "must be a document, as JSON text")),
+        }
+    }
+}
