@@ -2,8 +2,10 @@
 
 use std::{fs, path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result};
-use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use ledgerline_client::Client;
+use ledgerline_model::{NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
@@ -23,4 +25,19 @@ impl ClusterArg {
 
 pub fn node_named(topology: &Topology, name: &str) -> Result<NodeId> {
     topology.node_named(name).with_context(|| format!("the cluster file has no node `{name}`"))
+}
+
+/// Asks every node for itself, so that the answer depends on no leader and no majority.
+pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
+    let topology = client.topology();
+    let ask = async |node| {
+        let status = client.node(node).status().await?;
+        let groups = status.replicas.iter().map(|replica| replica.group);
+        ensure!(
+            status.node == node && groups.eq(topology.groups_of(node).map(|group| group.id)),
+            "another node listens there; is this the right cluster file?"
+        );
+        Ok(status)
+    };
+    join_all(topology.nodes().map(ask)).await
 }

@@ -1,9 +1,12 @@
 //! The `ledgerline` command. Each subcommand is a module with its `Args` and its `run`.
 
+mod bootstrap;
 mod cluster;
 mod dev;
 mod init;
 mod node;
+mod status;
+mod vouch;
 
 use std::process::ExitCode;
 
@@ -19,6 +22,9 @@ enum Command {
     Dev(dev::Args),
     Init(init::Args),
     Node(node::Args),
+    Bootstrap(bootstrap::Args),
+    Status(status::Args),
+    Vouch(vouch::Args),
 }
 
 fn main() -> ExitCode {
@@ -26,6 +32,9 @@ fn main() -> ExitCode {
         Command::Dev(args) => dev::run(args),
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(args),
+        Command::Bootstrap(args) => bootstrap::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Vouch(args) => vouch::run(args),
     };
     result.map_or_else(
         |error| {

@@ -49,7 +49,7 @@ impl LocalCluster {
         let unformed = cluster.dir.join("unformed");
         if unformed.exists() {
             cluster.wait_for("/healthz")?;
-            cluster.run(&["bootstrap"])?;
+            cluster.run(&["bootstrap", "--if-new"])?;
             fs::remove_file(unformed)?;
         }
         cluster.wait_ready()?;

@@ -1,0 +1,126 @@
+//! `ledgerline bootstrap`: forms a new cluster's groups, once.
+//!
+//! An empty disk may be new or may have lost everything, and forming a lost group anew would sell
+//! its seats again. So this must never mistake a loss for a bootstrap that was cut short.
+//!
+//! A group forms when all three replicas have been told that they are new. Two of *every* group
+//! are told before the third of *any*. Once anything has formed, a group that is still to form
+//! therefore has two told replicas, and a group that lost its disks has none.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::try_join_all;
+use ledgerline_client::Client;
+use ledgerline_model::status::{ReplicaStatus, Standing};
+use ledgerline_model::{Group, Term};
+
+use crate::cluster::{ClusterArg, survey};
+
+/// Form a new cluster's groups. Every node must be running. Safe to repeat if it was cut short
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Succeed, doing nothing, if the cluster has been formed already
+    #[arg(long)]
+    if_new: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Disk {
+    Empty,
+    Told,
+    Used,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Plan {
+    /// The groups, by index, that are still to form.
+    Form(Vec<usize>),
+    Formed,
+    Lost(usize),
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let topology = args.cluster.load()?;
+    crate::block_on(async {
+        let client = Client::new(topology.clone()).with_timeout(Duration::from_secs(30));
+        let groups = topology.groups();
+        let unformed: Vec<_> = match plan(&disks(&client).await?) {
+            Plan::Form(indexes) => indexes.into_iter().map(|index| &groups[index]).collect(),
+            Plan::Formed if args.if_new => return Ok(()),
+            Plan::Formed => bail!("this cluster has already been formed"),
+            Plan::Lost(index) => bail!(
+                "this cluster has already been formed, and {} has lost its disks. Restore one of \
+                 them; `ledgerline status` says more",
+                groups[index].name
+            ),
+        };
+        for seat in 0..3 {
+            try_join_all(unformed.iter().map(|group| tell(&client, group, seat))).await?;
+        }
+        println!("Formed {} groups.", unformed.len());
+        Ok(())
+    })
+}
+
+/// By group, then by seat.
+async fn disks(client: &Client) -> Result<Vec<[Disk; 3]>> {
+    let topology = client.topology();
+    let mut disks = vec![[Disk::Used; 3]; topology.groups().len()];
+    for (node, status) in topology.nodes().zip(survey(client).await) {
+        let entry = topology.node(node);
+        let status = status.with_context(|| format!("{} at {}", entry.name, entry.api))?;
+        for replica in &status.replicas {
+            let seat = topology.group(replica.group).members.iter().position(|&m| m == node);
+            disks[usize::from(replica.group.0)][seat.expect("surveyed")] = disk_of(replica);
+        }
+    }
+    Ok(disks)
+}
+
+fn disk_of(replica: &ReplicaStatus) -> Disk {
+    match (&replica.standing, replica.term, replica.last_index) {
+        (Standing::Suspect { lost: true, .. }, Term(0), 0) => Disk::Empty,
+        (Standing::Suspect { lost: false, .. }, Term(0), 0) => Disk::Told,
+        _ => Disk::Used,
+    }
+}
+
+fn plan(groups: &[[Disk; 3]]) -> Plan {
+    let has_formed = |disks: &[Disk; 3]| disks.contains(&Disk::Used) || *disks == [Disk::Told; 3];
+    let unformed: Vec<_> = (0..groups.len()).filter(|&i| !has_formed(&groups[i])).collect();
+    let lost = unformed.iter().find(|&&index| groups[index][..2] != [Disk::Told; 2]);
+    match lost {
+        Some(&index) if unformed.len() < groups.len() => Plan::Lost(index),
+        _ if unformed.is_empty() => Plan::Formed,
+        _ => Plan::Form(unformed),
+    }
+}
+
+async fn tell(client: &Client, group: &Group, seat: usize) -> Result<()> {
+    let node = group.members[seat];
+    let name = &client.topology().node(node).name;
+    client.node(node).bootstrap(group.id).await.with_context(|| format!("telling {name}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Disk::{Empty, Told, Used};
+    use super::*;
+
+    #[test]
+    fn a_run_that_was_cut_short_is_finished() {
+        assert_eq!(plan(&[[Empty; 3], [Empty; 3]]), Plan::Form(vec![0, 1]));
+        assert_eq!(plan(&[[Told, Told, Empty], [Told, Empty, Empty]]), Plan::Form(vec![0, 1]));
+        assert_eq!(plan(&[[Used; 3], [Told, Told, Empty]]), Plan::Form(vec![1]));
+    }
+
+    #[test]
+    fn a_group_that_lost_its_disks_is_never_formed_again() {
+        assert_eq!(plan(&[[Used; 3], [Empty; 3]]), Plan::Lost(1));
+        assert_eq!(plan(&[[Empty; 3], [Empty, Empty, Used]]), Plan::Lost(0));
+        assert_eq!(plan(&[[Used; 3], [Empty, Empty, Used]]), Plan::Formed);
+    }
+}

@@ -1,0 +1,155 @@
+//! `ledgerline status`: who leads, who lags, and what each waiting group is waiting for.
+
+use std::{io::Write, time::Duration};
+
+use anyhow::{Result, bail};
+use ledgerline_client::Client;
+use ledgerline_model::overview::{ClusterStatus, GroupStatus};
+use ledgerline_model::status::{ReplicaStatus, Standing};
+use ledgerline_model::{Group, NodeId, Topology};
+
+use crate::cluster::{ClusterArg, survey};
+
+/// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print everything that each node reports, for scripts
+    #[arg(long)]
+    json: bool,
+    /// How long to wait for a node that does not answer
+    #[arg(long, default_value_t = 1000)]
+    timeout_ms: u64,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let topology = args.cluster.load()?;
+    let timeout = Duration::from_millis(args.timeout_ms);
+    let mut answers = crate::block_on(async {
+        Ok(survey(&Client::new(topology.clone()).with_timeout(timeout)).await)
+    })?;
+    if answers.iter().all(Result::is_err) {
+        let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
+        bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
+    }
+    let status = ClusterStatus::new(&topology, answers.into_iter().map(Result::ok).collect());
+    let view = View { topology: &topology, status: &status };
+    let text = if args.json { view.json()? } else { view.table() };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+struct View<'a> {
+    topology: &'a Topology,
+    status: &'a ClusterStatus,
+}
+
+impl View<'_> {
+    fn json(&self) -> Result<String> {
+        let mut json = serde_json::to_value(self.status)?;
+        for (index, (group, status)) in self.groups().enumerate() {
+            let standings =
+                group.members.map(|node| self.replica(group, node).map(|r| &r.standing));
+            json["groups"][index]["standings"] = serde_json::to_value(standings)?;
+            json["groups"][index]["waiting"] = self.why_waiting(group, status).into();
+        }
+        Ok(serde_json::to_string_pretty(&json)?)
+    }
+
+    fn table(&self) -> String {
+        let mut rows =
+            vec![["GROUP", "LEADER", "TERM", "LAG", "IN DOUBT", "REPLICAS"].map(String::from)];
+        rows.extend(self.groups().map(|(group, status)| {
+            let troubles: Vec<_> =
+                group.members.iter().flat_map(|&m| self.trouble(group, m)).collect();
+            [
+                status.name.clone(),
+                status.leader.clone().unwrap_or("-".into()),
+                status.term.to_string(),
+                status.lag.to_string(),
+                status.in_doubt.to_string(),
+                if troubles.is_empty() { "all sound".into() } else { troubles.join("; ") },
+            ]
+        }));
+        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+        let widths = [0, 1, 2, 3, 4].map(width);
+        let mut lines = Vec::new();
+        for [cells @ .., last] in &rows {
+            let cells = cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+            lines.push(cells.collect::<String>() + last);
+        }
+
+        let ClusterStatus { nodes, in_doubt, .. } = self.status;
+        let up = nodes.iter().filter(|node| node.status.is_some()).count();
+        lines.push(format!("\n{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
+        for (group, status) in self.groups() {
+            let why = self.why_waiting(group, status);
+            lines.extend(why.map(|why| format!("{} waits: {why}", group.name)));
+        }
+        lines.join("\n")
+    }
+
+    fn trouble(&self, group: &Group, node: NodeId) -> Option<String> {
+        let what = match self.replica(group, node).map(|replica| &replica.standing) {
+            Some(Standing::Sound) => return None,
+            None => "does not answer".into(),
+            Some(Standing::Suspect { lost: true, .. }) => "has an empty or incomplete disk".into(),
+            Some(Standing::Suspect { lost: false, .. }) => "has a disk that may be old".into(),
+            Some(Standing::CatchingUp { floor_index }) => {
+                format!("is catching up to {floor_index}")
+            }
+        };
+        Some(format!("{} {what}", self.name(node)))
+    }
+
+    /// Why a group has no leader, and what an operator can do about it.
+    fn why_waiting(&self, group: &Group, status: &GroupStatus) -> Option<String> {
+        if status.leader.is_some() {
+            return None;
+        }
+        let those = |wanted: fn(Option<&Standing>) -> bool| {
+            let is_wanted = |node: &NodeId| wanted(self.replica(group, *node).map(|r| &r.standing));
+            group
+                .members
+                .into_iter()
+                .filter(is_wanted)
+                .map(|node| self.name(node))
+                .collect::<Vec<_>>()
+        };
+        let down = those(|standing| standing.is_none());
+        let lost = those(|standing| matches!(standing, Some(Standing::Suspect { lost: true, .. })));
+        let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
+        let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
+        Some(match (&down[..], &lost[..], &suspect[..]) {
+            (_, [_, ..], _) if is_new => {
+                "it has not been formed. Start every node, then run `ledgerline bootstrap`.".into()
+            }
+            ([_, _, ..], ..) => {
+                format!("it has no majority. Start or reconnect {}.", down.join(" or "))
+            }
+            (_, [_, _, _], _) => "every replica has lost its disk. Restore one of them.".into(),
+            (_, [first, second], _) => format!(
+                "{first} and {second} have both lost data, perhaps the only copies of some \
+                 commits. Restore a disk, or accept that risk with `ledgerline vouch --name {first}`."
+            ),
+            ([down], _, [suspect, ..]) => format!(
+                "{suspect} cannot tell whether its disk is current until {down} answers. Start \
+                 {down}, or risk losing commits with `ledgerline vouch --name {suspect}`."
+            ),
+            _ => "its replicas are electing a leader, or cannot reach each other.".into(),
+        })
+    }
+
+    fn groups(&self) -> impl Iterator<Item = (&Group, &GroupStatus)> {
+        self.topology.groups().iter().zip(&self.status.groups)
+    }
+
+    fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaStatus> {
+        let replicas = &self.status.nodes[usize::from(node.0)].status.as_ref()?.replicas;
+        replicas.iter().find(|replica| replica.group == group.id)
+    }
+
+    fn name(&self, node: NodeId) -> &str {
+        &self.topology.node(node).name
+    }
+}

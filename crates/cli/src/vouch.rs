@@ -1,0 +1,59 @@
+//! `ledgerline vouch`: an operator's word where no replica can know the truth.
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_client::Client;
+use ledgerline_model::status::Standing;
+
+use crate::cluster::{ClusterArg, node_named};
+
+/// Let a node's waiting replicas go on without hearing from the others. This can lose commits
+///
+/// Use it only when `status` says that a group waits, and the disk or node that it waits for
+/// cannot be brought back. Commits that only those had are then lost, in this group alone.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The node to vouch for
+    #[arg(long)]
+    name: String,
+    /// Only its replica of this group [default: every one that waits]
+    #[arg(long)]
+    group: Option<String>,
+    /// Also release a replica that knows of log entries which it does not have yet
+    #[arg(long)]
+    even_if_behind: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Args { cluster, name, group: only, even_if_behind } = args;
+    let topology = cluster.load()?;
+    let id = node_named(&topology, &name)?;
+    if let Some(only) = &only {
+        ensure!(topology.groups_of(id).any(|g| g.name == *only), "{name} has no replica of {only}");
+    }
+    crate::block_on(async {
+        let node = Client::new(topology.clone()).node(id);
+        let status = node.status().await.with_context(|| format!("asking {name}"))?;
+        ensure!(status.node == id, "another node listens at {name}'s address");
+        let (mut vouched, mut behind) = (false, false);
+        for replica in status.replicas {
+            let group = &topology.group(replica.group).name;
+            match replica.standing {
+                _ if only.as_ref().is_some_and(|only| only != group) => {}
+                Standing::Sound => {}
+                Standing::CatchingUp { .. } if !even_if_behind => behind = true,
+                Standing::CatchingUp { .. } | Standing::Suspect { .. } => {
+                    node.vouch(replica.group).await?;
+                    println!("Vouched for {name}'s replica of {group}.");
+                    vouched = true;
+                }
+            }
+        }
+        match (vouched, behind) {
+            (true, _) => Ok(()),
+            (false, true) => bail!("{name} is catching up. If it never can, add --even-if-behind"),
+            (false, false) => bail!("{name} is not waiting for anything"),
+        }
+    })
+}

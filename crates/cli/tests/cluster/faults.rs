@@ -1,0 +1,229 @@
+//! Processes die and disks forget, mostly under load. Each test ends with an audit.
+
+use std::time::{Duration, Instant};
+use std::{fs, path::Path, process::Command};
+
+use ledgerline_client::Verdict;
+use ledgerline_model::status::LockState;
+use ledgerline_model::{NodeId, Transaction};
+use tokio::task::JoinSet;
+
+use crate::harness::*;
+use crate::sales::{self, Load, Record};
+
+/// The catalog has three coordinators of its own, so it outlives the one decision group.
+const SEPARATE_CATALOG: &str = "groups=1,coordinators=6";
+
+/// Every shard has voted for 20 checkouts, and their coordinator cannot replicate a decision
+/// because its followers are paused. Then it is killed, and `revive` brings the followers back.
+/// Returns how many of the checkouts committed.
+async fn kill_between_vote_and_decision(revive: fn(&Cluster, NodeId)) -> usize {
+    let cluster = Cluster::start(SEPARATE_CATALOG).await;
+    sales::open_shop(&cluster).await;
+    let [leader, followers @ ..] = cluster.roles(cluster.group("decision-0")).await;
+    let through_leader = cluster.client.via(leader);
+    let onlooker = cluster.client.via(cluster.group("catalog").members[0]);
+    through_leader.read(sales::traces(0).into()).await.unwrap();
+    cluster.until_nothing_is_held().await;
+
+    followers.iter().for_each(|&node| cluster.pause(node));
+    let (mut commits, mut records) = (JoinSet::new(), Vec::new());
+    for sale in 0..20 {
+        let (client, transaction) =
+            (through_leader.clone(), Transaction::new(sales::checkout(sale)));
+        records.push(Record {
+            sale,
+            id: transaction.id,
+            verdict: Verdict::Unknown(transaction.id),
+        });
+        commits.spawn(async move { client.commit(transaction).await });
+    }
+    until("every vote", async || {
+        let locks = onlooker.locks(1000).await.unwrap().locks;
+        let has_voted = |state| matches!(state, LockState::Voted | LockState::InDoubt);
+        locks.iter().filter(|lock| has_voted(lock.holder.state)).count() == 3 * records.len()
+    })
+    .await;
+    assert!(commits.try_join_next().is_none(), "a client was answered without a majority");
+    cluster.kill(leader);
+    commits.shutdown().await;
+
+    followers.iter().for_each(|&node| revive(&cluster, node));
+    let revived = Instant::now();
+    // Nobody asks about the ids until then: the shards must free themselves.
+    cluster.until_nothing_is_held().await;
+    let bought = sales::audit(&cluster, &records).await;
+    assert!(revived.elapsed() < PROMISED, "it took {:?}", revived.elapsed());
+    bought
+}
+
+/// The followers find the decisions in their sockets, if the leader got as far as sending them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_killed_before_its_decisions_are_replicated_leaves_nothing_locked() {
+    kill_between_vote_and_decision(|cluster, node| cluster.resume(node)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_whose_decisions_die_with_it_leaves_nothing_locked() {
+    let bought = kill_between_vote_and_decision(|cluster, node| {
+        cluster.kill(node);
+        cluster.start_node(node).unwrap();
+    });
+    assert_eq!(bought.await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killing_every_process_loses_no_acknowledged_commit() {
+    let cluster = Cluster::small().await;
+    let load = Load::start(&cluster).await;
+    for _ in 0..3 {
+        cluster.restart_all().unwrap();
+        load.sell(500).await;
+    }
+    load.finish(&cluster).await;
+}
+
+/// Spoils the disk of each kind of group's leader in turn. Once that replica is back, another is
+/// killed, so the group can only go on if it really has caught up.
+async fn catches_up_after(spoil: fn(data: &Path, older_copy: &Path)) {
+    let cluster = Cluster::small().await;
+    let load = Load::start(&cluster).await;
+    for group in ["seats-0", "payments-0", "decision-0"].map(|name| cluster.group(name)) {
+        let [victim, other, _] = cluster.roles(group).await;
+        let (data, copy) = (cluster.data_dir(victim), cluster.dir().join(&group.name));
+        cluster.kill(victim);
+        assert!(Command::new("cp").arg("-R").args([&data, &copy]).status().unwrap().success());
+        cluster.start_node(victim).unwrap();
+        cluster.wait_ready().unwrap();
+        load.sell(500).await;
+
+        cluster.kill(victim);
+        spoil(&data, &copy);
+        load.sell(200).await;
+        cluster.start_node(victim).unwrap();
+        cluster.wait_ready().unwrap();
+
+        cluster.kill(other);
+        load.sell(500).await;
+        cluster.start_node(other).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    load.finish(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_replica_catches_up() {
+    catches_up_after(|data, _| fs::remove_dir_all(data).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolled_back_replica_catches_up() {
+    catches_up_after(|data, older_copy| {
+        fs::remove_dir_all(data).unwrap();
+        fs::rename(older_copy, data).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_with_damaged_files_rebuilds_itself() {
+    catches_up_after(|data, _| {
+        let replicas = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+        for file in replicas.flat_map(|replica| fs::read_dir(replica).unwrap()) {
+            let path = file.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().skip(3 * 4096 + 20).step_by(5 * 4096).for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replaced_machine_is_found_at_its_new_address() {
+    let cluster = Cluster::small().await;
+    let load = Load::start(&cluster).await;
+    for group in ["seats-0", "decision-0"].map(|name| cluster.group(name)) {
+        let [moved, other, _] = cluster.roles(group).await;
+        let file = cluster.file_with_moved(moved).unwrap();
+        let path = cluster.dir().join(format!("{}.toml", group.name));
+        fs::write(&path, file.to_toml()).unwrap();
+        cluster.kill(moved);
+        fs::remove_dir_all(cluster.data_dir(moved)).unwrap();
+        // Only its own file has the new peer address. The test still finds its API at the old one.
+        let old_api = &cluster.topology().node(moved).api;
+        cluster.start_node_with(moved, &path, &["--listen-api", old_api]).unwrap();
+        cluster.until_sound(group, moved).await;
+
+        cluster.kill(other);
+        load.sell(500).await;
+        cluster.start_node(other).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    load.finish(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_with_one_replica_down_and_another_restarted_serves() {
+    let cluster = Cluster::small().await;
+    let load = Load::start(&cluster).await;
+    for group in ["orders-0", "catalog"].map(|name| cluster.group(name)) {
+        let [down, restarted, _] = cluster.roles(group).await;
+        cluster.kill(down);
+        load.sell(200).await;
+        cluster.kill(restarted);
+        cluster.start_node(restarted).unwrap();
+        let since = Instant::now();
+        let probe = orders().put("probe", &group.name, serde_json::json!({}));
+        cluster.commit(vec![probe.into()]).await;
+        assert!(since.elapsed() < PROMISED, "it took {:?}", since.elapsed());
+        load.sell(200).await;
+        cluster.start_node(down).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    load.finish(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_restart_fails_no_checkout() {
+    let cluster = Cluster::small().await;
+    let load = Load::start(&cluster).await;
+    for node in cluster.topology().nodes() {
+        cluster.stop(node);
+        assert!(cluster.log_tail(node).ends_with("stopped"), "{}", cluster.log_tail(node));
+        load.sell(100).await;
+        cluster.start_node(node).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    for record in load.finish(&cluster).await {
+        committed(record.verdict);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_wiped_replicas_wait_until_an_operator_vouches() {
+    let cluster = Cluster::small().await;
+    let records = Load::start(&cluster).await.finish(&cluster).await;
+    let group = cluster.group("seats-0");
+    let [wiped @ .., _] = group.members;
+    for node in wiped {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+    }
+    cluster.start_all().unwrap();
+
+    let advice = format!("ledgerline vouch --name {}", cluster.name(wiped[0]));
+    until("status to say why", async || {
+        let status = cluster.run(&["status"]).unwrap();
+        status.contains("have both lost data") && status.contains(&advice)
+    })
+    .await;
+    let hasty = cluster.client.with_timeout(Duration::from_secs(3));
+    assert!(hasty.read(sales::traces(0).into()).await.is_err(), "the group guessed");
+    assert!(cluster.run(&["bootstrap"]).is_err());
+
+    cluster.run(&["vouch", "--name", cluster.name(wiped[0])]).unwrap();
+    cluster.wait_ready().unwrap();
+    sales::audit(&cluster, &records).await;
+    cluster.assert_replicas_equal().await;
+}

@@ -1,0 +1,8 @@
+//! The promises, on clusters of real processes, through the public client and commands.
+
+mod anomalies;
+mod commands;
+mod faults;
+mod harness;
+mod on_sale;
+mod sales;
