@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::{future::poll_fn, mem, time::Duration};
+use std::{collections::VecDeque, future::poll_fn, mem, time::Duration};
 
 use ledgerline_protocol::{Request, RequestId, Response, Unavailable};
 use slab::Slab;
@@ -75,11 +75,11 @@ impl NodeHandle {
 
     /// One request on its own.
     pub async fn call(&self, request: Request, timeout: Duration) -> Response {
-        let (mailbox, mut responses) = (Mailbox::default(), Vec::new());
+        let (mailbox, mut responses) = (Mailbox::default(), VecDeque::new());
         self.submit(&mailbox, [Letter { tag: 0, request, timeout }]);
         let arrival = poll_fn(|context| mailbox.poll_take(context, &mut responses));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
-            Ok(()) => responses.remove(0).1,
+            Ok(()) => responses.pop_front().expect("it has arrived").1,
             Err(_) => Response::Unavailable(Unavailable::TimedOut),
         }
     }
@@ -151,14 +151,14 @@ struct Mail {
 }
 
 impl Mailbox {
-    /// Moves whatever has arrived to `empty`.
-    pub fn poll_take(&self, context: &Context, empty: &mut Vec<(u64, Response)>) -> Poll<()> {
+    /// Moves whatever has arrived to the end of `taken`.
+    pub fn poll_take(&self, context: &Context, taken: &mut VecDeque<(u64, Response)>) -> Poll<()> {
         let mut mail = lock(&self.0);
         if mail.responses.is_empty() {
             mail.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        mem::swap(&mut mail.responses, empty);
+        taken.extend(mail.responses.drain(..));
         Poll::Ready(())
     }
 
@@ -201,7 +201,7 @@ mod tests {
         let (node_waker, reader_waker) = (Waker::from(node.clone()), Waker::from(reader.clone()));
         let (handle, mut inbox) = channel(move || node_waker.wake_by_ref());
         let (mailbox, context) = (Mailbox::default(), Context::from_waker(&reader_waker));
-        let mut responses = Vec::new();
+        let mut responses = VecDeque::new();
 
         handle.submit(&mailbox, letters(3, Request::Registry));
         handle.submit(&mailbox, letters(2, Request::Registry));
@@ -220,11 +220,14 @@ mod tests {
     #[test]
     fn a_full_queue_sheds_work_but_still_takes_questions_about_health() {
         let (handle, mut inbox) = channel(|| ());
-        let (mailbox, mut shed) = (Mailbox::default(), Vec::new());
+        let (mailbox, mut shed) = (Mailbox::default(), VecDeque::new());
         handle.submit(&mailbox, letters(QUEUED_REQUESTS + 1, Request::Registry));
         handle.submit(&mailbox, letters(1, Request::Leaders));
         assert!(mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut shed).is_ready());
-        assert!(matches!(shed[..], [(_, Response::Unavailable(Unavailable::Overloaded))]));
+        assert!(matches!(
+            Vec::from(shed)[..],
+            [(_, Response::Unavailable(Unavailable::Overloaded))]
+        ));
         assert_eq!(inbox.drain().count(), QUEUED_REQUESTS + 1);
     }
 }

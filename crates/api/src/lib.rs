@@ -1,21 +1,96 @@
 //! A node's public face: HTTP/JSON and gRPC on one port.
+//!
+//! Each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
+//! it by shard, still on the API's threads, and the `channel` carries the plan to the node's own
+//! thread and the response back. Nothing here keeps state or decides anything.
 
+mod caller;
 mod channel;
+mod grpc;
+mod http;
+#[cfg(test)]
+mod tests;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
-use ledgerline_model::{NodeId, Topology};
-use tokio::net::TcpListener;
+use axum::{Router, middleware};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::{server::conn::auto, service::TowerToHyperService};
+use ledgerline_model::{NodeId, Topology, status::NodeStatus};
+use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
+use ledgerline_protocol::{Admin, Request, Response};
+use tokio::{net::TcpListener, task::JoinSet};
 
 pub use channel::{Inbox, NodeHandle, channel};
 
-/// Serves until the future is dropped.
+/// How long a node has to report on itself before it counts as silent.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const CONNECTIONS: usize = 16_384;
+/// Out of file descriptors, accepting again at once would only spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Serves until the future is dropped, which closes every connection.
 pub async fn serve(
     listener: TcpListener,
-    _topology: Arc<Topology>,
-    _me: NodeId,
-    _node: NodeHandle,
+    topology: Arc<Topology>,
+    me: NodeId,
+    node: NodeHandle,
 ) -> io::Result<()> {
-    let healthz = axum::routing::get(async || "ok\n");
-    axum::serve(listener, axum::Router::new().route("/healthz", healthz)).await
+    let service = TowerToHyperService::new(router(Api { topology, me, node }));
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder
+        .http2()
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES);
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept(), if connections.len() < CONNECTIONS => accepted,
+            Some(_) = connections.join_next() => continue,
+        };
+        match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+            Ok(socket) => {
+                let connection = builder.serve_connection(TokioIo::new(socket), service.clone());
+                connections.spawn(connection.into_owned());
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client's connection");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+fn router(api: Api) -> Router {
+    let for_callers = http::routes(&api).merge(grpc::routes(&api));
+    let for_anyone = http::open_routes(&api).merge(grpc::open_routes(&api));
+    let router = for_callers.route_layer(middleware::from_fn(caller::identify)).merge(for_anyone);
+    http::with_fallbacks(router).with_state(api)
+}
+
+/// What every handler has.
+#[derive(Clone)]
+struct Api {
+    topology: Arc<Topology>,
+    me: NodeId,
+    node: NodeHandle,
+}
+
+impl Api {
+    fn is_coordinator(&self) -> bool {
+        self.topology.is_coordinator(self.me)
+    }
+
+    /// `None` if the node is silent. Only a coordinator can ask about another node.
+    async fn status_of(&self, node: NodeId) -> Option<NodeStatus> {
+        match self.node.call(Request::Admin(node, Admin::Status), STATUS_TIMEOUT).await {
+            Response::Status(status) => Some(*status),
+            _ => None,
+        }
+    }
+
+    async fn is_ready(&self) -> bool {
+        self.status_of(self.me).await.is_some_and(|status| status.ready)
+    }
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
-use ledgerline_proto::{BATCH_BYTES, Call, Encoded};
+use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
 use prost::Message;
 use tokio::sync::mpsc;
 
@@ -140,9 +140,10 @@ impl Stream {
 fn poll_batch(queue: &mut mpsc::Receiver<Call>, context: &mut Context) -> Poll<Option<pb::Calls>> {
     queue.poll_recv(context).map(|first| {
         let mut bytes = first.as_ref()?.encoded_len();
-        let mut calls = Vec::with_capacity(1 + queue.len().min(1_024));
+        let mut calls = Vec::with_capacity(BATCH_CALLS.min(1 + queue.len()));
         calls.extend(first);
         while bytes < BATCH_BYTES
+            && calls.len() < BATCH_CALLS
             && let Ok(call) = queue.try_recv()
         {
             bytes += call.encoded_len();

@@ -19,6 +19,8 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 
 /// A message on a stream takes no more calls or replies once it is this large.
 pub const BATCH_BYTES: usize = 256 << 10;
+/// The most calls in one message.
+pub const BATCH_CALLS: usize = 4_096;
 /// The largest message that a server takes: a batch, ending in the largest request.
 pub const MESSAGE_BYTES: usize = limits::REQUEST_BYTES + 2 * BATCH_BYTES;
 /// HTTP/2 settings for both ends. The defaults, 64 KiB and 16 KiB, would stall a busy stream for

@@ -1,0 +1,51 @@
+//! The standard gRPC health service. It says what `/readyz` says.
+
+use std::time::Duration;
+
+use futures_util::stream::{self, BoxStream, StreamExt};
+use ledgerline_proto::pb::ledgerline_server::SERVICE_NAME;
+use tonic::{Request, Response, Status};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse, health_server::Health};
+
+use super::Answer;
+use crate::Api;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[tonic::async_trait]
+impl Health for Api {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn check(&self, request: Request<HealthCheckRequest>) -> Answer<HealthCheckResponse> {
+        match self.health_of(&request.into_inner().service).await {
+            ServingStatus::ServiceUnknown => Err(Status::not_found("there is no such service")),
+            status => Ok(Response::new(HealthCheckResponse { status: status.into() })),
+        }
+    }
+
+    async fn watch(&self, request: Request<HealthCheckRequest>) -> Answer<Self::WatchStream> {
+        let start = (self.clone(), request.into_inner().service, None);
+        let changes = stream::unfold(start, async |(api, service, told)| {
+            loop {
+                let status = api.health_of(&service).await;
+                if told != Some(status) {
+                    let response = HealthCheckResponse { status: status.into() };
+                    return Some((Ok(response), (api, service, Some(status))));
+                }
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
+        });
+        Ok(Response::new(changes.boxed()))
+    }
+}
+
+impl Api {
+    async fn health_of(&self, service: &str) -> ServingStatus {
+        match service {
+            "" | SERVICE_NAME if self.is_ready().await => ServingStatus::Serving,
+            "" | SERVICE_NAME => ServingStatus::NotServing,
+            _ => ServingStatus::ServiceUnknown,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The gRPC front: the service of `proto/`, with the standard health and reflection services.
+
+mod health;
+pub(crate) mod stream;
+
+use std::time::Duration;
+
+use axum::Router;
+use ledgerline_model::{Invalid, Rejection, TxnId};
+use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
+use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
+use ledgerline_protocol::{Request, Response, TxnKey, Unavailable};
+use tonic::{Code, Status, Streaming};
+use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
+
+use crate::Api;
+use crate::caller::{self, Caller};
+use stream::Session;
+
+/// Why an id has no outcome to tell.
+pub const UNDECIDED: &str = "the id is in flight, or was never seen";
+
+type Answer<T> = Result<tonic::Response<T>, Status>;
+
+pub fn routes(api: &Api) -> Router<Api> {
+    let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
+    let path = format!("/{}/{{method}}", ledgerline_server::SERVICE_NAME);
+    Router::new().route_service(&path, service)
+}
+
+pub fn open_routes(api: &Api) -> Router<Api> {
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(HEALTH_DESCRIPTORS)
+    };
+    let current = reflection().build_v1().expect("the descriptors were made by the build");
+    let older = reflection().build_v1alpha().expect("the descriptors were made by the build");
+    Router::new()
+        .route_service("/grpc.health.v1.Health/{method}", HealthServer::new(api.clone()))
+        .route_service("/grpc.reflection.v1.ServerReflection/{method}", current)
+        .route_service("/grpc.reflection.v1alpha.ServerReflection/{method}", older)
+}
+
+#[tonic::async_trait]
+impl Ledgerline for Api {
+    type StreamStream = Session;
+
+    async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Answer<pb::Outcome> {
+        let (caller, mut request) = self.admit(request)?;
+        if request.id.is_empty() {
+            request.id = TxnId::generate().to_bytes().into();
+        }
+        let (id, timeout) = (request.id.clone(), timeout(request.timeout_ms).map_err(rejected)?);
+        let plan = request.try_into().and_then(|txn| caller.commit(&self.topology, &txn));
+        outcome(id, self.node.call(plan.map_err(rejected)?, timeout).await)
+    }
+
+    async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Answer<pb::ReadResponse> {
+        let (caller, request) = self.admit(request)?;
+        let timeout = timeout(request.timeout_ms).map_err(rejected)?;
+        let plan = request.try_into().and_then(|reads| caller.read(&self.topology, &reads));
+        match self.node.call(plan.map_err(rejected)?, timeout).await {
+            Response::Read(response) => Ok(tonic::Response::new(response.into())),
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn lookup(&self, request: tonic::Request<pb::IdRequest>) -> Answer<pb::Outcome> {
+        self.ask_about(request, Request::Lookup).await
+    }
+
+    async fn resolve(&self, request: tonic::Request<pb::IdRequest>) -> Answer<pb::Outcome> {
+        self.ask_about(request, Request::Resolve).await
+    }
+
+    async fn stream(&self, request: tonic::Request<Streaming<pb::Calls>>) -> Answer<Session> {
+        let (caller, calls) = self.admit(request)?;
+        Ok(tonic::Response::new(Session::new(self.clone(), caller, calls)))
+    }
+
+    async fn describe(&self, _: tonic::Request<pb::Empty>) -> Answer<pb::Cluster> {
+        Ok(tonic::Response::new(pb::Cluster { file: self.topology.file().to_toml() }))
+    }
+}
+
+impl Api {
+    fn admit<T>(&self, request: tonic::Request<T>) -> Result<(Caller, T), Status> {
+        if !self.is_coordinator() {
+            return Err(Status::unimplemented("this is a store node: call a coordinator"));
+        }
+        let (_, mut extensions, message) = request.into_parts();
+        Ok((extensions.remove().expect("the route identifies its caller"), message))
+    }
+
+    async fn ask_about(
+        &self,
+        request: tonic::Request<pb::IdRequest>,
+        question: fn(TxnKey) -> Request,
+    ) -> Answer<pb::Outcome> {
+        let (caller, pb::IdRequest { id, timeout_ms }) = self.admit(request)?;
+        let key = caller.key(TxnId::from_bytes(&id).map_err(rejected)?);
+        outcome(id, self.node.call(question(key), timeout(timeout_ms).map_err(rejected)?).await)
+    }
+}
+
+/// Protobuf has 0 for a number that was left out.
+fn timeout(ms: u32) -> Result<Duration, Invalid> {
+    caller::timeout((ms > 0).then_some(ms))
+}
+
+/// "Unknown" is an answer rather than a failure, because the caller may need the id from it.
+fn outcome(id: Vec<u8>, response: Response) -> Answer<pb::Outcome> {
+    let outcome = match response {
+        Response::Decided(outcome) => outcome.into(),
+        Response::Undecided => pb::Outcome::unknown(UNDECIDED),
+        Response::Unavailable(cause) => pb::Outcome::unknown(cause),
+        other => return Err(failure(other)),
+    };
+    Ok(tonic::Response::new(pb::Outcome { id, ..outcome }))
+}
+
+fn failure(response: Response) -> Status {
+    match response {
+        Response::Rejected(rejection) => rejected(rejection),
+        Response::Unavailable(cause @ Unavailable::TimedOut) => {
+            Status::deadline_exceeded(cause.to_string())
+        }
+        Response::Unavailable(cause) => Status::unavailable(cause.to_string()),
+        other => unreachable!("the node answered another kind of request: {other:?}"),
+    }
+}
+
+fn rejected(rejection: impl Into<Rejection>) -> Status {
+    let rejection = rejection.into();
+    let code = match rejection {
+        Rejection::Invalid(_) => Code::InvalidArgument,
+        Rejection::IdReused => Code::AlreadyExists,
+        Rejection::IdExpired | Rejection::SnapshotExpired => Code::OutOfRange,
+    };
+    Status::new(code, rejection.to_string())
+}

@@ -1,0 +1,171 @@
+//! Takes an HTTP request apart, so that every error names the field at fault.
+//!
+//! Serde's own way of reading `{"op": "kv.put", ...}` first copies the object into a buffer, which
+//! rounds large numbers and forgets the path. So an object is split into its fields, each still
+//! as written, and the variant that `op` names is read from those.
+
+use std::{collections::BTreeMap, fmt, iter, time::Duration};
+
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::request::Parts;
+use http_body_util::BodyExt;
+use ledgerline_model::{Invalid, limits};
+use serde::de::value::{MapAccessDeserializer, MapDeserializer};
+use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+use serde_path_to_error as tracked;
+
+use super::Problem;
+use crate::caller;
+
+/// An oversized body is read up to this much and thrown away. Closing the connection on a client
+/// that is still writing would lose the response that tells it why.
+const DISCARDED_BYTES: usize = 8 * limits::REQUEST_BYTES;
+/// No object of the API has nearly as many.
+const FIELDS: usize = 32;
+/// An error quotes the input, which may be huge.
+const QUOTED_CHARS: usize = 300;
+
+/// A request's body, whatever its `Content-Type` claims.
+pub struct Body(pub Vec<u8>);
+
+impl<S: Sync> FromRequest<S> for Body {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let (mut body, mut kept, mut length) = (request.into_body(), Vec::new(), 0);
+        while length <= DISCARDED_BYTES
+            && let Some(frame) = body.frame().await
+        {
+            let frame = frame.map_err(|error| Invalid::new("body", error.to_string()))?;
+            let data = frame.into_data().unwrap_or_default();
+            length += data.len();
+            if length <= limits::REQUEST_BYTES {
+                kept.extend_from_slice(&data);
+            }
+        }
+        if length > limits::REQUEST_BYTES {
+            return Err(Invalid::too_large("body", limits::REQUEST_BYTES, "bytes").into());
+        }
+        Ok(Self(kept))
+    }
+}
+
+/// The one variable part of a path.
+pub struct Segment(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Segment {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let path = Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|_| Invalid::new("path", "must be UTF-8"))?.0))
+    }
+}
+
+/// From `?timeout_ms=`.
+pub struct Timeout(pub Duration);
+
+impl<S: Sync> FromRequestParts<S> for Timeout {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(Self(caller::timeout(number_in_query(&parts.uri, "timeout_ms")?)?))
+    }
+}
+
+pub fn number_in_query(uri: &axum::http::Uri, name: &str) -> Result<Option<u32>, Invalid> {
+    let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri)
+        .map_err(|error| Invalid::new("query", error.body_text()))?;
+    match &pairs[..] {
+        [] => Ok(None),
+        [(given, value)] if given == name => {
+            value.parse().map(Some).map_err(|_| Invalid::new(name, "must be a whole number"))
+        }
+        _ => Err(Invalid::new("query", format!("may have `{name}` once, and nothing else"))),
+    }
+}
+
+/// Reads a body, which must be one JSON object.
+pub fn object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Invalid> {
+    let Fields(fields) =
+        serde_json::from_slice(body).map_err(|error| Invalid::new("body", clip(&error)))?;
+    tracked::deserialize(MapDeserializer::new(fields.into_iter())).map_err(|e| explain(&e, 0))
+}
+
+/// Reads the elements of the list `name`, each as the variant that its `op` names.
+pub fn list<'a, T: Deserialize<'a>, U>(
+    (name, most): (&str, usize),
+    elements: &[&'a RawValue],
+    convert: fn(T) -> Result<U, Invalid>,
+) -> Result<Vec<U>, Invalid> {
+    if elements.len() > most {
+        return Err(Invalid::too_large(name, most, "elements"));
+    }
+    let read = |(index, element): (usize, &&'a RawValue)| {
+        let fields = serde_json::from_str(element.get())
+            .map_err(|error| Invalid::new(format!("{name}[{index}]"), without_position(&error)))?;
+        variant(fields).and_then(convert).map_err(|invalid| invalid.within(name, index))
+    };
+    elements.iter().enumerate().map(read).collect()
+}
+
+fn variant<'a, T: Deserialize<'a>>(Fields(mut fields): Fields<'a>) -> Result<T, Invalid> {
+    let op = fields.remove("op").ok_or_else(|| Invalid::new("op", "is missing"))?;
+    let op = String::deserialize(op).map_err(|_| Invalid::new("op", "must be a string"))?;
+    let tagged = MapDeserializer::new(iter::once((op, MapDeserializer::new(fields.into_iter()))));
+    tracked::deserialize(MapAccessDeserializer::new(tagged)).map_err(|error| explain(&error, 1))
+}
+
+/// The first `skipped` steps of the error's path are the variant's name, which is no field.
+fn explain(error: &tracked::Error<serde_json::Error>, skipped: usize) -> Invalid {
+    let mut path: Vec<_> = error.path().iter().skip(skipped).map(|step| clip(&step)).collect();
+    let mut problem = without_position(error.inner());
+    if let Some(name) = problem.strip_prefix("missing field ") {
+        path.push(name.trim_matches('`').into());
+        problem = "is missing".into();
+    }
+    Invalid::new(if path.is_empty() { "op".into() } else { path.join(".") }, problem)
+}
+
+/// The position would count from the start of the field, not of the body.
+fn without_position(error: &serde_json::Error) -> String {
+    let message = error.to_string();
+    let position = format!(" at line {} column {}", error.line(), error.column());
+    clip(&message.strip_suffix(&position).unwrap_or(&message))
+}
+
+fn clip(text: &impl fmt::Display) -> String {
+    text.to_string().chars().take(QUOTED_CHARS).collect()
+}
+
+/// A JSON object's fields, each as it was written. A name may not come twice: two programs could
+/// then disagree about an amount.
+struct Fields<'a>(BTreeMap<String, &'a RawValue>);
+
+impl<'de> Deserialize<'de> for Fields<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(BTreeMap::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Fields<'de> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        use serde::de::Error;
+        while let Some((name, value)) = map.next_entry::<String, _>()? {
+            if self.0.contains_key(&name) {
+                return Err(Error::custom(format!("has the field `{name}` twice")));
+            } else if self.0.len() == FIELDS {
+                return Err(Error::custom("has too many fields"));
+            }
+            self.0.insert(name, value);
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,204 @@
+//! `/metrics`: the node's status, for Prometheus. Nothing is counted here, or on a request's path.
+
+use std::{collections::BTreeMap, fmt};
+
+use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use ledgerline_model::status::{
+    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, Work,
+};
+use ledgerline_model::{Reason, Topology};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::{collector::Collector, metrics::MetricType, registry::Registry};
+
+use super::{Problem, operate};
+use crate::Api;
+
+const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Buckets end at these powers of two of microseconds (64 µs to 17 s), as the status's own do.
+const BUCKET_POWERS: std::ops::RangeInclusive<u32> = 6..=24;
+
+/// Metrics, for Prometheus
+#[utoipa::path(get, path = "/metrics", responses(
+    (status = 200, description = "OpenMetrics text.", body = str, content_type = "application/openmetrics-text"),
+))]
+pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
+    let status = operate::node(api.clone()).await?;
+    Ok(([(CONTENT_TYPE, MEDIA_TYPE)], render(&api.topology, &status)))
+}
+
+fn render(topology: &Topology, status: &NodeStatus) -> String {
+    let mut families = Families::default();
+    let mut node = Labelled { families: &mut families, labels: Vec::new() };
+    node.gauge("ready", "Whether this node can do its work", status.ready.into());
+    if topology.is_coordinator(status.node) {
+        node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
+    }
+    for replica in &status.replicas {
+        node.with("group", &topology.group(replica.group).name).replica(replica);
+    }
+    let (mut registry, mut page) = (Registry::with_prefix("ledgerline"), String::new());
+    registry.register_collector(Box::new(families));
+    text::encode(&mut page, &registry).expect("a string has room");
+    page
+}
+
+impl Labelled<'_> {
+    fn replica(&mut self, replica: &ReplicaStatus) {
+        let ReplicaStatus { storage, standing, .. } = replica;
+        let is_sound = *standing == Standing::Sound;
+        self.gauge("leader", "Whether this replica leads and serves", replica.serving.into());
+        self.gauge("has_leader", "Whether it knows a leader", replica.leader.is_some().into());
+        self.gauge("sound", "Whether its disk is known to be current", is_sound.into());
+        self.gauge("term", "The latest term that it knows", replica.term.0);
+        self.gauge("last_index", "The end of its log", replica.last_index);
+        self.gauge("applied_index", "How much of the log it has applied", replica.applied_index);
+        self.counter("elections_won", "Elections that it won", storage.elections_won);
+        self.counter("log_entries", "Entries written to the log", storage.log_entries);
+        self.counter("log_bytes", "Bytes written to the log", storage.log_bytes);
+        self.histogram("log_sync_seconds", "Forced writes of the log", &storage.log_syncs);
+        self.counter("checkpoints", "Checkpoints taken", storage.checkpoints);
+        self.counter("snapshots_installed", "Snapshots received", storage.snapshots_installed);
+        self.gauge("log_disk_bytes", "The size of the log's files", storage.log_disk_bytes);
+        self.gauge("table_disk_bytes", "The size of the table's files", storage.table_disk_bytes);
+        self.gauge("table_runs", "The number of the table's files", storage.table_runs);
+        match &replica.work {
+            Work::Catalog { timestamps } => {
+                self.counter("timestamps", "Timestamps issued", *timestamps);
+            }
+            Work::Decision(stats) => self.decision(stats),
+            Work::Shard(stats) => self.shard(stats),
+        }
+    }
+
+    fn decision(&mut self, stats: &DecisionStats) {
+        self.gauge("in_flight", "Transactions being driven now", stats.in_flight);
+        self.counter("committed", "Transactions committed", stats.committed);
+        for reason in Reason::ALL {
+            let count = stats.aborted.get(&reason).copied().unwrap_or(0);
+            self.with("reason", reason.as_str()).counter("aborted", "Transactions aborted", count);
+        }
+        self.counter("shed", "Requests turned away by overload", stats.shed);
+        self.counter("restarts", "Attempts undone in order to try again", stats.restarts);
+        self.histogram("transaction_seconds", "From arrival to outcome", &stats.total);
+        self.histogram("undo_seconds", "From abort until keys are free, sampled", &stats.undo);
+        for (phase, histogram) in [
+            ("validate", &stats.validate),
+            ("vote", &stats.vote),
+            ("timestamp", &stats.timestamp),
+            ("decide", &stats.decide),
+        ] {
+            self.with("phase", phase).histogram("phase_seconds", "Phases of commit", histogram);
+        }
+    }
+
+    fn shard(&mut self, stats: &ShardStats) {
+        self.gauge("holders", "Attempts that hold keys now", stats.holders);
+        self.gauge("in_doubt", "Holders that the shard is asking about", stats.in_doubt);
+        self.gauge("waiters", "Branches that wait for keys now", stats.waiters);
+        self.counter("shard_messages", "Stage requests and finishes received", stats.messages);
+        self.counter("staged", "Branches claimed and logged", stats.staged);
+        self.counter("undone", "Staged branches that were undone", stats.undone);
+        self.counter("undone_bytes", "Bytes logged for undone branches", stats.undone_bytes);
+        self.counter("refused", "Branches refused before they were logged", stats.refused);
+        self.counter("queued", "Branches that had to wait for keys", stats.queued);
+        self.counter("shard_reads", "Reads answered", stats.reads);
+        self.histogram("held_seconds", "From claim to finish", &stats.held);
+        self.histogram("waited_seconds", "Time in a wait queue", &stats.waited);
+    }
+}
+
+type Labels = Vec<(&'static str, String)>;
+
+/// By name, because the format wants all samples of a name together.
+#[derive(Debug, Default)]
+struct Families(BTreeMap<&'static str, Family>);
+
+#[derive(Debug)]
+struct Family {
+    help: &'static str,
+    samples: Vec<(Labels, Sample)>,
+}
+
+#[derive(Debug)]
+enum Sample {
+    Gauge(u64),
+    Counter(u64),
+    Histogram(Histogram),
+}
+
+/// Adds samples, all with the same labels.
+struct Labelled<'a> {
+    families: &'a mut Families,
+    labels: Labels,
+}
+
+impl Labelled<'_> {
+    fn with(&mut self, label: &'static str, value: &str) -> Labelled<'_> {
+        let labels = self.labels.iter().cloned().chain([(label, value.into())]).collect();
+        Labelled { families: self.families, labels }
+    }
+
+    fn gauge(&mut self, name: &'static str, help: &'static str, value: u64) {
+        self.add(name, help, Sample::Gauge(value));
+    }
+
+    fn counter(&mut self, name: &'static str, help: &'static str, value: u64) {
+        self.add(name, help, Sample::Counter(value));
+    }
+
+    fn histogram(&mut self, name: &'static str, help: &'static str, value: &Histogram) {
+        self.add(name, help, Sample::Histogram(value.clone()));
+    }
+
+    fn add(&mut self, name: &'static str, help: &'static str, sample: Sample) {
+        let family = self.families.0.entry(name).or_insert(Family { help, samples: Vec::new() });
+        family.samples.push((self.labels.clone(), sample));
+    }
+}
+
+impl Collector for Families {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, Family { help, samples }) in &self.0 {
+            let mut family = encoder.encode_descriptor(name, help, None, samples[0].1.kind())?;
+            match &samples[..] {
+                [(labels, sample)] if labels.is_empty() => sample.encode(family)?,
+                _ => (samples.iter()).try_for_each(|(labels, sample)| {
+                    sample.encode(family.encode_family(labels)?)
+                })?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Sample {
+    fn kind(&self) -> MetricType {
+        match self {
+            Self::Gauge(_) => MetricType::Gauge,
+            Self::Counter(_) => MetricType::Counter,
+            Self::Histogram(_) => MetricType::Histogram,
+        }
+    }
+
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        match self {
+            Self::Gauge(value) => encoder.encode_gauge(value),
+            Self::Counter(value) => encoder.encode_counter::<NoLabelSet, _, u64>(value, None),
+            Self::Histogram(histogram) => {
+                let (sum, count) = (histogram.sum().as_secs_f64(), histogram.count());
+                encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets(histogram), None)
+            }
+        }
+    }
+}
+
+/// Each bucket's bound in seconds and its own count. The last has no bound.
+fn buckets(histogram: &Histogram) -> Vec<(f64, u64)> {
+    let bounds = BUCKET_POWERS.map(|power| f64::from(1 << power) / 1e6).chain([f64::MAX]);
+    let mut buckets: Vec<_> = bounds.map(|bound| (bound, 0)).collect();
+    for (bound, count) in histogram.buckets() {
+        let at = buckets.partition_point(|(end, _)| *end < bound.as_micros() as f64 / 1e6);
+        buckets[at].1 += count;
+    }
+    buckets
+}

@@ -1,0 +1,132 @@
+//! `/openapi.json`, generated from the handlers and from the types that they read and write.
+
+use serde_json::{Value, json};
+use utoipa::{IntoParams, OpenApi};
+
+use super::{metrics, operate, problem};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Ledgerline",
+        description = "All-or-nothing updates across independent stores. \
+            Any coordinator takes any request."
+    ),
+    paths(
+        super::commit,
+        super::lookup,
+        super::resolve,
+        super::read,
+        operate::status,
+        operate::locks,
+        operate::node,
+        operate::drain,
+        operate::bootstrap,
+        operate::vouch,
+        operate::digest,
+        operate::healthz,
+        operate::readyz,
+        metrics::metrics,
+    ),
+    components(schemas(problem::Problem, schemas::Id, schemas::TimeoutMs))
+)]
+struct Generated;
+
+/// What any call under `/v1` may answer, besides what its handler lists.
+const PROBLEMS: [(&str, &str); 6] = [
+    ("400", "Bad input. `field` says where."),
+    ("410", "The id or the snapshot has expired."),
+    ("413", "The request, or its `field`, is too large."),
+    ("422", "The id was already used for a transaction with other content."),
+    ("503", "Too many requests are in flight."),
+    ("504", "No answer came before the timeout."),
+];
+
+pub fn document() -> Value {
+    let mut document = serde_json::to_value(Generated::openapi()).expect("it is JSON");
+    let schemas = &mut document["components"]["schemas"];
+    for name in ["Op", "Read"] {
+        variants(&mut schemas[name]).for_each(tag_with_op);
+    }
+    for variant in variants(&mut schemas["Condition"]).filter(|it| it["type"] == "object") {
+        variant["additionalProperties"] = false.into();
+    }
+    for (path, methods) in members(&mut document["paths"]) {
+        let calls = members(methods).filter(|_| path.starts_with("/v1/"));
+        calls.for_each(|(_, call)| add_problems(path, &mut call["responses"]));
+    }
+    document
+}
+
+/// Turns serde's `{"kv.put": {...}}` into the `{"op": "kv.put", ...}` that `decode` reads.
+fn tag_with_op(variant: &mut Value) {
+    let (op, fields) = members(&mut variant["properties"]).next().expect("the variant's name");
+    let (op, mut fields) = (op.clone(), fields.take());
+    fields["properties"]["op"] = json!({"type": "string", "enum": [op]});
+    fields["required"].as_array_mut().expect("`store` is required").push("op".into());
+    fields["additionalProperties"] = false.into();
+    fields["title"] = op.into();
+    *variant = fields;
+}
+
+fn add_problems(path: &str, responses: &mut Value) {
+    let schema = json!({"schema": {"$ref": "#/components/schemas/Problem"}});
+    for (status, description) in PROBLEMS {
+        let possible = match status {
+            "410" => path.starts_with("/v1/transactions") || path == "/v1/reads",
+            "413" => path == "/v1/transactions" || path == "/v1/reads",
+            "422" => path == "/v1/transactions",
+            _ => true,
+        };
+        if possible && responses.get(status).is_none() {
+            let content = json!({problem::MEDIA_TYPE: schema});
+            responses[status] = json!({"description": description, "content": content});
+        }
+    }
+}
+
+fn variants(schema: &mut Value) -> impl Iterator<Item = &mut Value> {
+    schema["oneOf"].as_array_mut().expect("the schema of an enum").iter_mut()
+}
+
+fn members(object: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
+    object.as_object_mut().expect("an object").iter_mut()
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+#[expect(dead_code, reason = "only described")]
+pub struct Timeout {
+    timeout_ms: Option<schemas::TimeoutMs>,
+}
+
+/// Descriptions of the model's types, which know nothing of OpenAPI.
+#[expect(dead_code, reason = "only described")]
+pub mod schemas {
+    use ledgerline_model::Reason;
+    use utoipa::ToSchema;
+    use utoipa::openapi::{Object, Type};
+
+    /// A transaction's id: a fresh UUIDv7.
+    #[derive(ToSchema)]
+    #[schema(example = "01a3185c-5000-7cc3-98c4-dc0c0c07398f")]
+    pub struct Id(String);
+
+    /// Opaque. Timestamps sort, as text, in commit order.
+    #[derive(ToSchema)]
+    #[schema(pattern = "^[0-9a-fA-F]{16}$")]
+    pub struct Timestamp(String);
+
+    /// How long the request may take. 5,000 if it is not given.
+    #[derive(ToSchema)]
+    #[schema(minimum = 1, maximum = 60000)]
+    pub struct TimeoutMs(u32);
+
+    pub fn reason() -> Object {
+        let about = "`conflict`, `busy`, `unavailable` and `cancelled` are worth a new try, \
+            under a new id. The others are true of committed data.";
+        let names = Reason::ALL.map(Reason::as_str);
+        let schema = Object::builder().schema_type(Type::String).enum_values(Some(names));
+        schema.description(Some(about)).build()
+    }
+}

@@ -1,0 +1,168 @@
+//! What operators and their tools ask: health, status, locks, and orders to one node.
+
+use std::cmp::Reverse;
+
+use axum::http::{StatusCode, Uri};
+use axum::{Json, extract::State};
+use futures_util::future::join_all;
+use ledgerline_model::overview::{ClusterStatus, Digest, Locks, ShardLock};
+use ledgerline_model::{Group, GroupId, Invalid, limits, status::NodeStatus};
+use ledgerline_protocol::{Admin, Request, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Problem;
+use super::decode::{Segment, number_in_query};
+use crate::{Api, STATUS_TIMEOUT};
+
+const LOCKS_DEFAULT: u32 = 100;
+const LOCKS: u32 = 1_000;
+
+/// The order was carried out.
+#[derive(Serialize, ToSchema)]
+pub struct Done {}
+
+/// Is the process alive?
+#[utoipa::path(get, path = "/healthz", responses((status = 200, description = "It is.", body = str)))]
+pub async fn healthz() -> &'static str {
+    "ok\n"
+}
+
+/// Can this node do its work?
+///
+/// It can once each of its replicas is sound and knows a leader.
+#[utoipa::path(get, path = "/readyz", responses(
+    (status = 200, description = "It can.", body = str),
+    (status = 503, description = "It cannot. `/v1/node` says why.", body = str),
+))]
+pub async fn readyz(State(api): State<Api>) -> (StatusCode, &'static str) {
+    if api.is_ready().await {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready: /v1/node says why\n")
+    }
+}
+
+/// The whole cluster
+///
+/// Leaders, lag, in-doubt transactions, and the own status of each node that answers in time.
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = 200, description = "`in_doubt`, `groups` and `nodes`.", body = Object),
+))]
+pub async fn status(State(api): State<Api>) -> Json<ClusterStatus> {
+    let statuses = join_all(api.topology.nodes().map(|node| api.status_of(node))).await;
+    Json(ClusterStatus::new(&api.topology, statuses))
+}
+
+/// Who holds keys, and who waits for them
+#[utoipa::path(get, path = "/v1/locks",
+    params(("limit" = Option<u32>, Query, minimum = 1, maximum = 1000, nullable = false)),
+    responses((status = 200, description = "`locks`, oldest first, and `silent`.", body = Object)),
+)]
+pub async fn locks(State(api): State<Api>, uri: Uri) -> Result<Json<Locks>, Problem> {
+    let limit = number_in_query(&uri, "limit")?.unwrap_or(LOCKS_DEFAULT);
+    if !(1..=LOCKS).contains(&limit) {
+        return Err(Invalid::new("limit", format!("must be from 1 to {LOCKS}")).into());
+    }
+    let leaders = match api.node.call(Request::Leaders, STATUS_TIMEOUT).await {
+        Response::Leaders(leaders) => leaders,
+        other => return Err(other.into()),
+    };
+    let ask = async |shard: &Group| {
+        let request = Request::Admin(leaders[usize::from(shard.id.0)]?, Admin::Locks { limit });
+        Some(api.node.call(request, STATUS_TIMEOUT).await)
+    };
+    let (shards, mut all) = (api.topology.shards(), Locks::default());
+    let questions: Vec<_> = shards.iter().map(ask).collect();
+    for (shard, response) in shards.iter().zip(join_all(questions).await) {
+        let named = |holder| ShardLock { shard: shard.name.clone(), holder };
+        match response {
+            Some(Response::Locks(holders)) => all.locks.extend(holders.into_iter().map(named)),
+            _ => all.silent.push(shard.name.clone()),
+        }
+    }
+    all.locks.sort_by_key(|lock| Reverse(lock.holder.age_ms));
+    all.locks.truncate(limit as usize);
+    Ok(Json(all))
+}
+
+/// This node
+#[utoipa::path(get, path = "/v1/node", responses(
+    (status = 200, description = "Each replica's standing, log and counters.", body = Object),
+))]
+pub async fn node(State(api): State<Api>) -> Result<Json<NodeStatus>, Problem> {
+    match api.ask_me(Admin::Status).await {
+        Response::Status(status) => Ok(Json(*status)),
+        other => Err(other.into()),
+    }
+}
+
+/// Drain this node
+///
+/// It hands over every leadership, and takes none until it restarts.
+#[utoipa::path(post, path = "/v1/node/drain", responses((status = 200, description = "Done.", body = Done)))]
+pub async fn drain(State(api): State<Api>) -> Result<Json<Done>, Problem> {
+    done(api.ask_me(Admin::Drain).await)
+}
+
+/// Bootstrap a replica
+///
+/// Declares that its empty disk is new rather than lost. The group forms once all three of its
+/// replicas have been told. Does nothing to a disk that was ever in use.
+#[utoipa::path(post, path = "/v1/node/groups/{group}/bootstrap",
+    params(("group" = String, Path, example = "catalog")),
+    responses((status = 200, description = "Done.", body = Done)),
+)]
+pub async fn bootstrap(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+    done(api.ask_me(Admin::Bootstrap(api.my_group(group)?)).await)
+}
+
+/// Vouch for a replica's disk
+///
+/// The replica stops waiting to learn whether its disk is current. A wrong word can lose commits.
+#[utoipa::path(post, path = "/v1/node/groups/{group}/vouch",
+    params(("group" = String, Path, example = "catalog")),
+    responses((status = 200, description = "Done.", body = Done)),
+)]
+pub async fn vouch(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+    done(api.ask_me(Admin::Vouch(api.my_group(group)?)).await)
+}
+
+/// A digest of a replica's data
+///
+/// Replicas at the same index have the same digest. This reads all of the data and holds up the
+/// node meanwhile, so it is for a quiet cluster.
+#[utoipa::path(get, path = "/v1/node/groups/{group}/digest",
+    params(("group" = String, Path, example = "catalog")),
+    responses((status = 200, description = "`applied_index` and `digest`.", body = Object)),
+)]
+pub async fn digest(State(api): State<Api>, group: Segment) -> Result<Json<Digest>, Problem> {
+    let request = Request::Admin(api.me, Admin::Digest(api.my_group(group)?));
+    match api.node.call(request, limits::TIMEOUT).await {
+        Response::Digest { applied_index, digest } => {
+            Ok(Json(Digest { applied_index, digest: format!("{digest:016x}") }))
+        }
+        other => Err(other.into()),
+    }
+}
+
+impl Api {
+    async fn ask_me(&self, admin: Admin) -> Response {
+        self.node.call(Request::Admin(self.me, admin), limits::TIMEOUT_DEFAULT).await
+    }
+
+    fn my_group(&self, Segment(name): Segment) -> Result<GroupId, Invalid> {
+        let mine = || self.topology.groups_of(self.me);
+        mine().find(|group| group.name == name).map(|group| group.id).ok_or_else(|| {
+            let names: Vec<_> = mine().map(|group| group.name.as_str()).collect();
+            Invalid::new("group", format!("must be one of this node's: {}", names.join(", ")))
+        })
+    }
+}
+
+fn done(response: Response) -> Result<Json<Done>, Problem> {
+    match response {
+        Response::Done => Ok(Json(Done {})),
+        other => Err(other.into()),
+    }
+}

@@ -1,0 +1,74 @@
+//! Errors, as RFC 9457 problems.
+
+use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::{Json, response, response::IntoResponse};
+use ledgerline_model::{Invalid, Rejection};
+use ledgerline_protocol::{Response, Unavailable};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+pub const MEDIA_TYPE: &str = "application/problem+json";
+
+/// An RFC 9457 problem. With a 4xx status, the request changed nothing.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// Always `about:blank`: the status says what kind of problem this is.
+    r#type: &'static str,
+    title: &'static str,
+    status: u16,
+    /// What to change.
+    detail: String,
+    /// The path of the field at fault, such as `ops[2].amount`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    field: Option<String>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, detail: impl ToString) -> Self {
+        let (title, detail) = (status.canonical_reason().unwrap_or_default(), detail.to_string());
+        Self { r#type: "about:blank", title, status: status.as_u16(), detail, field: None }
+    }
+}
+
+pub fn status_of(cause: Unavailable) -> StatusCode {
+    match cause {
+        Unavailable::TimedOut => StatusCode::GATEWAY_TIMEOUT,
+        Unavailable::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+impl From<Rejection> for Problem {
+    fn from(rejection: Rejection) -> Self {
+        let status = match rejection {
+            Rejection::Invalid(Invalid { too_large: true, .. }) => StatusCode::PAYLOAD_TOO_LARGE,
+            Rejection::Invalid(_) => StatusCode::BAD_REQUEST,
+            Rejection::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
+            Rejection::IdExpired | Rejection::SnapshotExpired => StatusCode::GONE,
+        };
+        Self { field: Some(rejection.field().into()), ..Self::new(status, rejection) }
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        Rejection::from(invalid).into()
+    }
+}
+
+/// For a response other than the one that was asked for.
+impl From<Response> for Problem {
+    fn from(response: Response) -> Self {
+        match response {
+            Response::Rejected(rejection) => rejection.into(),
+            Response::Unavailable(cause) => Self::new(status_of(cause), cause),
+            other => unreachable!("the node answered another kind of request: {other:?}"),
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> response::Response {
+        let status = StatusCode::from_u16(self.status).expect("it came from a status");
+        (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+    }
+}

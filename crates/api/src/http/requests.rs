@@ -1,0 +1,286 @@
+//! The JSON of requests. These types are the decoder, and also the source of `/openapi.json`.
+
+use std::time::Duration;
+
+use ledgerline_model as model;
+use ledgerline_model::{
+    Action, Basis, Invalid, Json, Query, ReadRequest, Timestamp, Transaction, TxnId, doc, kv,
+    ledger, limits,
+};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::{decode, openapi::schemas};
+use crate::caller;
+
+const OPS: (&str, usize) = ("ops", limits::OPS);
+const READS: (&str, usize) = ("reads", limits::READS);
+
+pub fn commit(body: &[u8]) -> Result<(Transaction, Duration), Invalid> {
+    let Commit { id, timeout_ms, ops, snapshot, reads } = decode::object(body)?;
+    let ops = decode::list(OPS, &ops, Op::into_model)?;
+    let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
+    let (id, basis) = (id.unwrap_or_else(TxnId::generate), Basis::of(snapshot, reads)?);
+    Ok((Transaction { id, ops, basis }, caller::timeout(timeout_ms)?))
+}
+
+pub fn reads(body: &[u8]) -> Result<(ReadRequest, Duration), Invalid> {
+    let Reads { snapshot, timeout_ms, reads } = decode::object(body)?;
+    let reads = decode::list(READS, &reads, Read::into_model)?;
+    Ok((ReadRequest { snapshot, reads }, caller::timeout(timeout_ms)?))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Commit<'a> {
+    /// Without one the server makes it, and the request is not safe to send again.
+    #[schema(value_type = Option<schemas::Id>)]
+    id: Option<TxnId>,
+    #[schema(value_type = Option<schemas::TimeoutMs>)]
+    timeout_ms: Option<u32>,
+    /// They take effect in this order.
+    #[serde(borrow)]
+    #[schema(value_type = Vec<Op>)]
+    ops: Vec<&'a RawValue>,
+    /// An interactive transaction's snapshot.
+    #[schema(value_type = Option<schemas::Timestamp>)]
+    snapshot: Option<Timestamp>,
+    /// What it read at that snapshot. It is aborted if any would now answer differently.
+    #[serde(borrow)]
+    #[schema(value_type = Option<Vec<Read>>)]
+    reads: Option<Vec<&'a RawValue>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reads<'a> {
+    /// Without one, the snapshot includes every commit acknowledged before the request.
+    #[schema(value_type = Option<schemas::Timestamp>)]
+    snapshot: Option<Timestamp>,
+    #[schema(value_type = Option<schemas::TimeoutMs>)]
+    timeout_ms: Option<u32>,
+    #[serde(borrow)]
+    #[schema(value_type = Vec<Read>)]
+    reads: Vec<&'a RawValue>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub enum Op {
+    #[serde(rename = "kv.put")]
+    KvPut { store: String, partition: Name, key: Name, value: String, r#if: Option<Condition> },
+    #[serde(rename = "kv.delete")]
+    KvDelete { store: String, partition: Name, key: Name, r#if: Option<Condition> },
+    /// Changes nothing: the operation is its condition.
+    #[serde(rename = "kv.check")]
+    KvCheck { store: String, partition: Name, key: Name, r#if: Option<Condition> },
+    /// Adds to a counter, within bounds on the result. A missing key counts as 0.
+    #[serde(rename = "kv.add")]
+    KvAdd {
+        store: String,
+        partition: Name,
+        key: Name,
+        delta: i64,
+        min: Option<i64>,
+        max: Option<i64>,
+        r#if: Option<Condition>,
+    },
+    /// Money enters the ledger from accounts that may overdraw.
+    #[serde(rename = "ledger.open")]
+    LedgerOpen { store: String, account: Name, overdraft: Option<bool> },
+    /// Appends one entry to each account.
+    #[serde(rename = "ledger.transfer")]
+    LedgerTransfer {
+        store: String,
+        from: Name,
+        to: Name,
+        #[schema(minimum = 1)]
+        amount: i64,
+        memo: Option<String>,
+    },
+    #[serde(rename = "doc.put")]
+    DocPut { store: String, partition: Name, key: Name, body: Document, r#if: Option<Condition> },
+    /// Applies an RFC 7396 merge patch. Patching a missing document creates it.
+    #[serde(rename = "doc.patch")]
+    DocPatch { store: String, partition: Name, key: Name, body: Document, r#if: Option<Condition> },
+    #[serde(rename = "doc.delete")]
+    DocDelete { store: String, partition: Name, key: Name, r#if: Option<Condition> },
+    /// Changes nothing: the operation is its condition.
+    #[serde(rename = "doc.check")]
+    DocCheck { store: String, partition: Name, key: Name, r#if: Option<Condition> },
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub enum Read {
+    #[serde(rename = "kv.get")]
+    KvGet { store: String, partition: Name, key: Name },
+    /// A page of a partition, in order of key.
+    #[serde(rename = "kv.scan")]
+    KvScan { store: String, partition: Name, after: Option<String>, limit: Option<Limit> },
+    #[serde(rename = "doc.get")]
+    DocGet { store: String, partition: Name, key: Name },
+    /// A page of a partition, in order of key.
+    #[serde(rename = "doc.scan")]
+    DocScan {
+        store: String,
+        partition: Name,
+        after: Option<String>,
+        limit: Option<Limit>,
+        /// A document matches if each of these top-level fields is equal in it.
+        #[schema(value_type = Option<Object>)]
+        r#where: Option<Document>,
+    },
+    #[serde(rename = "ledger.balance")]
+    LedgerBalance { store: String, account: Name },
+    /// A page of an account's history, oldest first.
+    #[serde(rename = "ledger.entries")]
+    LedgerEntries { store: String, account: Name, after: Option<String>, limit: Option<Limit> },
+}
+
+/// What must be true of a key for its operation to go ahead.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Absent,
+    Present,
+    /// A string or a counter in a key-value store, any value in a document store.
+    Equals(Document),
+    #[schema(value_type = schemas::Timestamp)]
+    Version(Timestamp),
+}
+
+/// A partition, key or account: 1 to 512 bytes.
+#[derive(Deserialize, ToSchema)]
+#[schema(min_length = 1, max_length = 512)]
+pub struct Name(String);
+
+/// The most items in a page. 100 if it is not given.
+#[derive(Deserialize, ToSchema)]
+#[schema(minimum = 1, maximum = 10000)]
+pub struct Limit(u32);
+
+/// Any JSON value. Numbers keep every digit.
+#[derive(Deserialize, serde::Serialize, ToSchema)]
+#[schema(value_type = Value)]
+pub struct Document(pub Box<RawValue>);
+
+impl Op {
+    fn into_model(self) -> Result<model::Op, Invalid> {
+        let (store, action) = match self {
+            Self::KvPut { store, partition, key, value, r#if } => {
+                (store, kv_op(partition, key, kv::Change::Put(value), r#if)?)
+            }
+            Self::KvDelete { store, partition, key, r#if } => {
+                (store, kv_op(partition, key, kv::Change::Delete, r#if)?)
+            }
+            Self::KvCheck { store, partition, key, r#if } => {
+                (store, kv_op(partition, key, kv::Change::Check, r#if)?)
+            }
+            Self::KvAdd { store, partition, key, delta, min, max, r#if } => {
+                (store, kv_op(partition, key, kv::Change::Add { delta, min, max }, r#if)?)
+            }
+            Self::LedgerOpen { store, account: Name(account), overdraft } => {
+                let overdraft = overdraft.unwrap_or(false);
+                (store, Action::Ledger(ledger::Op::Open { account, overdraft }))
+            }
+            Self::LedgerTransfer { store, from: Name(from), to: Name(to), amount, memo } => {
+                (store, Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }))
+            }
+            Self::DocPut { store, partition, key, body, r#if } => {
+                (store, doc_op(partition, key, doc::Change::Put(body.canonical("body")?), r#if)?)
+            }
+            Self::DocPatch { store, partition, key, body, r#if } => {
+                (store, doc_op(partition, key, doc::Change::Patch(body.canonical("body")?), r#if)?)
+            }
+            Self::DocDelete { store, partition, key, r#if } => {
+                (store, doc_op(partition, key, doc::Change::Delete, r#if)?)
+            }
+            Self::DocCheck { store, partition, key, r#if } => {
+                (store, doc_op(partition, key, doc::Change::Check, r#if)?)
+            }
+        };
+        Ok(model::Op { store, action })
+    }
+}
+
+fn kv_op(
+    Name(partition): Name,
+    Name(key): Name,
+    change: kv::Change,
+    condition: Option<Condition>,
+) -> Result<Action, Invalid> {
+    let condition = condition.map(|given| given.into_model(Document::kv_value)).transpose()?;
+    Ok(Action::Kv(kv::Op { partition, key, change, condition }))
+}
+
+fn doc_op(
+    Name(partition): Name,
+    Name(key): Name,
+    change: doc::Change,
+    condition: Option<Condition>,
+) -> Result<Action, Invalid> {
+    let condition = condition.map(|given| given.into_model(Document::canonical)).transpose()?;
+    Ok(Action::Doc(doc::Op { partition, key, change, condition }))
+}
+
+impl Read {
+    fn into_model(self) -> Result<model::Read, Invalid> {
+        let or_default = |limit: Option<Limit>| limit.map_or(limits::PAGE_ITEMS_DEFAULT, |l| l.0);
+        let (store, query) = match self {
+            Self::KvGet { store, partition: Name(partition), key: Name(key) } => {
+                (store, Query::Kv(kv::Query::Get { partition, key }))
+            }
+            Self::KvScan { store, partition: Name(partition), after, limit } => {
+                (store, Query::Kv(kv::Query::Scan { partition, after, limit: or_default(limit) }))
+            }
+            Self::DocGet { store, partition: Name(partition), key: Name(key) } => {
+                (store, Query::Doc(doc::Query::Get { partition, key }))
+            }
+            Self::DocScan { store, partition: Name(partition), after, limit, r#where } => {
+                let filter = r#where.map(|fields| fields.canonical("where")).transpose()?;
+                let limit = or_default(limit);
+                (store, Query::Doc(doc::Query::Scan { partition, after, limit, filter }))
+            }
+            Self::LedgerBalance { store, account: Name(account) } => {
+                (store, Query::Ledger(ledger::Query::Balance { account }))
+            }
+            Self::LedgerEntries { store, account: Name(account), after, limit } => {
+                let limit = or_default(limit);
+                (store, Query::Ledger(ledger::Query::Entries { account, after, limit }))
+            }
+        };
+        Ok(model::Read { store, query })
+    }
+}
+
+impl Condition {
+    fn into_model<V>(
+        self,
+        value_of: fn(Document, &str) -> Result<V, Invalid>,
+    ) -> Result<model::Condition<V>, Invalid> {
+        Ok(match self {
+            Self::Absent => model::Condition::Absent,
+            Self::Present => model::Condition::Present,
+            Self::Equals(value) => model::Condition::Equals(value_of(value, "if.equals")?),
+            Self::Version(version) => model::Condition::Version(version),
+        })
+    }
+}
+
+impl Document {
+    fn canonical(self, field: &str) -> Result<Json, Invalid> {
+        if self.0.get().len() > limits::VALUE_BYTES {
+            return Err(Invalid::too_large(field, limits::VALUE_BYTES, "bytes"));
+        }
+        let json = Json(Box::<str>::from(self.0).into());
+        json.canonical().map_err(|problem| Invalid::new(field, problem))
+    }
+
+    fn kv_value(self, field: &str) -> Result<kv::Value, Invalid> {
+        let text = String::deserialize(&*self.0).map(kv::Value::Text);
+        let value = text.or_else(|_| i64::deserialize(&*self.0).map(kv::Value::Counter));
+        value.map_err(|_| Invalid::new(field, "must be a string, or a counter's 64-bit integer"))
+    }
+}

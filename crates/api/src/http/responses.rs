@@ -1,0 +1,177 @@
+//! The JSON of responses. These types are the encoder, and also the source of `/openapi.json`.
+
+use ledgerline_model::{
+    Answer, Json, Page, ReadResponse, Reason, Timestamp, TxnId, doc, kv, ledger,
+};
+use serde::Serialize;
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::{openapi::schemas, requests::Document};
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Outcome {
+    /// Final.
+    Committed {
+        #[schema(value_type = schemas::Id)]
+        id: TxnId,
+        #[schema(value_type = schemas::Timestamp)]
+        timestamp: Timestamp,
+    },
+    /// Final.
+    Aborted {
+        #[schema(value_type = schemas::Id)]
+        id: TxnId,
+        #[schema(schema_with = schemas::reason)]
+        reason: Reason,
+        /// The index of the operation to blame, if one is.
+        op: Option<u16>,
+    },
+    /// It may have committed, or may yet.
+    Unknown {
+        #[schema(value_type = schemas::Id)]
+        id: TxnId,
+        detail: String,
+    },
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ReadResults {
+    #[schema(value_type = schemas::Timestamp)]
+    snapshot: Timestamp,
+    results: Vec<ReadResult>,
+    /// The request named a snapshot, and one of its reads would already answer differently:
+    /// a transaction based on it is doomed.
+    stale: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum ReadResult {
+    /// Of `kv.get`. Both are null if the key is absent.
+    Value {
+        #[schema(required)]
+        value: Option<KvValue>,
+        #[schema(value_type = Option<schemas::Timestamp>, required)]
+        version: Option<Timestamp>,
+    },
+    /// Of `doc.get`. Both are null if the key is absent.
+    Document {
+        #[schema(value_type = Document)]
+        body: Option<Document>,
+        #[schema(value_type = Option<schemas::Timestamp>, required)]
+        version: Option<Timestamp>,
+    },
+    /// Of `ledger.balance`. Null for an account that was never opened.
+    Balance {
+        #[schema(required)]
+        balance: Option<i64>,
+    },
+    /// Of `kv.scan`, `doc.scan` and `ledger.entries`.
+    Page {
+        items: Vec<Item>,
+        /// Pass it as `after` to go on. A short page may still have one; the last page has none.
+        #[schema(required)]
+        next: Option<String>,
+    },
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum Item {
+    Value {
+        key: String,
+        value: KvValue,
+        #[schema(value_type = schemas::Timestamp)]
+        version: Timestamp,
+    },
+    Document {
+        key: String,
+        body: Document,
+        #[schema(value_type = schemas::Timestamp)]
+        version: Timestamp,
+    },
+    Entry {
+        #[schema(value_type = schemas::Id)]
+        transaction: TxnId,
+        #[schema(value_type = schemas::Timestamp)]
+        timestamp: Timestamp,
+        /// Negative for a debit.
+        amount: i64,
+        counterparty: String,
+        memo: Option<String>,
+    },
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum KvValue {
+    Text(String),
+    Counter(i64),
+}
+
+impl From<ReadResponse> for ReadResults {
+    fn from(ReadResponse { snapshot, results, stale }: ReadResponse) -> Self {
+        Self { snapshot, results: results.into_iter().map(Into::into).collect(), stale }
+    }
+}
+
+impl From<Answer> for ReadResult {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Answer::Value(found) => {
+                let (value, version) = found.map(|it| (it.value.into(), it.version)).unzip();
+                Self::Value { value, version }
+            }
+            Answer::Document(found) => {
+                let (body, version) = found.map(|it| (it.value.into(), it.version)).unzip();
+                Self::Document { body, version }
+            }
+            Answer::Balance(balance) => Self::Balance { balance },
+            Answer::Values(page) => page.into(),
+            Answer::Documents(page) => page.into(),
+            Answer::Entries(page) => page.into(),
+        }
+    }
+}
+
+impl<T: Into<Item>> From<Page<T>> for ReadResult {
+    fn from(Page { items, next }: Page<T>) -> Self {
+        Self::Page { items: items.into_iter().map(Into::into).collect(), next }
+    }
+}
+
+impl From<kv::Item> for Item {
+    fn from(kv::Item { key, value, version }: kv::Item) -> Self {
+        Self::Value { key, value: value.into(), version }
+    }
+}
+
+impl From<doc::Item> for Item {
+    fn from(doc::Item { key, body, version }: doc::Item) -> Self {
+        Self::Document { key, body: body.into(), version }
+    }
+}
+
+impl From<ledger::Entry> for Item {
+    fn from(entry: ledger::Entry) -> Self {
+        let ledger::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        Self::Entry { transaction, timestamp, amount, counterparty, memo }
+    }
+}
+
+impl From<kv::Value> for KvValue {
+    fn from(value: kv::Value) -> Self {
+        match value {
+            kv::Value::Text(text) => Self::Text(text),
+            kv::Value::Counter(count) => Self::Counter(count),
+        }
+    }
+}
+
+impl From<Json> for Document {
+    fn from(json: Json) -> Self {
+        Self(RawValue::from_string(json.0).expect("a document is checked before it is stored"))
+    }
+}
