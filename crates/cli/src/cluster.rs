@@ -1,6 +1,7 @@
 //! The `--cluster` argument, which most commands share.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
@@ -16,11 +17,14 @@ pub struct ClusterArg {
 
 impl ClusterArg {
     pub fn load(&self) -> Result<Arc<Topology>> {
-        let load = || -> Result<_> {
-            Ok(Topology::new(ClusterFile::parse(&fs::read_to_string(&self.cluster)?)?)?)
-        };
-        load().map(Arc::new).with_context(|| self.cluster.display().to_string())
+        load(&self.cluster)
     }
+}
+
+pub fn load(file: &Path) -> Result<Arc<Topology>> {
+    let load =
+        || -> Result<_> { Ok(Topology::new(ClusterFile::parse(&fs::read_to_string(file)?)?)?) };
+    load().map(Arc::new).with_context(|| file.display().to_string())
 }
 
 pub fn node_named(topology: &Topology, name: &str) -> Result<NodeId> {

@@ -1,7 +1,9 @@
 //! The `ledgerline` command. Each subcommand is a module with its `Args` and its `run`.
 
+mod bench;
 mod bootstrap;
 mod cluster;
+mod demo;
 mod dev;
 mod init;
 mod node;
@@ -19,6 +21,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "ledgerline", version)]
 enum Command {
+    Demo(demo::Args),
+    Bench(bench::Args),
     Dev(dev::Args),
     Init(init::Args),
     Node(node::Args),
@@ -29,6 +33,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
+        Command::Bench(args) => bench::run(args),
         Command::Dev(args) => dev::run(args),
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(args),

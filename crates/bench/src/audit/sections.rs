@@ -1,0 +1,130 @@
+//! The seats: every block and counter that any request named, committed or not.
+
+use std::sync::Mutex;
+
+use anyhow::Result;
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Audit, jobs, tickets};
+use crate::crew::patiently;
+use crate::findings::Rule;
+use crate::record::Answer;
+use crate::{Places, Sale, Seat, Section, Sold, Target, Ticket, load};
+
+/// Roughly, for the seats of one checkout in an answer.
+const CHECKOUT_BYTES: usize = 192;
+
+/// A seat for the audit to buy.
+#[derive(Clone, Copy)]
+pub struct Unsold {
+    pub(super) sale: Sale,
+    /// The lowest are bought. Seats that a refused or refunded checkout named come first, since
+    /// that is where a lock would have been left behind; otherwise the order is random.
+    precedence: (bool, u64),
+}
+
+type Group = [(Section, Ticket)];
+
+impl<T: Target> Audit<'_, T> {
+    pub(super) fn check_sections(&self) -> Result<Vec<Unsold>> {
+        let sample = Mutex::new(Vec::new());
+        let wanted = load::AUDIT_PURCHASES / self.crew.part.count as usize;
+        let jobs = jobs(&self.by_section, Section::eq, CHECKOUT_BYTES);
+        self.crew.share("auditing seats", &jobs, async |target, job| {
+            let groups = job.chunk_by(|a, b| a.0 == b.0).collect_vec();
+            let sections = groups.iter().map(|group| group[0].0).collect_vec();
+            let stored = patiently(|| target.sections(&sections)).await?;
+            let unsold = groups.into_iter().zip_eq(stored).flat_map(|(group, sold)| match sold {
+                Sold::Seats(seats) => self.check_block(group, seats),
+                Sold::Count(count) => self.check_counter(group, count),
+            });
+            let unsold = unsold.collect_vec();
+            let mut sample = sample.lock().expect("nothing panics under this lock");
+            sample.extend(unsold);
+            sample.sort_unstable_by_key(|unsold: &Unsold| unsold.precedence);
+            sample.truncate(wanted);
+            Ok(())
+        })?;
+        Ok(sample.into_inner().expect("nothing panics under this lock"))
+    }
+
+    fn check_block(&self, group: &Group, stored: Vec<Seat>) -> Vec<Unsold> {
+        let section = group[0].0;
+        let seats_of = |ticket| self.record[ticket].sale.places.seats().iter().copied();
+        let owners = self.purchases(tickets(group), Answer::Done);
+        let owners = owners.filter(|(order, _)| !self.refunds.contains_key(order));
+        let expected = owners.flat_map(|(owner, purchase)| {
+            let party = purchase.sale.places.count;
+            seats_of(owner).map(move |number| Seat { number, owner, party })
+        });
+        self.expect_same(
+            Rule::AllOrNothing,
+            format!("block {section}"),
+            expected.collect(),
+            stored,
+        );
+
+        let named =
+            tickets(group).flat_map(|ticket| seats_of(ticket).map(move |seat| (seat, ticket)));
+        let named = named.sorted_unstable().collect_vec();
+        let stocks = named.chunk_by(|a, b| a.0 == b.0);
+        let stocks = stocks.map(|naming| (naming[0].0, self.stock(1, tickets(naming), |_| 1)));
+        let stocks = stocks.collect_vec();
+        let place_of = |seat| stocks.binary_search_by_key(&seat, |(seat, _)| *seat);
+        for (seat, _) in stocks.iter().filter(|(_, stock)| stock.was_exceeded()) {
+            self.findings.add(Rule::OneOwner, format!("seat {seat} of {section} was sold twice"));
+        }
+
+        let mut judges = stocks.iter().map(|_| None).collect_vec();
+        for (order, refusal) in self.purchases(tickets(group), Answer::Taken) {
+            let was_taken = |seat| {
+                let place = place_of(seat).expect("this request named it");
+                judges[place].get_or_insert_with(|| stocks[place].1.judge())(1, refusal)
+            };
+            if !seats_of(order).any(was_taken) {
+                let seats = refusal.sale.places.seats();
+                let problem = format!("seats {seats:?} of {section} were free for {order}");
+                self.findings.add(Rule::TrueRefusals, problem);
+            }
+        }
+
+        let freed = stocks.iter().filter(|(_, stock)| stock.taken() == 0).map(|(seat, _)| *seat);
+        let unnamed = (0..self.workload.block_seats).filter(|&seat| place_of(seat).is_err());
+        let unsold = freed.map(|seat| (seat, false)).chain(unnamed.map(|seat| (seat, true)));
+        self.offer(group, unsold)
+    }
+
+    fn check_counter(&self, group: &Group, stored: i64) -> Vec<Unsold> {
+        let section = group[0].0;
+        let places = self.stock(self.workload.places(), tickets(group), |s| s.places.count.into());
+        let expected = places.taken();
+        if stored != expected {
+            let problem = format!("counter {section} is {stored}, and should be {expected}");
+            self.findings.add(Rule::Balances, problem);
+        }
+        if places.was_exceeded() {
+            self.findings.add(Rule::OneOwner, format!("counter {section} was oversold"));
+        }
+        let judge = places.judge();
+        for (order, refusal) in self.purchases(tickets(group), Answer::Taken) {
+            if !judge(refusal.sale.places.count.into(), refusal) {
+                self.findings.add(Rule::TrueRefusals, format!("{section} had room for {order}"));
+            }
+        }
+        self.offer(group, (0..).zip(expected..places.capacity).map(|(nth, _)| (nth, true)))
+    }
+
+    /// Each seat comes with whether it was never named.
+    fn offer(&self, group: &Group, seats: impl Iterator<Item = (u32, bool)>) -> Vec<Unsold> {
+        let (section, ticket) = group[0];
+        let example = self.record[ticket].sale;
+        let amount = example.amount / u16::from(example.places.count);
+        let buyer = load::auditor(self.workload, self.crew.part);
+        let unsold = seats.take(load::AUDIT_PURCHASES).map(|(seat, unnamed)| Unsold {
+            sale: Sale { buyer, places: Places::consecutive(section, seat, 1, 1 << 31), amount },
+            precedence: (unnamed, xxh3_64_with_seed(&seat.to_le_bytes(), ticket.number())),
+        });
+        unsold.collect()
+    }
+}

@@ -1,0 +1,161 @@
+//! The open-loop load: visitors arrive on time, whatever has become of the earlier ones.
+//!
+//! A few *lanes* share the work. A lane is a thread with its own connections, its own thinner
+//! stream of [`arrivals`] and its own log; lanes share only the [`book`]. Each [`visitor`] is a
+//! task. Timers have a resolution of a millisecond, so a lane wakes at most that often for
+//! arrivals, and sends all that are due together.
+
+mod arrivals;
+mod book;
+mod visitor;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_model::Timestamp;
+use rand::SeedableRng;
+use tokio::task::{spawn_local, yield_now};
+
+use self::arrivals::{Share, Visitor, arrivals};
+use self::book::Slot;
+use crate::crew::on_threads;
+use crate::draw::{Draws, Rng};
+use crate::findings::Findings;
+use crate::record::{Clock, Log, Request, Wait};
+use crate::{Part, Target, Venue, Workload};
+
+/// Arrivals a second that keep one lane about a third busy, so that it can catch up after
+/// losing its core. More lanes than needed would only make smaller batches.
+const LANE_RATE: f64 = 35_000.0;
+pub const MAX_LANES: u32 = 16;
+/// A lane that is behind lets the visitors that it has started run, after this many.
+const BURST: u32 = 48;
+
+/// What all lanes of one process share.
+pub struct Generator {
+    workload: Workload,
+    venue: Venue,
+    part: Part,
+    draws: Draws,
+    /// By rank.
+    slots: Vec<Slot>,
+    clock: Clock,
+    findings: Arc<Findings>,
+    pub tally: Tally,
+}
+
+/// Checkouts so far, for the progress bar.
+#[derive(Default)]
+pub struct Tally {
+    pub bought: AtomicU64,
+    pub refused: AtomicU64,
+    pub gave_up: AtomicU64,
+}
+
+pub struct LaneLog {
+    pub lane: u32,
+    pub requests: Log<Request>,
+    pub waits: Log<Wait>,
+    pub last_sent: Duration,
+}
+
+struct Lane<T> {
+    shared: Arc<Generator>,
+    target: T,
+    /// For duplicates.
+    second_connection: Option<T>,
+    log: RefCell<LaneLog>,
+    /// The latest commit that this lane has heard of.
+    latest: Cell<Timestamp>,
+    purchases: Cell<u64>,
+}
+
+impl Generator {
+    pub fn new(
+        workload: &Workload,
+        venue: &Venue,
+        part: Part,
+        clock: Clock,
+        findings: Arc<Findings>,
+    ) -> Arc<Self> {
+        let draws = Draws::new(workload, part);
+        let slot = |rank| Slot::new(workload, draws.slot_id(rank), rank < workload.ga_events);
+        let slots = (0..workload.events).map(slot).collect();
+        let (workload, venue, tally) = (workload.clone(), venue.clone(), Tally::default());
+        Arc::new(Self { workload, venue, part, draws, slots, clock, findings, tally })
+    }
+
+    /// Returns once every visitor has an answer or has given up.
+    pub fn run<T: Target>(self: &Arc<Self>, address: &T::Address) -> Result<Vec<LaneLog>> {
+        let lanes = self.lanes();
+        on_threads(lanes as usize, async |index| self.lane::<T>(address, index as u32, lanes).await)
+    }
+
+    /// Depends on the workload alone, so that a seed means the same on every machine.
+    fn lanes(&self) -> u32 {
+        let peaks = self.workload.phases.iter().map(|phase| {
+            let race = phase.race().filter(|_| self.draws.drives(0));
+            let racers = race.map_or(0.0, |race| {
+                f64::from(race.buyers) / race.spread.min(race.every).as_secs_f64().max(0.1)
+            });
+            (phase.rate.peak() + phase.reads.peak()) * self.draws.share + racers
+        });
+        ((peaks.fold(0.0, f64::max) / LANE_RATE).ceil() as u32).clamp(1, MAX_LANES)
+    }
+
+    async fn lane<T: Target>(
+        self: &Arc<Self>,
+        address: &T::Address,
+        index: u32,
+        lanes: u32,
+    ) -> Result<LaneLog> {
+        let number = self.part.lane(index);
+        let mut second_connection = None;
+        if self.workload.duplicate_share > 0.0 {
+            second_connection = Some(T::connect(address, &self.venue).await?);
+        }
+        let (requests, waits) = Default::default();
+        let lane = Rc::new(Lane {
+            shared: self.clone(),
+            target: T::connect(address, &self.venue).await?,
+            second_connection,
+            log: RefCell::new(LaneLog { lane: number, requests, waits, last_sent: Duration::ZERO }),
+            latest: Cell::default(),
+            purchases: Cell::default(),
+        });
+
+        let rng = &mut Rng::seed_from_u64(self.venue.seed ^ u64::from(number + 1).rotate_right(20));
+        let racers = self.draws.drives(0).then_some((index, lanes));
+        let share = Share { fraction: self.draws.share / f64::from(lanes), racers };
+        let (mut now, mut burst) = (Duration::ZERO, 0);
+        self.clock.sleep_until(now).await;
+        for (at, visitor) in arrivals(&self.workload, share, rng) {
+            burst += 1;
+            if at > now || burst == BURST {
+                if at > now {
+                    self.clock.sleep_until(at).await
+                } else {
+                    yield_now().await
+                }
+                (now, burst) = (self.clock.now(), 0);
+            }
+            // Each has its own generator, so its draws do not depend on when answers come.
+            let (lane, rng) = (lane.clone(), Rng::from_rng(rng));
+            match visitor {
+                Visitor::Buyer => spawn_local(lane.buy(at, None, rng)),
+                Visitor::Racer(race) => spawn_local(lane.buy(at, Some(race), rng)),
+                Visitor::Reader => spawn_local(lane.read_seat_map(at, rng)),
+            };
+        }
+
+        // Every task holds the lane, so it is ours alone when the last has ended.
+        while Rc::strong_count(&lane) > 1 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(Rc::into_inner(lane).expect("no task is left").log.into_inner())
+    }
+}

@@ -1,0 +1,390 @@
+//! What one buyer or reader does, from arrival to final answer, and the checks made on the way.
+
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_model::{Outcome, Timestamp, TxnId};
+use rand::RngExt;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+
+use super::{Lane, book::Pick};
+use crate::crew::patiently;
+use crate::draw::{Draws, Rank, Rng};
+use crate::findings::Rule;
+use crate::record::{Answer, Errand, Request, Wait};
+use crate::{Payment, Places, Sale, Section, Sold, StoredOrder, Target, Ticket, Trace};
+
+const GIVE_UP: Duration = Duration::from_secs(10);
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const REFUND_AFTER: Duration = Duration::from_secs(1);
+/// One purchase in this many is read back, and one request in this many is watched in flight.
+const SAMPLE: u32 = 1_000;
+
+/// One checkout, refund or read, through all its repeats.
+struct Visit {
+    errand: Errand,
+    intended: Duration,
+    late: Duration,
+    /// Time spent thinking, which is no part of the wait.
+    thought: Duration,
+    repeats: u8,
+}
+
+impl Visit {
+    fn deadline(&self) -> Duration {
+        self.intended + self.thought + GIVE_UP
+    }
+}
+
+/// How a purchase or a refund ended.
+enum End {
+    Committed(Ticket, Timestamp),
+    /// With `Taken`, `Funds`, or `GaveUp` after transient refusals. Nothing was changed.
+    Refused(Answer),
+    /// Given up with an id unanswered, which may yet commit.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+struct Buyer {
+    account: u32,
+    slot: Rank,
+    party: u8,
+    interactive: bool,
+}
+
+impl<T: Target> Lane<T> {
+    pub(super) async fn buy(self: Rc<Self>, mut at: Duration, mut race: Option<u32>, mut rng: Rng) {
+        let (workload, draws, rng) = (&self.shared.workload, &self.shared.draws, &mut rng);
+        let buyer = Buyer {
+            account: draws.buyer(rng),
+            slot: if race.is_some() { 0 } else { draws.slot(rng) },
+            party: draws.party(rng),
+            interactive: rng.random_bool(workload.interactive_share),
+        };
+        let mut collides = rng.random_bool(workload.collide_share);
+        for retries_left in (0..=workload.retries).rev() {
+            let errand = Errand::Checkout { racer: race.is_some(), interactive: buyer.interactive };
+            let mut visit = self.begin(errand, at);
+            let (places, pick) = self.choose(buyer, race, collides, rng);
+            let amount = Draws::price(buyer.slot, places.count);
+            let sale = Sale { buyer: buyer.account, places, amount };
+
+            let end = self.purchase(&mut visit, &sale, buyer.interactive, rng).await;
+            let answer = self.finish(&visit, end.answer());
+            match end {
+                End::Committed(order, timestamp) => self.bought(order, timestamp, pick, rng),
+                End::Refused(_) => pick.into_iter().for_each(Pick::release),
+                End::Unknown => {}
+            }
+            if answer != Answer::Taken || retries_left == 0 {
+                return;
+            }
+            (at, race, collides) = (self.shared.clock.now() + draws.think(rng), None, false);
+            self.shared.clock.sleep_until(at).await;
+        }
+    }
+
+    /// A race's block is in no book: racers pick blind, and nobody else comes to it.
+    fn choose(
+        &self,
+        buyer: Buyer,
+        race: Option<u32>,
+        collides: bool,
+        rng: &mut Rng,
+    ) -> (Places, Option<Pick>) {
+        let slot = &self.shared.slots[buyer.slot as usize];
+        if let Some(race) = race {
+            let seats = self.shared.workload.block_seats;
+            let id = self.shared.draws.slot_id(buyer.slot);
+            let section = Section { slot: id, event: Section::FIRST_RACE + race, block: 0 };
+            let first = rng.random_range(0..seats);
+            return (Places::consecutive(section, first, buyer.party, seats), None);
+        }
+        let collision = if collides { slot.collide(buyer.party, rng) } else { None };
+        let pick =
+            collision.unwrap_or_else(|| slot.pick(self.shared.draws.block(rng), buyer.party, rng));
+        (pick.places, Some(pick))
+    }
+
+    async fn purchase(
+        self: &Rc<Self>,
+        visit: &mut Visit,
+        sale: &Sale,
+        interactive: bool,
+        rng: &mut Rng,
+    ) -> End {
+        let mut duplicate = !interactive && rng.random_bool(self.shared.workload.duplicate_share);
+        loop {
+            let mut view = None;
+            if interactive {
+                // Boxed, like the other rare paths, to keep every waiting buyer small.
+                let look = self.until_read(visit, || self.target.look(sale));
+                let Some(seen) = Box::pin(look).await else { return End::Refused(Answer::GaveUp) };
+                view = Some(seen);
+                if visit.thought.is_zero() {
+                    visit.thought = self.shared.draws.think(rng);
+                    sleep(visit.thought).await;
+                }
+            }
+            let (order, id) = self.enter(sale, None);
+            if std::mem::take(&mut duplicate) {
+                spawn_local(self.clone().duplicate(order, Draws::duplicate_delay(rng)));
+            }
+            if order.index % SAMPLE == 0 {
+                let delay = Duration::from_millis(rng.random_range(0..16));
+                spawn_local(self.clone().watch(order, self.latest.get(), delay));
+            }
+            let send = || self.target.checkout(id, order, sale, view.as_ref());
+            if let Some(end) = self.try_once(visit, order, send).await {
+                return end;
+            }
+        }
+    }
+
+    fn bought(self: &Rc<Self>, order: Ticket, at: Timestamp, pick: Option<Pick>, rng: &mut Rng) {
+        let refunds = rng.random_bool(self.shared.workload.refund_share);
+        if self.purchases.replace(self.purchases.get() + 1).is_multiple_of(SAMPLE.into()) {
+            spawn_local(self.clone().read_back(order, at, refunds));
+        }
+        if refunds {
+            spawn_local(self.clone().refund(order, pick, self.shared.clock.now() + REFUND_AFTER));
+        }
+    }
+
+    async fn refund(self: Rc<Self>, order: Ticket, pick: Option<Pick>, at: Duration) {
+        self.shared.clock.sleep_until(at).await;
+        let (_, sale) = self.sent(order);
+        let mut visit = self.begin(Errand::Refund, at);
+        let end = loop {
+            let (ticket, id) = self.enter(&sale, Some(order.index));
+            let send = || self.target.refund(id, order, &sale);
+            if let Some(end) = self.try_once(&mut visit, ticket, send).await {
+                break end;
+            }
+        };
+        if self.finish(&visit, end.answer()) == Answer::Done {
+            pick.into_iter().for_each(Pick::release);
+        }
+    }
+
+    async fn duplicate(self: Rc<Self>, order: Ticket, delay: Duration) {
+        sleep(delay).await;
+        let (id, sale) = self.sent(order);
+        let connection = self.second_connection.as_ref().expect("the workload has duplicates");
+        let _ =
+            timeout(GIVE_UP, self.ask(order, || connection.checkout(id, order, &sale, None))).await;
+    }
+
+    pub(super) async fn read_seat_map(self: Rc<Self>, at: Duration, mut rng: Rng) {
+        let mut visit = self.begin(Errand::Read, at);
+        let slot = &self.shared.slots[self.shared.draws.slot(&mut rng) as usize];
+        let section = [slot.section(self.shared.draws.block(&mut rng))];
+        let sold = self.until_read(&mut visit, || self.target.sections(&section)).await;
+        self.finish(&visit, if sold.is_some() { Answer::Done } else { Answer::GaveUp });
+        for sold in sold.into_iter().flatten() {
+            if let Err(problem) = check_whole(sold, self.shared.venue.places) {
+                self.shared.findings.add(Rule::WholeReads, format!("{}: {problem}", section[0]));
+            }
+        }
+    }
+
+    /// Reads all three stores while a checkout is in flight, and expects all of it or none.
+    async fn watch(self: Rc<Self>, order: Ticket, since: Timestamp, delay: Duration) {
+        sleep(delay).await;
+        let (id, sale) = self.sent(order);
+        let Ok(trace) = self.target.trace(id, order, &sale, since).await else { return };
+        let nothing = Trace { seats: 0, payments: Vec::new(), order: None };
+        if trace != nothing && !self.is_whole(order, &trace, true) {
+            self.shared.findings.add(Rule::WholeReads, format!("{order} in flight: {trace:?}"));
+        }
+    }
+
+    async fn read_back(self: Rc<Self>, order: Ticket, committed: Timestamp, refunds: bool) {
+        let (id, sale) = self.sent(order);
+        let since = Timestamp(committed.0.saturating_sub(1));
+        // A system that is down shows nothing, true or false. The audit reads this order anyway.
+        let Ok(trace) = patiently(|| self.target.trace(id, order, &sale, since)).await else {
+            return;
+        };
+        if !self.is_whole(order, &trace, refunds) {
+            self.shared.findings.add(Rule::ReadBack, format!("{order} was bought: {trace:?}"));
+        }
+    }
+
+    fn is_whole(&self, order: Ticket, trace: &Trace, may_be_refunded: bool) -> bool {
+        let (id, sale) = self.sent(order);
+        let refunded = may_be_refunded && trace.order.is_some_and(|stored| stored.refunded);
+        trace.order == Some(StoredOrder::expected(&self.shared.venue, order, &sale, refunded))
+            && trace.payments == [Payment::debit(id, &sale)]
+            && trace.seats == if refunded { 0 } else { sale.places.seats().len() }
+    }
+
+    /// Sends one id until it is answered. `None` means that it is time to repeat under a new id.
+    async fn try_once<F: Future<Output = Result<Option<Outcome>>>>(
+        &self,
+        visit: &mut Visit,
+        ticket: Ticket,
+        send: impl Fn() -> F,
+    ) -> Option<End> {
+        let clock = &self.shared.clock;
+        let asking_again = async {
+            let mut next = clock.now() + ASK_AGAIN;
+            clock.sleep_until(next.min(visit.deadline())).await;
+            while next < visit.deadline() {
+                next += ASK_AGAIN;
+                tokio::select! {
+                    Some(outcome) = Box::pin(self.ask(ticket, &send)) => return Some(outcome),
+                    () = clock.sleep_until(next.min(visit.deadline())) => {}
+                }
+            }
+            None
+        };
+        // The first request stays open meanwhile: a slow answer is still an answer.
+        let outcome = tokio::select! {
+            biased;
+            Some(outcome) = self.ask(ticket, &send) => Some(outcome),
+            outcome = asking_again => outcome,
+        };
+        match outcome.map(|outcome| (outcome, Answer::of(outcome))) {
+            None => Some(End::Unknown),
+            Some((Outcome::Committed(timestamp), _)) => Some(End::Committed(ticket, timestamp)),
+            Some((_, Some(refusal))) => Some(End::Refused(refusal)),
+            Some((_, None)) => {
+                (!self.back_off(visit).await).then_some(End::Refused(Answer::GaveUp))
+            }
+        }
+    }
+
+    /// Sends once, and records what comes back.
+    async fn ask<F: Future<Output = Result<Option<Outcome>>>>(
+        &self,
+        ticket: Ticket,
+        send: impl Fn() -> F,
+    ) -> Option<Outcome> {
+        let (clock, findings) = (&self.shared.clock, &self.shared.findings);
+        self.log.borrow_mut().last_sent = clock.now();
+        let outcome = send().await.unwrap_or_else(|error| {
+            findings.add(Rule::OneOutcome, error.context(format!("{ticket} was rejected")));
+            None
+        })?;
+        if let Outcome::Committed(timestamp) = outcome {
+            self.latest.set(self.latest.get().max(timestamp));
+        }
+        if let Err(first) =
+            self.log.borrow_mut().requests[ticket.index].hear(outcome, clock.now_us())
+        {
+            findings.add(Rule::OneOutcome, format!("{ticket} was {first:?}, then {outcome:?}"));
+        }
+        Some(outcome)
+    }
+
+    /// Repeats a read until it succeeds, or it is time to give up.
+    async fn until_read<R, F: Future<Output = Result<R>>>(
+        &self,
+        visit: &mut Visit,
+        read: impl Fn() -> F,
+    ) -> Option<R> {
+        loop {
+            let left = visit.deadline().saturating_sub(self.shared.clock.now());
+            match timeout(left, read()).await.ok()? {
+                Ok(answer) => return Some(answer),
+                Err(_) if self.back_off(visit).await => {}
+                Err(_) => return None,
+            }
+        }
+    }
+
+    /// Pauses before a repeat. False if it is time to give up instead.
+    async fn back_off(&self, visit: &mut Visit) -> bool {
+        let pause = (FIRST_PAUSE * (1 << visit.repeats.min(7))).min(LONGEST_PAUSE);
+        let resume = self.shared.clock.now() + pause;
+        self.shared.clock.sleep_until(resume.min(visit.deadline())).await;
+        visit.repeats += u8::from(resume < visit.deadline());
+        resume < visit.deadline()
+    }
+
+    fn enter(&self, sale: &Sale, reverses: Option<u32>) -> (Ticket, TxnId) {
+        let mut log = self.log.borrow_mut();
+        let ticket = Ticket { lane: log.lane, index: log.requests.len() };
+        let request = Request::new(*sale, reverses, self.shared.clock.now_us());
+        log.requests.push(request);
+        (ticket, self.shared.clock.id(ticket, &request))
+    }
+
+    fn sent(&self, ticket: Ticket) -> (TxnId, Sale) {
+        let request = self.log.borrow().requests[ticket.index];
+        (self.shared.clock.id(ticket, &request), request.sale)
+    }
+
+    fn begin(&self, errand: Errand, intended: Duration) -> Visit {
+        let late = self.shared.clock.now().saturating_sub(intended);
+        Visit { errand, intended, late, thought: Duration::ZERO, repeats: 0 }
+    }
+
+    /// Logs the wait, and returns the answer.
+    fn finish(&self, visit: &Visit, answer: Answer) -> Answer {
+        let wait = self.shared.clock.now().saturating_sub(visit.intended + visit.thought);
+        let logged = if wait >= GIVE_UP { Answer::GaveUp } else { answer };
+        self.log.borrow_mut().waits.push(Wait {
+            intended_ms: visit.intended.as_millis() as u32,
+            wait_us: if logged == Answer::GaveUp {
+                Wait::INFINITE
+            } else {
+                wait.as_micros() as u32
+            },
+            late_us: visit.late.as_micros().try_into().unwrap_or(u32::MAX),
+            repeats: visit.repeats,
+            errand: visit.errand,
+            answer: logged,
+        });
+        if let Errand::Checkout { .. } = visit.errand {
+            let tally = &self.shared.tally;
+            let counter = match logged {
+                Answer::Done => &tally.bought,
+                Answer::Taken | Answer::Funds => &tally.refused,
+                Answer::GaveUp => &tally.gave_up,
+            };
+            counter.fetch_add(1, Relaxed);
+        }
+        answer
+    }
+}
+
+impl End {
+    fn answer(&self) -> Answer {
+        match self {
+            Self::Committed(..) => Answer::Done,
+            Self::Refused(answer) => *answer,
+            Self::Unknown => Answer::GaveUp,
+        }
+    }
+}
+
+/// Says what is wrong with a seat map, if anything.
+fn check_whole(sold: Sold, places: i64) -> Result<(), String> {
+    match sold {
+        Sold::Count(count) if (0..=places).contains(&count) => Ok(()),
+        Sold::Count(count) => Err(format!("{count} of {places} places are sold")),
+        Sold::Seats(mut seats) => {
+            seats.sort_unstable_by_key(|seat| seat.owner);
+            let mut orders = seats.chunk_by(|a, b| a.owner == b.owner);
+            orders.find(|seats| seats.len() != usize::from(seats[0].party)).map_or(
+                Ok(()),
+                |seats| {
+                    Err(format!(
+                        "{} has {} of its {} seats",
+                        seats[0].owner,
+                        seats.len(),
+                        seats[0].party
+                    ))
+                },
+            )
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The cluster that a run drives: one that is somewhere, or one whose processes are ours.
+
+use std::os::unix::fs::MetadataExt;
+use std::{fs, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use ledgerline_client::Client;
+use ledgerline_local::LocalCluster;
+use ledgerline_model::overview::ClusterStatus;
+use ledgerline_model::{StoreKind, Topology};
+
+use super::fault::{Fault, Saboteur};
+use super::{Connection, meeting, schema};
+use crate::crew::block_on;
+use crate::{Bench, Clock, Overrides, Part, Process, Report, Servers, Workload};
+
+pub struct Cluster<'a> {
+    topology: Arc<Topology>,
+    local: Option<&'a LocalCluster>,
+    faults: Vec<Fault>,
+    /// Of the run, once it is claimed.
+    run: Option<String>,
+    part: Part,
+}
+
+impl<'a> Cluster<'a> {
+    /// It is measured, given these faults, and crashed and restarted for a second audit.
+    pub fn ours(local: &'a LocalCluster, faults: Vec<Fault>) -> Self {
+        Self { local: Some(local), faults, ..Self::running(local.topology().clone()) }
+    }
+
+    pub fn running(topology: Arc<Topology>) -> Self {
+        Self { topology, local: None, faults: Vec::new(), run: None, part: Part::WHOLE }
+    }
+
+    /// Drives it as one part of the run of this name.
+    pub fn shared(self, run: String, part: Part) -> Self {
+        Self { run: Some(run), part, ..self }
+    }
+
+    pub fn bench(
+        mut self,
+        title: String,
+        workload: Workload,
+        overrides: Overrides,
+    ) -> Result<Report> {
+        for (name, kind) in [
+            (schema::SEATS, StoreKind::Kv),
+            (schema::PAYMENTS, StoreKind::Ledger),
+            (schema::ORDERS, StoreKind::Documents),
+        ] {
+            let found = self.topology.store_named(name).is_some_and(|store| store.kind == kind);
+            ensure!(found, "the benchmark needs a {kind} store named `{name}`");
+        }
+        self.faults.iter().try_for_each(|fault| fault.check(&self.topology, workload.length()))?;
+        let run = block_on(self.claim_run()).context("naming the run")?;
+        self.run = Some(run.clone());
+        Bench { title, workload, overrides, run, part: self.part }
+            .run::<Connection>(&self.topology, &self)
+    }
+
+    /// Unnamed runs are numbered, so that the first on every new cluster has the same names, and
+    /// its hot accounts fall on the same shards.
+    async fn claim_run(&self) -> Result<String> {
+        let client = Client::new(self.topology.clone());
+        if let Some(run) = &self.run {
+            let is_plain = run.len() <= 64 && run.bytes().all(|byte| byte.is_ascii_alphanumeric());
+            ensure!(is_plain, "a name has at most 64 letters and digits");
+            let is_new = meeting::claim(&client, run, self.part).await?;
+            ensure!(is_new, "this cluster has already had a run named `{run}`");
+            return Ok(run.clone());
+        }
+        let mut number = 1;
+        while !meeting::claim(&client, &format!("r{number}"), self.part).await? {
+            number += 1;
+        }
+        Ok(format!("r{number}"))
+    }
+}
+
+impl Servers for Cluster<'_> {
+    fn describe(&self) -> String {
+        let coordinators = self.topology.coordinators().len();
+        let stores = self.topology.nodes().len() - coordinators;
+        let place = if self.local.is_some() { ", on this machine" } else { "" };
+        format!("Ledgerline with {coordinators} coordinators and {stores} store nodes{place}")
+    }
+
+    fn processes(&self) -> Vec<Process> {
+        let process = |node| {
+            let role = if self.topology.is_coordinator(node) { "coordinators" } else { "stores" };
+            Some(Process {
+                pid: self.local?.pid(node)?,
+                name: self.topology.node(node).name.clone(),
+                role,
+            })
+        };
+        self.topology.nodes().filter_map(process).collect()
+    }
+
+    fn disk_bytes(&self) -> Option<u64> {
+        let local = self.local?;
+        Some(self.topology.nodes().map(|node| bytes_under(&local.data_dir(node))).sum())
+    }
+
+    fn status(&self) -> Option<ClusterStatus> {
+        block_on(async { Ok(Client::new(self.topology.clone()).status().await?) }).ok()
+    }
+
+    fn disturb(&self, clock: &Clock, until: Duration, note: &dyn Fn(String)) -> Result<()> {
+        let Some(local) = self.local else { return Ok(()) };
+        let mut saboteur = Saboteur::new(local, self.status(), note);
+        for fault in self.faults.iter().sorted_by_key(|fault| fault.at) {
+            clock.wait_until(fault.at);
+            saboteur.inject(fault, || self.status())?;
+        }
+        clock.wait_until(until);
+        saboteur.heal()
+    }
+
+    fn crash_and_restart(&self) -> Result<bool> {
+        self.local.map(LocalCluster::restart_all).transpose().map(|restarted| restarted.is_some())
+    }
+
+    fn gather(&self, part: Part, topic: &str, message: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let run = self.run.as_ref().expect("it was claimed before the run began");
+        block_on(async {
+            meeting::gather(&Client::new(self.topology.clone()), run, part, topic, message).await
+        })
+    }
+}
+
+/// The nodes are running, so a file may vanish while this looks.
+fn bytes_under(dir: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { bytes_under(&entry.path()) } else { metadata.blocks() * 512 })
+    };
+    fs::read_dir(dir).into_iter().flatten().flatten().filter_map(size).sum()
+}

@@ -1,0 +1,11 @@
+//! Ledgerline as the system under test, through its public client.
+
+mod cluster;
+mod fault;
+mod meeting;
+mod schema;
+mod target;
+
+pub use cluster::Cluster;
+pub use fault::Fault;
+pub use target::Connection;

@@ -1,0 +1,277 @@
+//! Checkouts, refunds and reads, as calls of the public client.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail};
+use itertools::Itertools;
+use ledgerline_client::{Client, Encoded, Verdict};
+use ledgerline_model::{
+    Answer, Basis, Op, Outcome, Query, Read, Rejection, Timestamp, Topology, Transaction, TxnId,
+    doc, kv, ledger, limits,
+};
+
+use super::schema::{self, PAYMENTS, Schema};
+use crate::crew::patiently;
+use crate::{Account, Payment, Sale, Section, Sold, StoredOrder, Target, Ticket, Trace, Venue};
+
+/// Each takes two operations, and the mint takes one.
+const ACCOUNTS_PER_TRANSACTION: usize = (limits::OPS - 1) / 2;
+/// For loading, which keeps every queue full on purpose.
+const BULK_TIMEOUT: Duration = Duration::from_secs(20);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub struct Connection {
+    client: Client,
+    schema: Schema,
+}
+
+impl Target for Connection {
+    type Address = Arc<Topology>;
+    type View = Basis;
+
+    /// Nearly a full transaction for each shard, however the names happen to fall.
+    fn load_batch(topology: &Arc<Topology>) -> u32 {
+        let shards = topology.store_named(PAYMENTS).map_or(1, |store| store.shards.len());
+        (shards * ACCOUNTS_PER_TRANSACTION * 9 / 10) as u32
+    }
+
+    async fn connect(topology: &Arc<Topology>, venue: &Venue) -> Result<Self> {
+        let client = Client::new(topology.clone());
+        // The client connects when first used. Better now than in the first buyer's wait.
+        let _ = client.with_timeout(CONNECT_TIMEOUT).read(Vec::new()).await;
+        Ok(Self { client, schema: Schema::new(venue)? })
+    }
+
+    async fn open(&self, accounts: &[(Account, i64)]) -> Result<()> {
+        let store = self.client.topology().store_named(PAYMENTS).context("there is no ledger")?;
+        let richest = accounts.iter().map(|(_, balance)| *balance).fold(1, i64::max);
+        let without_overflow = ACCOUNTS_PER_TRANSACTION.min((i64::MAX / richest) as usize);
+        let named =
+            accounts.iter().map(|&(account, balance)| (self.schema.account(account), balance));
+        // The map's order is random, which keeps concurrent calls off each other's shards.
+        for accounts in named.into_group_map_by(|(name, _)| store.shard_of(name)).values() {
+            for accounts in accounts.chunks(without_overflow) {
+                let outcome = insist(&self.client, || self.schema.opening(store, accounts)).await?;
+                if let Outcome::Aborted { reason, .. } = outcome {
+                    bail!("opening the accounts from {} on was refused: {reason}", accounts[0].0);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn look(&self, sale: &Sale) -> Result<Basis> {
+        let mut reads = self.schema.get_places(&sale.places);
+        reads.push(self.schema.get_balance(sale.payer()));
+        Ok(Basis { snapshot: self.client.read(reads.clone()).await?.snapshot, reads })
+    }
+
+    async fn checkout(
+        &self,
+        id: TxnId,
+        order: Ticket,
+        sale: &Sale,
+        view: Option<&Basis>,
+    ) -> Result<Option<Outcome>> {
+        let ops = self.schema.checkout(order, sale);
+        self.commit(Transaction { id, ops, basis: view.cloned() }.into()).await
+    }
+
+    async fn refund(&self, id: TxnId, order: Ticket, sale: &Sale) -> Result<Option<Outcome>> {
+        self.commit(Transaction { id, ops: self.schema.refund(order, sale), basis: None }.into())
+            .await
+    }
+
+    async fn resolve(&self, id: TxnId) -> Result<Outcome> {
+        Ok(self.client.resolve(id).await?)
+    }
+
+    async fn outcome(&self, id: TxnId) -> Result<Option<Outcome>> {
+        Ok(self.client.lookup(id).await?)
+    }
+
+    async fn trace(
+        &self,
+        id: TxnId,
+        order: Ticket,
+        sale: &Sale,
+        since: Timestamp,
+    ) -> Result<Trace> {
+        let mut reads = self.schema.get_places(&sale.places);
+        reads.push(self.schema.scan_payments(sale.payer(), Some(since)));
+        reads.push(self.schema.get_order(order, sale));
+        let ours = kv::Value::Text(schema::owner(order, sale));
+        let mut trace = Trace { seats: 0, payments: Vec::new(), order: None };
+        let take = |_, answer| {
+            match answer {
+                Answer::Value(seat) => {
+                    trace.seats += usize::from(seat.is_some_and(|s| s.value == ours))
+                }
+                Answer::Entries(page) => {
+                    for entry in page.items.iter().filter(|entry| entry.transaction == id) {
+                        trace.payments.extend(self.schema.payment(entry)?);
+                    }
+                }
+                Answer::Document(body) => {
+                    trace.order =
+                        body.map(|body| schema::stored_order(order, &body.value)).transpose()?;
+                }
+                other => return Err(unexpected(other)),
+            }
+            Ok(())
+        };
+        self.read_all(reads, Pages::OfOneInstant, take).await?;
+        Ok(trace)
+    }
+
+    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>> {
+        let reads = sections.iter().map(|&section| self.schema.scan_section(section)).collect();
+        let mut sold = vec![Sold::Seats(Vec::new()); sections.len()];
+        let take = |place: usize, answer| {
+            match (answer, &mut sold[place]) {
+                (Answer::Values(page), Sold::Seats(seats)) => {
+                    page.items
+                        .iter()
+                        .map(schema::seat)
+                        .process_results(|page| seats.extend(page))?;
+                }
+                (Answer::Value(counter), sold) => match counter.map(|counter| counter.value) {
+                    None => *sold = Sold::Count(0),
+                    Some(kv::Value::Counter(count)) => *sold = Sold::Count(count),
+                    Some(text) => bail!("a counter holds {text:?}"),
+                },
+                (other, _) => return Err(unexpected(other)),
+            }
+            Ok(())
+        };
+        self.read_all(reads, Pages::OfOneInstant, take).await?;
+        Ok(sold)
+    }
+
+    async fn balances(&self, accounts: &[Account]) -> Result<Vec<Option<i64>>> {
+        let reads = accounts.iter().map(|&account| self.schema.get_balance(account)).collect();
+        let balance = |answer| match answer {
+            Answer::Balance(balance) => Ok(balance),
+            other => Err(unexpected(other)),
+        };
+        self.client.read(reads).await?.results.into_iter().map(balance).collect()
+    }
+
+    async fn payments(&self, accounts: &[Account]) -> Result<Vec<Vec<Payment>>> {
+        let reads = accounts.iter().map(|&account| self.schema.scan_payments(account, None));
+        let mut payments = vec![Vec::new(); accounts.len()];
+        let take = |place: usize, answer| {
+            let Answer::Entries(page) = answer else { return Err(unexpected(answer)) };
+            let page = page.items.iter().map(|entry| self.schema.payment(entry)).flatten_ok();
+            page.process_results(|page| payments[place].extend(page))
+        };
+        self.read_all(reads.collect(), Pages::Latest, take).await?;
+        Ok(payments)
+    }
+
+    async fn orders(&self, buyers: &[u32]) -> Result<Vec<Vec<StoredOrder>>> {
+        let reads = buyers.iter().map(|&buyer| self.schema.scan_orders(buyer)).collect();
+        let mut orders = vec![Vec::new(); buyers.len()];
+        let take = |place: usize, answer| {
+            let Answer::Documents(page) = answer else { return Err(unexpected(answer)) };
+            let order =
+                |item: &doc::Item| schema::stored_order(schema::ticket(&item.key)?, &item.body);
+            page.items.iter().map(order).process_results(|page| orders[place].extend(page))
+        };
+        self.read_all(reads, Pages::Latest, take).await?;
+        Ok(orders)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pages {
+    OfOneInstant,
+    /// For a quiet cluster, where a long history may take longer to read than a snapshot lasts.
+    Latest,
+}
+
+impl Connection {
+    async fn commit(&self, transaction: Encoded) -> Result<Option<Outcome>> {
+        let id = transaction.id();
+        match self.client.commit(transaction).await {
+            // The buyer thought for longer than versions are kept. Close the id, and start over.
+            Err(Rejection::SnapshotExpired) => Ok(Box::pin(self.client.resolve(id)).await.ok()),
+            verdict => Ok(outcome_of(verdict?)),
+        }
+    }
+
+    /// Follows every scan to its end, giving `take` each answer and the place of its read.
+    async fn read_all(
+        &self,
+        reads: Vec<Read>,
+        pages: Pages,
+        mut take: impl FnMut(usize, Answer) -> Result<()>,
+    ) -> Result<()> {
+        let mut unfinished = reads.into_iter().enumerate().collect_vec();
+        let mut snapshot = None;
+        while !unfinished.is_empty() {
+            let reads = unfinished.iter().map(|(_, read)| read.clone()).collect();
+            let response = match snapshot {
+                Some(snapshot) => self.client.read_at(snapshot, reads).await?,
+                None => self.client.read(reads).await?,
+            };
+            snapshot = (pages == Pages::OfOneInstant).then_some(response.snapshot);
+            let asked = std::mem::take(&mut unfinished);
+            for ((place, read), answer) in asked.into_iter().zip_eq(response.results) {
+                unfinished.extend(next_page(read, &answer).map(|read| (place, read)));
+                take(place, answer)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
+    let (after, next) = match (&mut read.query, answer) {
+        (Query::Kv(kv::Query::Scan { after, .. }), Answer::Values(page)) => (after, &page.next),
+        (Query::Doc(doc::Query::Scan { after, .. }), Answer::Documents(page)) => {
+            (after, &page.next)
+        }
+        (Query::Ledger(ledger::Query::Entries { after, .. }), Answer::Entries(page)) => {
+            (after, &page.next)
+        }
+        _ => return None,
+    };
+    *after = Some(next.clone()?);
+    Some(read)
+}
+
+/// Commits untimed work, under as many ids as it takes, until the answer is final.
+pub async fn insist(client: &Client, ops: impl Fn() -> Vec<Op>) -> Result<Outcome> {
+    let client = client.with_timeout(BULK_TIMEOUT);
+    let attempt = async || {
+        let transaction = Encoded::from(ops());
+        let id = transaction.id();
+        let outcome = match client.commit(transaction).await.map(outcome_of) {
+            Ok(Some(outcome)) => outcome,
+            // Another try is safe only once this one has an outcome.
+            Ok(None) => match patiently(|| async { Ok(client.resolve(id).await?) }).await {
+                Ok(outcome) => outcome,
+                Err(error) => return Ok(Err(error)),
+            },
+            Err(rejection) => return Ok(Err(rejection.into())),
+        };
+        match outcome {
+            Outcome::Aborted { reason, .. } if reason.is_transient() => bail!("still {reason}"),
+            outcome => Ok(Ok(outcome)),
+        }
+    };
+    patiently(&attempt).await?
+}
+
+fn outcome_of(verdict: Verdict) -> Option<Outcome> {
+    match verdict {
+        Verdict::Committed(timestamp) => Some(Outcome::Committed(timestamp)),
+        Verdict::Aborted { reason, op } => Some(Outcome::Aborted { reason, op }),
+        Verdict::Unknown(_) => None,
+    }
+}
+
+fn unexpected(answer: Answer) -> anyhow::Error {
+    anyhow!("a read got the wrong kind of answer: {answer:?}")
+}

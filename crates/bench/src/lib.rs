@@ -1,0 +1,33 @@
+//! The on-sale benchmark: loads a workload's accounts, sends its buyers on time whatever the
+//! answers, and audits what the system stored against what it told them.
+//!
+//! `workloads/FORMAT.md` is the specification. [`Bench::run`] is the place to start reading. The
+//! system under test is a [`Target`], its processes are [`Servers`], and [`ledgerline`]
+//! implements both through the public client.
+
+mod audit;
+mod crew;
+mod draw;
+mod findings;
+mod generator;
+pub mod ledgerline;
+mod load;
+mod meter;
+mod part;
+mod progress;
+mod record;
+pub mod report;
+mod run;
+mod sale;
+mod target;
+mod workload;
+
+pub use findings::{Rule, Violations};
+pub use meter::Process;
+pub use part::Part;
+pub use record::Clock;
+pub use report::Report;
+pub use run::{Bench, Servers};
+pub use sale::{Account, Places, Sale, Section, Ticket, Venue};
+pub use target::{Payment, Seat, Sold, StoredOrder, Target, Trace};
+pub use workload::{Overrides, Workload};

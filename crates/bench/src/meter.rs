@@ -1,0 +1,121 @@
+//! The processor time and memory of this machine's processes, from `/proc`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+
+use rustix::param::{clock_ticks_per_second, page_size};
+use serde::{Deserialize, Serialize};
+
+pub const GENERATOR: &str = "generator";
+
+/// A process of the system under test, on this machine.
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub pid: u32,
+    pub name: String,
+    /// The report adds up processes by role, such as `coordinators`.
+    pub role: &'static str,
+}
+
+/// What was used between two moments.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// By role.
+    pub cpu_s: BTreeMap<String, f64>,
+    /// By name, for the servers.
+    pub process_cpu_s: BTreeMap<String, f64>,
+    /// The most that the servers together had resident.
+    pub servers_peak_bytes: u64,
+    pub generator_peak_bytes: u64,
+}
+
+/// Reads often, so that a process that is killed takes little with it.
+#[derive(Default)]
+pub struct Meter {
+    ticks_by_pid: HashMap<u32, u64>,
+    usage: Usage,
+}
+
+impl Meter {
+    pub fn read(&mut self, servers: Vec<Process>) {
+        let mut resident = 0;
+        for Process { pid, name, role } in servers {
+            let Some((cpu_s, bytes)) = self.charge(pid, role) else { continue };
+            *self.usage.process_cpu_s.entry(name).or_default() += cpu_s;
+            resident += bytes;
+        }
+        self.usage.servers_peak_bytes = self.usage.servers_peak_bytes.max(resident);
+        if let Some((_, bytes)) = self.charge(std::process::id(), GENERATOR) {
+            self.usage.generator_peak_bytes = self.usage.generator_peak_bytes.max(bytes);
+        }
+    }
+
+    /// What has been read since the last call.
+    pub fn take(&mut self) -> Usage {
+        std::mem::take(&mut self.usage)
+    }
+
+    /// Returns the seconds used since the last reading, and the bytes resident now.
+    fn charge(&mut self, pid: u32, role: &str) -> Option<(f64, u64)> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        // Numbered as in proc(5), where the first after the command's name is the third.
+        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let ticks = field(14)? + field(15)?;
+        let earlier = self.ticks_by_pid.insert(pid, ticks).unwrap_or(0);
+        let cpu_s = ticks.saturating_sub(earlier) as f64 / clock_ticks_per_second() as f64;
+        *self.usage.cpu_s.entry(role.into()).or_default() += cpu_s;
+        Some((cpu_s, field(24)? * page_size() as u64))
+    }
+}
+
+impl Usage {
+    /// Adds what another part of the generator saw in the same time.
+    pub fn add_part(&mut self, other: &Self) {
+        self.add_cpu(other);
+        self.servers_peak_bytes += other.servers_peak_bytes;
+        self.generator_peak_bytes += other.generator_peak_bytes;
+    }
+
+    /// Adds a later stretch of time.
+    pub fn add_later(&mut self, other: &Self) {
+        self.add_cpu(other);
+        self.servers_peak_bytes = self.servers_peak_bytes.max(other.servers_peak_bytes);
+        self.generator_peak_bytes = self.generator_peak_bytes.max(other.generator_peak_bytes);
+    }
+
+    fn add_cpu(&mut self, other: &Self) {
+        let pairs =
+            [(&mut self.cpu_s, &other.cpu_s), (&mut self.process_cpu_s, &other.process_cpu_s)];
+        for (totals, more) in pairs {
+            for (key, cpu_s) in more {
+                *totals.entry(key.clone()).or_default() += cpu_s;
+            }
+        }
+    }
+}
+
+/// A machine that ran a part of the generator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Machine {
+    pub processor: String,
+    pub cores: usize,
+    pub memory_bytes: u64,
+}
+
+impl Machine {
+    pub fn this() -> Self {
+        let line = |file: &str, key: &str| {
+            let text = fs::read_to_string(file).ok()?;
+            let (_, value) = text.lines().find(|line| line.starts_with(key))?.split_once(':')?;
+            Some(value.trim().to_owned())
+        };
+        let memory_kib = line("/proc/meminfo", "MemTotal")
+            .and_then(|total| total.trim_end_matches(" kB").parse::<u64>().ok());
+        Self {
+            processor: line("/proc/cpuinfo", "model name").unwrap_or(std::env::consts::ARCH.into()),
+            cores: std::thread::available_parallelism().map_or(1, Into::into),
+            memory_bytes: memory_kib.unwrap_or(0) * 1024,
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! A progress bar on a terminal. Elsewhere, one line when the step is over.
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+/// A step that takes less than this leaves no line behind.
+const WORTH_A_LINE: Duration = Duration::from_millis(500);
+
+pub struct Progress(ProgressBar);
+
+impl Progress {
+    pub fn new(label: &str, length: u64) -> Self {
+        let template = "{prefix:<34} [{bar:24}] {percent:>3}% {elapsed:>4}  {wide_msg}";
+        let style = ProgressStyle::with_template(template).expect("the template is well formed");
+        let bar = ProgressBar::new(length).with_style(style.progress_chars("=> "));
+        let bar = bar.with_prefix(label.to_owned());
+        bar.enable_steady_tick(Duration::from_millis(250));
+        Self(bar)
+    }
+
+    pub fn advance(&self, steps: u64) {
+        self.0.inc(steps);
+    }
+
+    pub fn show(&self, message: String) {
+        self.0.set_message(message);
+    }
+
+    pub fn note(&self, line: &str) {
+        self.0.suspend(|| eprintln!("{line}"));
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        let (label, took) = (self.0.prefix(), self.0.elapsed());
+        self.0.finish_and_clear();
+        if took >= WORTH_A_LINE {
+            eprintln!("{label:<34} {:6.1} s", took.as_secs_f64());
+        }
+    }
+}

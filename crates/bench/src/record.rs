@@ -1,0 +1,208 @@
+//! The generator's record: every id that it sent and what it heard, and every wait.
+//!
+//! Each thread, or *lane*, appends to its own log. An id is made from its record's place and
+//! send time, so no id is stored and none is ever looked up.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::time::{Duration, SystemTime};
+
+use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Sale, Ticket};
+
+/// A list that grows in pieces, so that a push never copies what is already there.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Log<T>(Vec<Vec<T>>);
+
+const PIECE: usize = 1 << 14;
+
+impl<T> Log<T> {
+    pub fn len(&self) -> u32 {
+        self.0.last().map_or(0, |last| (self.0.len() - 1) * PIECE + last.len()) as u32
+    }
+
+    pub fn push(&mut self, item: T) {
+        if self.0.last().is_none_or(|last| last.len() == PIECE) {
+            self.0.push(Vec::with_capacity(PIECE));
+        }
+        self.0.last_mut().expect("there is a piece").push(item);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().flatten()
+    }
+}
+
+impl<T> Default for Log<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T> Index<u32> for Log<T> {
+    type Output = T;
+
+    fn index(&self, index: u32) -> &T {
+        &self.0[index as usize / PIECE][index as usize % PIECE]
+    }
+}
+
+impl<T> IndexMut<u32> for Log<T> {
+    fn index_mut(&mut self, index: u32) -> &mut T {
+        &mut self.0[index as usize / PIECE][index as usize % PIECE]
+    }
+}
+
+/// One id: a try at a purchase or at a refund. Times are microseconds from the start of the run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub sale: Sale,
+    /// For a refund, the index of the purchase, which is in the same lane.
+    pub reverses: Option<u32>,
+    pub sent_us: u64,
+    /// When the outcome was first heard. `u64::MAX` until then.
+    pub answered_us: u64,
+    pub outcome: Option<Outcome>,
+}
+
+impl Request {
+    pub fn new(sale: Sale, reverses: Option<u32>, sent_us: u64) -> Self {
+        Self { sale, reverses, sent_us, answered_us: u64::MAX, outcome: None }
+    }
+
+    /// Notes an answer. If it contradicts an earlier one, returns that one.
+    pub fn hear(&mut self, outcome: Outcome, now_us: u64) -> Result<(), Outcome> {
+        self.answered_us = self.answered_us.min(now_us);
+        let first = *self.outcome.get_or_insert(outcome);
+        if first == outcome { Ok(()) } else { Err(first) }
+    }
+
+    pub fn committed(&self) -> Option<Timestamp> {
+        match self.outcome? {
+            Outcome::Committed(timestamp) => Some(timestamp),
+            Outcome::Aborted { .. } => None,
+        }
+    }
+
+    pub fn answer(&self) -> Option<Answer> {
+        Answer::of(self.outcome?)
+    }
+}
+
+/// A final answer, or its absence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Bought, refunded or read.
+    Done,
+    Taken,
+    Funds,
+    GaveUp,
+}
+
+impl Answer {
+    /// `None` for a refusal that calls for a repeat.
+    pub fn of(outcome: Outcome) -> Option<Self> {
+        let Outcome::Aborted { reason, .. } = outcome else { return Some(Self::Done) };
+        match reason {
+            Reason::ConditionFailed | Reason::OutOfBounds => Some(Self::Taken),
+            Reason::InsufficientFunds => Some(Self::Funds),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    Checkout { racer: bool, interactive: bool },
+    Refund,
+    Read,
+}
+
+/// How one checkout, refund or read went.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    pub intended_ms: u32,
+    /// [`Self::INFINITE`] if it was given up.
+    pub wait_us: u32,
+    /// How long after the intended time the generator sent it.
+    pub late_us: u32,
+    pub repeats: u8,
+    pub errand: Errand,
+    pub answer: Answer,
+}
+
+impl Wait {
+    pub const INFINITE: u32 = u32::MAX;
+}
+
+/// The requests of all lanes, by lane.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Record(pub BTreeMap<u32, Log<Request>>);
+
+impl Record {
+    pub fn iter(&self) -> impl Iterator<Item = (Ticket, &Request)> {
+        self.0.iter().flat_map(|(&lane, log)| {
+            (0..).zip(log.iter()).map(move |(index, request)| (Ticket { lane, index }, request))
+        })
+    }
+}
+
+impl Index<Ticket> for Record {
+    type Output = Request;
+
+    fn index(&self, ticket: Ticket) -> &Request {
+        &self.0[&ticket.lane][ticket.index]
+    }
+}
+
+impl IndexMut<Ticket> for Record {
+    fn index_mut(&mut self, ticket: Ticket) -> &mut Request {
+        &mut self.0.get_mut(&ticket.lane).expect("a ticket names a lane")[ticket.index]
+    }
+}
+
+/// Time since the start of the run, and the ids that are made from it.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    start: Instant,
+    start_unix_ms: u64,
+    /// Tells this run's ids from another's.
+    nonce: u32,
+}
+
+impl Clock {
+    pub(crate) fn unix_now() -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970")
+    }
+
+    pub(crate) fn starting_at(start_unix_ms: u64, nonce: u32) -> Self {
+        let lead = Duration::from_millis(start_unix_ms).saturating_sub(Self::unix_now());
+        Self { start: Instant::now() + lead, start_unix_ms, nonce }
+    }
+
+    /// Zero before the start.
+    pub fn now(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    pub(crate) fn now_us(&self) -> u64 {
+        self.now().as_micros() as u64
+    }
+
+    pub async fn sleep_until(&self, time: Duration) {
+        tokio::time::sleep_until(self.start + time).await;
+    }
+
+    /// Blocks the thread.
+    pub fn wait_until(&self, time: Duration) {
+        std::thread::sleep((self.start + time).saturating_duration_since(Instant::now()));
+    }
+
+    pub(crate) fn id(&self, ticket: Ticket, request: &Request) -> TxnId {
+        let unique = u128::from(self.nonce) << 48 | u128::from(ticket.number());
+        TxnId::from_parts(self.start_unix_ms + request.sent_us / 1_000, unique)
+    }
+}

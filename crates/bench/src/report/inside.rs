@@ -1,0 +1,155 @@
+//! What the nodes say that they did during a phase: the difference of two statuses.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::Reason;
+use ledgerline_model::overview::ClusterStatus;
+use ledgerline_model::status::{DecisionStats, Histogram, ShardStats, StorageStats, Work};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Inside {
+    /// The coordinators' steps, then each store's.
+    pub steps: Vec<Step>,
+    pub syncs_per_s: f64,
+    pub log_bytes_per_s: f64,
+    pub elections_won: u64,
+    pub checkpoints: u64,
+    pub snapshots_installed: u64,
+    pub aborted: BTreeMap<Reason, u64>,
+    pub shed: u64,
+    pub restarts: u64,
+    pub staged: u64,
+    pub queued: u64,
+    /// Wasted work: branches that a store logged and then undid.
+    pub undone: u64,
+    pub undone_bytes: u64,
+}
+
+/// The nodes' histograms are coarse: these quantiles may be an eighth too high.
+#[derive(Clone, Debug, Serialize)]
+pub struct Step {
+    /// `coordinators`, `catalog` or a store.
+    pub place: String,
+    pub name: &'static str,
+    pub count: u64,
+    pub mean_ms: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+pub const COORDINATORS: &str = "coordinators";
+
+#[derive(Default)]
+struct Sums {
+    totals: Inside,
+    histograms: Vec<(String, &'static str, Histogram)>,
+}
+
+impl Inside {
+    pub(super) fn between(before: &ClusterStatus, after: &ClusterStatus, seconds: f64) -> Self {
+        let mut sums = Sums::default();
+        for (before, node) in before.nodes.iter().zip(&after.nodes) {
+            let Some(now) = &node.status else { continue };
+            // Counters that went back belong to a node that was restarted, and count from zero.
+            let syncs = |stats: &StorageStats| stats.log_syncs.count();
+            let then = before.status.as_ref().filter(|then| {
+                let mut pairs = then.replicas.iter().zip(&now.replicas);
+                pairs.all(|(then, now)| syncs(&then.storage) <= syncs(&now.storage))
+            });
+            for (index, now) in now.replicas.iter().enumerate() {
+                let then = then.and_then(|then| then.replicas.get(index));
+                let group = &after.groups[usize::from(now.group.0)].name;
+                let place = match (&now.work, then.map(|then| &then.work)) {
+                    (Work::Catalog { .. }, _) => group,
+                    (Work::Decision(now), then) => {
+                        let then = if let Some(Work::Decision(then)) = then {
+                            then
+                        } else {
+                            &Box::default()
+                        };
+                        sums.add_decisions(now, then);
+                        COORDINATORS
+                    }
+                    (Work::Shard(now), then) => {
+                        let then =
+                            if let Some(Work::Shard(then)) = then { then } else { &Box::default() };
+                        let store = group.rsplit_once('-').map_or(&group[..], |(store, _)| store);
+                        sums.add_shard(store, now, then);
+                        store
+                    }
+                };
+                sums.add_storage(
+                    place,
+                    &now.storage,
+                    then.map_or(&StorageStats::default(), |then| &then.storage),
+                );
+            }
+            let then = then.map(|then| then.reads.clone()).unwrap_or_default();
+            sums.add(COORDINATORS, "read", &now.reads, &then);
+        }
+
+        let Sums { mut totals, histograms } = sums;
+        totals.syncs_per_s /= seconds;
+        totals.log_bytes_per_s /= seconds;
+        let step = |(place, name, histogram): (String, _, Histogram)| {
+            let ms = |quantile| Some(histogram.quantile(quantile)?.as_secs_f64() * 1e3);
+            let count = histogram.count();
+            let mean_ms = histogram.sum().as_secs_f64() * 1e3 / count as f64;
+            Some(Step { place, name, count, mean_ms, p50_ms: ms(0.5)?, p99_ms: ms(0.99)? })
+        };
+        totals.steps = histograms.into_iter().filter_map(step).collect();
+        totals
+    }
+
+    /// Branches, and their bytes, that the stores logged in vain for each refusal.
+    pub fn waste_per_refusal(&self) -> Option<(f64, f64)> {
+        let refusals = self.aborted.values().sum::<u64>() as f64;
+        (refusals > 0.0)
+            .then(|| (self.undone as f64 / refusals, self.undone_bytes as f64 / refusals))
+    }
+}
+
+impl Sums {
+    fn add_decisions(&mut self, now: &DecisionStats, then: &DecisionStats) {
+        self.totals.shed += now.shed.saturating_sub(then.shed);
+        self.totals.restarts += now.restarts.saturating_sub(then.restarts);
+        for (reason, count) in &now.aborted {
+            let more = count.saturating_sub(then.aborted.get(reason).copied().unwrap_or(0));
+            *self.totals.aborted.entry(*reason).or_default() += more;
+        }
+        self.add(COORDINATORS, "validate", &now.validate, &then.validate);
+        self.add(COORDINATORS, "vote", &now.vote, &then.vote);
+        self.add(COORDINATORS, "timestamp", &now.timestamp, &then.timestamp);
+        self.add(COORDINATORS, "decide", &now.decide, &then.decide);
+        self.add(COORDINATORS, "total", &now.total, &then.total);
+        self.add(COORDINATORS, "undo", &now.undo, &then.undo);
+    }
+
+    fn add_shard(&mut self, store: &str, now: &ShardStats, then: &ShardStats) {
+        self.totals.staged += now.staged.saturating_sub(then.staged);
+        self.totals.queued += now.queued.saturating_sub(then.queued);
+        self.totals.undone += now.undone.saturating_sub(then.undone);
+        self.totals.undone_bytes += now.undone_bytes.saturating_sub(then.undone_bytes);
+        self.add(store, "held", &now.held, &then.held);
+        self.add(store, "waited", &now.waited, &then.waited);
+    }
+
+    fn add_storage(&mut self, place: &str, now: &StorageStats, then: &StorageStats) {
+        let totals = &mut self.totals;
+        totals.syncs_per_s += now.log_syncs.since(&then.log_syncs).count() as f64;
+        totals.log_bytes_per_s += now.log_bytes.saturating_sub(then.log_bytes) as f64;
+        totals.elections_won += now.elections_won.saturating_sub(then.elections_won);
+        totals.checkpoints += now.checkpoints.saturating_sub(then.checkpoints);
+        totals.snapshots_installed +=
+            now.snapshots_installed.saturating_sub(then.snapshots_installed);
+        self.add(place, "sync", &now.log_syncs, &then.log_syncs);
+    }
+
+    fn add(&mut self, place: &str, name: &'static str, now: &Histogram, then: &Histogram) {
+        match self.histograms.iter_mut().find(|(p, n, _)| p == place && *n == name) {
+            Some((_, _, sum)) => sum.merge(&now.since(then)),
+            None => self.histograms.push((place.into(), name, now.since(then))),
+        }
+    }
+}

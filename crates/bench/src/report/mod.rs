@@ -1,0 +1,162 @@
+//! What a run measured. [`Report`] serialises to the JSON of `bench --json`, displays as the
+//! terminal's table, and renders as one HTML file.
+
+mod html;
+mod inside;
+mod plot;
+mod table;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_model::overview::ClusterStatus;
+use serde::Serialize;
+
+pub use self::inside::{Inside, Step};
+pub use self::waits::{Class, INFINITE_MS, Second, Waits};
+use crate::findings::ByRule;
+use crate::meter::{Machine, Usage};
+use crate::record::{Log, Wait};
+use crate::{Bench, Overrides};
+
+/// A timed phase whose generator was later than this, at the 99th percentile, flags the run.
+const LATE_MS: f64 = 5.0;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub audit: Verdict,
+    pub violations: ByRule,
+    pub audits: Vec<AuditPass>,
+    pub workload: String,
+    pub seed: i64,
+    pub overrides: Overrides,
+    pub system: String,
+    /// One for each part of the generator.
+    pub machines: Vec<Machine>,
+    pub fresh_events: &'static str,
+    pub generator_late: bool,
+    pub load_s: f64,
+    /// By role, over all phases. Servers on other machines are not counted, here or below.
+    pub cpu_s: BTreeMap<String, f64>,
+    pub servers_peak_memory_bytes: u64,
+    pub generator_peak_memory_bytes: u64,
+    pub disk_bytes: Option<u64>,
+    pub faults: Vec<Fault>,
+    pub phases: Vec<Phase>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Passed,
+    Failed,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AuditPass {
+    pub after_restart: bool,
+    pub ids: u64,
+    pub unsold_seats_tried: usize,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Fault {
+    pub at_s: f64,
+    pub what: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Phase {
+    pub warmup: bool,
+    pub start_s: f64,
+    pub length_s: f64,
+    #[serde(flatten)]
+    pub waits: Waits,
+    /// By role.
+    pub cores: BTreeMap<String, f64>,
+    /// The servers that used the most cores, busiest first.
+    pub busiest: Vec<(String, f64)>,
+    pub servers_peak_memory_bytes: u64,
+    pub inside: Option<Inside>,
+}
+
+/// The raw material of a report.
+#[derive(Default)]
+pub(crate) struct Measured {
+    pub load: Duration,
+    pub machines: Vec<Machine>,
+    pub waits: Vec<Log<Wait>>,
+    /// By phase.
+    pub usage: Vec<Usage>,
+    /// At the start, and at the end of each phase.
+    pub statuses: Vec<Option<ClusterStatus>>,
+    pub faults: Vec<(Duration, String)>,
+    pub disk_bytes: Option<u64>,
+    pub audits: Vec<AuditPass>,
+}
+
+impl Report {
+    pub(crate) fn new(
+        bench: &Bench,
+        system: String,
+        measured: Measured,
+        violations: ByRule,
+    ) -> Self {
+        let phases = bench.workload.schedule().enumerate().map(|(index, (phase, start, end))| {
+            let (usage, length_s) = (&measured.usage[index], (end - start).as_secs_f64());
+            let cores = |cpu_s: &BTreeMap<String, f64>| -> Vec<_> {
+                cpu_s.iter().map(|(key, cpu_s)| (key.clone(), cpu_s / length_s)).collect()
+            };
+            let mut busiest = cores(&usage.process_cpu_s);
+            busiest.sort_by(|a, b| b.1.total_cmp(&a.1));
+            busiest.truncate(4);
+            let statuses =
+                measured.statuses[index].as_ref().zip(measured.statuses[index + 1].as_ref());
+            Phase {
+                warmup: phase.warmup,
+                start_s: start.as_secs_f64(),
+                length_s,
+                waits: Waits::new(&measured.waits, start, end),
+                cores: cores(&usage.cpu_s).into_iter().collect(),
+                busiest,
+                servers_peak_memory_bytes: usage.servers_peak_bytes,
+                inside: statuses.map(|(before, after)| Inside::between(before, after, length_s)),
+            }
+        });
+        let phases: Vec<_> = phases.collect();
+        let is_late =
+            |phase: &Phase| !phase.warmup && phase.waits.generator_late_p99_ms > Some(LATE_MS);
+        let mut usage = Usage::default();
+        measured.usage.iter().for_each(|phase| usage.add_later(phase));
+        let fault = |(at, what): (Duration, _)| Fault { at_s: at.as_secs_f64(), what };
+        Self {
+            audit: if violations.is_empty() { Verdict::Passed } else { Verdict::Failed },
+            violations,
+            audits: measured.audits,
+            workload: bench.title.clone(),
+            seed: bench.workload.seed,
+            overrides: bench.overrides,
+            system,
+            machines: measured.machines,
+            fresh_events: "absent seats count as free",
+            generator_late: phases.iter().any(is_late),
+            load_s: measured.load.as_secs_f64(),
+            cpu_s: usage.cpu_s,
+            servers_peak_memory_bytes: usage.servers_peak_bytes,
+            generator_peak_memory_bytes: usage.generator_peak_bytes,
+            disk_bytes: measured.disk_bytes,
+            faults: measured.faults.into_iter().map(fault).collect(),
+            phases,
+        }
+    }
+
+    pub fn passed(&self) -> bool {
+        self.audit == Verdict::Passed
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a report is plain data")
+    }
+}

@@ -1,0 +1,265 @@
+//! One run, from loading to the report.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{iter, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_model::overview::ClusterStatus;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::audit::{self, Audit};
+use crate::crew::Crew;
+use crate::findings::{Findings, Rule};
+use crate::generator::{Generator, MAX_LANES};
+use crate::meter::{Machine, Meter, Process, Usage};
+use crate::progress::Progress;
+use crate::record::{Clock, Log, Record, Wait};
+use crate::report::{AuditPass, Measured, Report};
+use crate::{Overrides, Part, Target, Venue, Workload, load};
+
+/// From agreeing to start until the first arrival: time for every lane to connect.
+const LEAD: Duration = Duration::from_secs(1);
+/// From the last request until unanswered ids are resolved.
+const SETTLE: Duration = Duration::from_secs(5);
+const METER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a run can see of the system's servers, and do to them. Everything is optional.
+pub trait Servers: Sync {
+    /// For the report's heading.
+    fn describe(&self) -> String;
+
+    /// Those that run on this machine now. Asked every second.
+    fn processes(&self) -> Vec<Process> {
+        Vec::new()
+    }
+
+    fn disk_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    /// Ledgerline's own figures. Asked between phases.
+    fn status(&self) -> Option<ClusterStatus> {
+        None
+    }
+
+    /// Injects faults while the load runs, telling `note` of each, and then undoes them all.
+    fn disturb(&self, _clock: &Clock, _until: Duration, _note: &dyn Fn(String)) -> Result<()> {
+        Ok(())
+    }
+
+    /// Kills every server, starts them again, and waits. False if they are not ours to kill.
+    fn crash_and_restart(&self) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Publishes this part's message on a topic, and waits for every other part's.
+    fn gather(&self, _part: Part, _topic: &str, _message: &[u8]) -> Result<Vec<Vec<u8>>> {
+        bail!("this system cannot be driven by a generator in several parts")
+    }
+}
+
+pub struct Bench {
+    /// Of the workload, for the report.
+    pub title: String,
+    pub workload: Workload,
+    pub overrides: Overrides,
+    /// Goes into every stored name. No earlier run on the same system may have had it.
+    pub run: String,
+    pub part: Part,
+}
+
+/// What one part brings to the report.
+#[derive(Serialize, Deserialize)]
+struct Contribution {
+    machine: Machine,
+    waits: Vec<Log<Wait>>,
+    /// By phase.
+    usage: Vec<Usage>,
+}
+
+impl Bench {
+    /// Loads, drives and audits. A failed audit is in the report; an error means that there was
+    /// no run to report on.
+    pub fn run<T: Target>(&self, address: &T::Address, servers: &dyn Servers) -> Result<Report> {
+        let workload = &self.workload;
+        let venue = Venue {
+            run: self.run.clone(),
+            places: workload.places(),
+            block_seats: workload.block_seats,
+            order_bytes: workload.order_bytes,
+            seed: workload.seed as u64,
+        };
+        let crew = Crew::<T> { address, venue: &venue, part: self.part };
+        let plans = self.gather(servers, "workload", serde_json::to_string(workload)?)?;
+        ensure!(plans.iter().all(|plan| *plan == plans[0]), "the parts have different workloads");
+
+        let began = Instant::now();
+        load::load(&crew, workload).context("loading")?;
+        let mut measured = Measured { load: began.elapsed(), ..Measured::default() };
+
+        let proposal = Clock::unix_now() + LEAD * self.part.count.min(2);
+        let starts = self.gather(servers, "start", proposal.as_millis() as u64)?;
+        let start = starts.into_iter().max().expect("there is a part");
+        let clock = Clock::starting_at(start, xxh3_64(self.run.as_bytes()) as u32);
+        let findings = Arc::new(Findings::default());
+        let generator = Generator::new(workload, &venue, self.part, clock, findings.clone());
+        let (record, mine) = self.drive::<T>(address, servers, generator, clock, &mut measured)?;
+        measured.disk_bytes = servers.disk_bytes();
+
+        if let Err(error) =
+            self.audit(&crew, servers, record, clock, &findings, &mut measured.audits)
+        {
+            findings.add(Rule::Readable, error);
+        }
+        measured.usage = vec![Usage::default(); workload.phases.len()];
+        for (part, found) in self.gather(servers, "report", (mine, findings.take()))? {
+            measured.machines.push(part.machine);
+            measured.waits.extend(part.waits);
+            iter::zip(&mut measured.usage, &part.usage).for_each(|(all, one)| all.add_part(one));
+            findings.merge(found);
+        }
+        Ok(Report::new(self, servers.describe(), measured, findings.take()))
+    }
+
+    /// Runs the phases, with the meters and the faults beside them, and lets the system settle.
+    fn drive<T: Target>(
+        &self,
+        address: &T::Address,
+        servers: &dyn Servers,
+        generator: Arc<Generator>,
+        clock: Clock,
+        measured: &mut Measured,
+    ) -> Result<(Record, Contribution)> {
+        let length = self.workload.length();
+        let progress = Progress::new("running", length.as_secs().max(1));
+        let (lanes, usage, statuses, faults) = thread::scope(|scope| {
+            let usage = scope.spawn(|| self.meter(servers, &generator, clock, &progress));
+            let statuses = scope.spawn(|| {
+                let ends = self.workload.schedule().map(|(_, _, end)| end);
+                let status_at = |time| {
+                    clock.wait_until(time);
+                    servers.status()
+                };
+                iter::once(Duration::ZERO).chain(ends).map(status_at).collect()
+            });
+            let faults = scope.spawn(|| {
+                let notes = std::cell::RefCell::new(Vec::new());
+                let note = |what| {
+                    progress.note(&format!("at {:.1} s: {what}", clock.now().as_secs_f64()));
+                    notes.borrow_mut().push((clock.now(), what));
+                };
+                servers.disturb(&clock, length, &note).map(|()| notes.into_inner())
+            });
+            let lanes = generator.run::<T>(address);
+            let never = "a panic ends the process";
+            (
+                lanes,
+                usage.join().expect(never),
+                statuses.join().expect(never),
+                faults.join().expect(never),
+            )
+        });
+        drop(progress);
+        (measured.statuses, measured.faults) = (statuses, faults.context("injecting faults")?);
+
+        let (mut record, mut waits) = (Record::default(), Vec::new());
+        let _progress = Progress::new("letting the system settle", 1);
+        for lane in lanes? {
+            clock.wait_until(lane.last_sent + SETTLE);
+            record.0.insert(lane.lane, lane.requests);
+            waits.push(lane.waits);
+        }
+        Ok((record, Contribution { machine: Machine::this(), waits, usage }))
+    }
+
+    /// Returns each phase's usage, and keeps the progress bar up to date meanwhile.
+    fn meter(
+        &self,
+        servers: &dyn Servers,
+        generator: &Generator,
+        clock: Clock,
+        progress: &Progress,
+    ) -> Vec<Usage> {
+        let mut meter = Meter::default();
+        clock.wait_until(Duration::ZERO);
+        meter.read(servers.processes());
+        meter.take();
+        let (tally, mut earlier) = (&generator.tally, 0);
+        let phases = self.workload.schedule().map(|(_, mut time, end)| {
+            while time < end {
+                let step = METER_INTERVAL.min(end - time);
+                time += step;
+                clock.wait_until(time);
+                meter.read(servers.processes());
+                let [bought, refused, gave_up] = [&tally.bought, &tally.refused, &tally.gave_up]
+                    .map(|n: &AtomicU64| n.load(Relaxed));
+                let rate =
+                    (bought - std::mem::replace(&mut earlier, bought)) as f64 / step.as_secs_f64();
+                progress.advance(step.as_secs());
+                progress.show(format!("{rate:.0} bought/s; {refused} refused, {gave_up} gave up"));
+            }
+            meter.take()
+        });
+        phases.collect()
+    }
+
+    fn audit<T: Target>(
+        &self,
+        crew: &Crew<T>,
+        servers: &dyn Servers,
+        mut record: Record,
+        clock: Clock,
+        findings: &Findings,
+        passes: &mut Vec<AuditPass>,
+    ) -> Result<()> {
+        // A part that fails here must still meet the others, or they would wait for it.
+        let resolved = audit::resolve(crew, &mut record, clock);
+        let records = self.gather(servers, "record", record)?;
+        let mut record = Record(records.into_iter().flat_map(|record| record.0).collect());
+        let mut earlier = resolved.context("resolving");
+        for pass in 0..2 {
+            let began = Instant::now();
+            let unsold = earlier.and_then(|()| {
+                Audit::new(crew, &self.workload, &record, clock, findings).compare()
+            });
+            // No part may buy a seat while another still compares.
+            self.gather(servers, "compared", ())?;
+            let (unsold, lane) = (unsold?, self.part.lane(MAX_LANES + pass));
+            let ids = record.0.values().map(|log| u64::from(log.len())).sum();
+            record.0.insert(lane, audit::buy_unsold(crew, &unsold, lane, clock, findings)?);
+            let (unsold_seats_tried, seconds) = (unsold.len(), began.elapsed().as_secs_f64());
+            passes.push(AuditPass { after_restart: pass > 0, ids, unsold_seats_tried, seconds });
+
+            if pass > 0 || self.part != Part::WHOLE {
+                break;
+            }
+            let _progress = Progress::new("killing and restarting every node", 1);
+            match servers.crash_and_restart() {
+                Ok(false) => break,
+                restarted => earlier = restarted.map(drop).context("restarting"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Every part's value, in order. This is also a barrier.
+    fn gather<V: Serialize + DeserializeOwned>(
+        &self,
+        servers: &dyn Servers,
+        topic: &str,
+        mine: V,
+    ) -> Result<Vec<V>> {
+        if self.part == Part::WHOLE {
+            return Ok(vec![mine]);
+        }
+        let _progress = Progress::new(&format!("meeting the other parts: {topic}"), 1);
+        let message = postcard::to_stdvec(&mine)?;
+        drop(mine);
+        let messages =
+            servers.gather(self.part, topic, &message).context("meeting the other parts")?;
+        messages.into_iter().map(|message| Ok(postcard::from_bytes(&message)?)).collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! What is bought, by whom, and under which names. Everything here is small and `Copy`, because
+//! a run keeps one [`Sale`] for each of tens of millions of requests.
+
+use std::fmt;
+
+use rand::{Rng as _, RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::draw::Rng;
+
+pub const MAX_PARTY: usize = 8;
+
+/// One block of an event, or a general-admission event's counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Section {
+    pub slot: u32,
+    /// Counts the slot's events. Races have numbers of their own, from [`Self::FIRST_RACE`].
+    pub event: u32,
+    /// [`Self::COUNTER`] for general admission.
+    pub block: u32,
+}
+
+impl Section {
+    pub const COUNTER: u32 = u32::MAX;
+    pub const FIRST_RACE: u32 = 1 << 31;
+
+    pub fn is_counter(self) -> bool {
+        self.block == Self::COUNTER
+    }
+}
+
+impl fmt::Display for Section {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { slot, event, block } = *self;
+        match event.checked_sub(Self::FIRST_RACE) {
+            Some(race) => write!(f, "{slot}/race-{race}"),
+            None if self.is_counter() => write!(f, "{slot}/{event}"),
+            None => write!(f, "{slot}/{event}/{block}"),
+        }
+    }
+}
+
+/// Some seats of one block, or a number of general-admission places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Places {
+    pub section: Section,
+    pub(crate) numbers: [u32; MAX_PARTY],
+    pub count: u8,
+}
+
+impl Places {
+    /// `count` seats from `first` on, wrapping within a block of `block_seats`.
+    pub(crate) fn consecutive(section: Section, first: u32, count: u8, block_seats: u32) -> Self {
+        let numbers = std::array::from_fn(|offset| (first + offset as u32) % block_seats);
+        Self { section, numbers, count }
+    }
+
+    pub(crate) fn standing(section: Section, count: u8) -> Self {
+        Self { section, numbers: [0; MAX_PARTY], count }
+    }
+
+    /// Empty for general admission.
+    pub fn seats(&self) -> &[u32] {
+        if self.section.is_counter() { &[] } else { &self.numbers[..self.count.into()] }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sale {
+    pub buyer: u32,
+    pub places: Places,
+    /// The price of all the places together.
+    pub amount: u16,
+}
+
+impl Sale {
+    pub fn payer(&self) -> Account {
+        Account::Buyer(self.buyer)
+    }
+
+    pub fn payee(&self) -> Account {
+        Account::Slot(self.places.section.slot)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Account {
+    Buyer(u32),
+    Slot(u32),
+}
+
+impl fmt::Display for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Buyer(number) => write!(f, "buyer {number}"),
+            Self::Slot(number) => write!(f, "slot {number}"),
+        }
+    }
+}
+
+/// Where a request is in the generator's record. A purchase's ticket is also its order number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket {
+    pub lane: u32,
+    pub index: u32,
+}
+
+impl Ticket {
+    pub fn number(self) -> u64 {
+        u64::from(self.lane) << 32 | u64::from(self.index)
+    }
+
+    pub fn from_number(number: u64) -> Self {
+        Self { lane: (number >> 32) as u32, index: number as u32 }
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "order {:x}", self.number())
+    }
+}
+
+/// What a [`Target`](crate::Target) needs to know of a run.
+#[derive(Clone, Debug)]
+pub struct Venue {
+    /// Part of every stored name, so that runs can share a system.
+    pub run: String,
+    /// The capacity of a general-admission counter.
+    pub places: i64,
+    pub block_seats: u32,
+    pub order_bytes: [u32; 2],
+    pub(crate) seed: u64,
+}
+
+impl Venue {
+    /// The order's payload: random letters, digits, `-` and `_`. It is drawn again for the
+    /// audit, never kept.
+    pub fn payload(&self, order: Ticket) -> String {
+        const ALPHABET: &[u8; 64] =
+            b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+        let mut rng = Rng::seed_from_u64(self.seed.rotate_left(44) ^ order.number());
+        let [least, most] = self.order_bytes;
+        let (low, high) = (f64::from(least.max(1)), f64::from(most) + 1.0);
+        let length = (low * (high / low).powf(rng.random())) as u32;
+        let mut bytes = vec![0; length.clamp(least, most) as usize];
+        rng.fill_bytes(&mut bytes);
+        bytes.iter_mut().for_each(|byte| *byte = ALPHABET[usize::from(*byte & 63)]);
+        String::from_utf8(bytes).expect("the alphabet is ASCII")
+    }
+
+    /// Stands for a payload in a [`StoredOrder`](crate::StoredOrder).
+    pub fn digest(payload: &str) -> u64 {
+        xxh3_64(payload.as_bytes())
+    }
+}

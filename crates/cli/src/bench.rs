@@ -1,0 +1,117 @@
+//! `ledgerline bench`: loads, runs and audits a workload.
+
+use std::path::{Path, PathBuf};
+use std::{fs, process, sync::Arc, thread};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_bench::ledgerline::{Cluster, Fault};
+use ledgerline_bench::{Overrides, Part, Report, Workload};
+use ledgerline_local::{LocalCluster, Shape};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Load, run and audit a workload. Exits with 0 only on a clean audit
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("system").required(true).args(["shape", "cluster"]))]
+pub struct Args {
+    /// A workload file, as workloads/FORMAT.md describes
+    workload: PathBuf,
+    /// Start a local cluster: small, medium, brambleway, or like groups=6,seats=4,orders=2
+    #[arg(long)]
+    shape: Option<Shape>,
+    /// Keep that cluster's data and logs here, instead of in a temporary directory
+    #[arg(long, conflicts_with = "cluster")]
+    dir: Option<PathBuf>,
+    /// Drive the running cluster of this cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+
+    /// Multiply the rates of buyers and of reads
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    rate_scale: f64,
+    /// Multiply the length of every phase
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    time_scale: f64,
+    /// Use this many accounts instead of the workload's
+    #[arg(long, value_name = "N")]
+    accounts: Option<u32>,
+
+    /// A fault at a time from the start of the first phase: 20s:kill:TARGET, 20s:pause:TARGET,
+    /// 30s:restart, 30s:restart-empty or 30s:resume. A target is a node, a group's leader
+    /// (catalog, decision-0, seats-3), or `busiest` for the busiest shard's leader. Whatever is
+    /// still down after the last phase is brought back
+    #[arg(long = "fault", value_name = "FAULT", conflicts_with = "cluster")]
+    faults: Vec<Fault>,
+
+    /// Be one of several generators, such as 2/3. Start them all with the same workload and
+    /// --run, on machines whose clocks agree to 100 ms. Each prints the merged report
+    #[arg(long, value_name = "I/N", requires = "run", conflicts_with = "shape")]
+    part: Option<Part>,
+    /// A name for the parts to meet under, which the cluster has not seen before
+    #[arg(long, value_name = "NAME", requires = "part")]
+    run: Option<String>,
+
+    /// Write the report as JSON
+    #[arg(long, value_name = "OUT")]
+    json: Option<PathBuf>,
+    /// Write the report as one HTML file, with charts
+    #[arg(long, value_name = "OUT")]
+    html: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Args { rate_scale, time_scale, accounts, .. } = args;
+    let overrides = Overrides { rate_scale, time_scale, accounts };
+    let text = fs::read_to_string(&args.workload).map_err(Into::into);
+    let workload = text.and_then(|text| Workload::parse(&text, overrides));
+    let workload = workload.with_context(|| args.workload.display().to_string())?;
+    let title = args.workload.file_name().unwrap_or_default().display().to_string();
+
+    let report = if let Some(file) = &args.cluster {
+        let mut cluster = Cluster::running(crate::cluster::load(file)?);
+        if let (Some(run), Some(part)) = (args.run, args.part) {
+            cluster = cluster.shared(run, part);
+        }
+        cluster.bench(title, workload, overrides)?
+    } else {
+        let local = start_cluster(&args.shape.unwrap_or_default(), args.dir.as_deref())?;
+        Cluster::ours(&local, args.faults).bench(title, workload, overrides)?
+    };
+    publish(&report, args.json.as_deref(), args.html.as_deref())
+}
+
+/// A run can leave many gigabytes, so a temporary directory is removed even on an interrupt.
+pub fn start_cluster(shape: &Shape, dir: Option<&Path>) -> Result<Arc<LocalCluster>> {
+    eprintln!("starting a cluster ({shape})");
+    let cluster = Arc::new(LocalCluster::start(&std::env::current_exe()?, dir, shape)?);
+    let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());
+    thread::spawn(move || {
+        crate::block_on::<()>(async {
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            if let Some(cluster) = watched.upgrade().filter(|_| is_temporary) {
+                cluster.kill_all();
+                let _ = fs::remove_dir_all(cluster.dir());
+            }
+            process::exit(130)
+        })
+    });
+    Ok(cluster)
+}
+
+pub fn publish(report: &Report, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
+    print!("\n{report}");
+    for (path, render) in
+        [(json, Report::to_json as fn(&Report) -> String), (html, Report::to_html)]
+    {
+        if let Some(path) = path {
+            fs::write(path, render(report))
+                .with_context(|| format!("writing {}", path.display()))?;
+        }
+    }
+    ensure!(report.passed(), "the audit failed");
+    Ok(())
+}
