@@ -14,12 +14,13 @@ mod tests;
 use std::{io, sync::Arc, time::Duration};
 
 use axum::{Router, middleware};
+use futures_util::FutureExt;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::{server::conn::auto, service::TowerToHyperService};
 use ledgerline_model::{NodeId, Topology, status::NodeStatus};
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
 use ledgerline_protocol::{Admin, Request, Response};
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::{net::TcpListener, sync::Semaphore};
 
 pub use channel::{Inbox, NodeHandle, channel};
 
@@ -29,7 +30,8 @@ const CONNECTIONS: usize = 16_384;
 /// Out of file descriptors, accepting again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Serves until the future is dropped, which closes every connection.
+/// Accepts connections until the future is dropped. Those that are open are served for as long
+/// as the runtime lives, so a node that is leaving can still answer what it has taken.
 pub async fn serve(
     listener: TcpListener,
     topology: Arc<Topology>,
@@ -43,16 +45,14 @@ pub async fn serve(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES);
-    let mut connections = JoinSet::new();
+    let places = Arc::new(Semaphore::new(CONNECTIONS));
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept(), if connections.len() < CONNECTIONS => accepted,
-            Some(_) = connections.join_next() => continue,
-        };
+        let place = places.clone().acquire_owned().await.expect("it is never closed");
+        let accepted = listener.accept().await;
         match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
             Ok(socket) => {
                 let connection = builder.serve_connection(TokioIo::new(socket), service.clone());
-                connections.spawn(connection.into_owned());
+                tokio::spawn(connection.into_owned().map(|_| drop(place)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
