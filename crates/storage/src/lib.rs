@@ -1,5 +1,28 @@
-//! A replica's files: the write-ahead log and the table.
+//! A replica's files: the write-ahead [`Log`], and the [`Table`] that the log's effects end up in.
+//!
+//! Neither knows what it stores. Both are state machines: they read when asked, but every write
+//! after start-up is a [`Job`] for the caller to run elsewhere and report back.
 
+pub mod directory;
 mod disk;
+mod log;
+pub mod table;
 
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES};
+pub use log::{Frame, Log, Provenance, Segment};
+pub use table::Table;
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// Appends a checksum of `bytes[from..]`.
+fn seal(bytes: &mut Vec<u8>, from: usize) {
+    bytes.extend(checksum(&bytes[from..]).to_le_bytes());
+}
+
+/// What was sealed, if it is intact.
+fn unseal(bytes: &[u8]) -> Option<&[u8]> {
+    let (content, sum) = bytes.split_last_chunk()?;
+    (checksum(content) == u32::from_le_bytes(*sum)).then_some(content)
+}

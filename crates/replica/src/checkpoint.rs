@@ -1,0 +1,153 @@
+//! Checkpoints: what lets the log be reused.
+//!
+//! The table is frozen and the owner's other state is captured between two entries, so both belong
+//! to exactly one position. Once the frozen part is a synced run, one record in the log names the
+//! position, the runs and the state together. There is no second place that could disagree.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use bytes::Bytes;
+use ledgerline_storage::table::{Retention, Run, RunInfo, Written};
+use ledgerline_storage::{Job, Table};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entries, Finished, Position, Replica, persist::Record};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    pub position: Position,
+    pub runs: Vec<RunInfo>,
+    pub state: Bytes,
+}
+
+/// A manifest with its runs held open, so that they can be read even after they are removed.
+#[derive(Clone)]
+pub struct Checkpoint {
+    pub manifest: Manifest,
+    pub runs: Vec<Arc<Run>>,
+}
+
+pub struct Checkpoints {
+    pub latest: Checkpoint,
+    /// What the owner needed as of the latest. A merge must drop no more than that.
+    retention: Option<Retention>,
+    /// Waiting for its run to be written.
+    taking: Option<(Position, Bytes, Retention)>,
+    /// Waiting for their record to be synced.
+    recorded: VecDeque<Recorded>,
+    pub logged_bytes: u64,
+    /// The share of the limits at which the next is due. It is random so that replicas, which all
+    /// fill at the same rate, do not all turn to the disk at once.
+    due_percent: u64,
+}
+
+struct Recorded {
+    frame: u64,
+    first_frame: u64,
+    remove_obsolete: Job<io::Result<()>>,
+}
+
+impl Checkpoints {
+    pub fn new(manifest: Manifest, table: &Table, rng: &mut fastrand::Rng) -> Self {
+        Self {
+            latest: Checkpoint { manifest, runs: table.runs().to_vec() },
+            retention: None,
+            taking: None,
+            recorded: VecDeque::new(),
+            logged_bytes: 0,
+            due_percent: rng.u64(10..=100),
+        }
+    }
+}
+
+impl Replica {
+    /// `state` is whatever the owner has built from the log and does not keep in the table.
+    pub fn checkpoint(&mut self, state: Vec<u8>, retention: Retention) {
+        let job = self.table.flush(&retention);
+        self.spawn(job, Finished::Flush);
+        self.checkpoints.taking = Some((self.applied, state.into(), retention));
+        self.checkpoints.logged_bytes = 0;
+        self.checkpoints.due_percent = self.rng.u64(60..=100);
+    }
+
+    pub(crate) fn is_checkpoint_due(&self) -> bool {
+        let Checkpoints { latest, taking, logged_bytes, due_percent, .. } = &self.checkpoints;
+        let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
+        let table_limit = self.tuning.checkpoint_table_bytes as u64;
+        taking.is_none()
+            && self.applied > latest.manifest.position
+            && (reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
+                || reaches(self.table.unflushed_bytes() as u64, table_limit))
+    }
+
+    /// The disk is not keeping up with checkpoints, so the leader must stop taking work.
+    pub(crate) fn is_table_overfull(&self) -> bool {
+        self.table.unflushed_bytes() > 4 * self.tuning.checkpoint_table_bytes
+    }
+
+    pub(crate) fn handle_flushed(&mut self, written: Written) {
+        if self.table.adopt(written) {
+            let (position, state, retention) = self.checkpoints.taking.take().expect("it flushed");
+            self.table.expire(&retention);
+            self.checkpoints.retention = Some(retention);
+            self.stats.checkpoints += 1;
+            self.record_checkpoint(position, state);
+        }
+    }
+
+    pub(crate) fn handle_merged(&mut self, written: Written) {
+        if self.table.adopt(written) {
+            let Manifest { position, state, .. } = &self.checkpoints.latest.manifest;
+            self.record_checkpoint(*position, state.clone());
+        }
+    }
+
+    /// Gives up the table and the log for a copy of the leader's checkpoint.
+    pub(crate) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
+        tracing::info!(group = self.group.name, manifest.position.index, "installing a snapshot");
+        self.table.replace(runs);
+        (self.checkpoints.taking, self.checkpoints.retention) = (None, None);
+        *self.raft.mut_store() = Entries::after(manifest.position);
+        self.applied = manifest.position;
+        self.to_restore = Some(manifest.state.clone());
+        self.stats.snapshots_installed += 1;
+        self.log.append(&Record::Reset);
+        self.record_checkpoint(manifest.position, manifest.state);
+    }
+
+    fn record_checkpoint(&mut self, position: Position, state: Bytes) {
+        let runs = self.table.runs().to_vec();
+        let manifest = Manifest { position, runs: runs.iter().map(|run| run.info).collect(), state };
+        let frame = self.log.open_frame();
+        let first_frame = self.raft.store().frame_of(position.index + 1).unwrap_or(frame);
+        self.log.append(&Record::Checkpoint { manifest: manifest.clone(), first_frame });
+        self.raft.mut_store().checkpoint = position;
+        self.checkpoints.latest = Checkpoint { manifest, runs };
+
+        let remove_obsolete = self.table.remove_obsolete();
+        self.checkpoints.recorded.push_back(Recorded { frame, first_frame, remove_obsolete });
+        if let Some(job) = self.checkpoints.retention.as_ref().and_then(|r| self.table.merge(r)) {
+            self.spawn(job, Finished::Merge);
+        }
+    }
+
+    /// Frees what only older checkpoints needed.
+    pub(crate) fn release_checkpointed(&mut self) {
+        let synced = self.log.synced_frame();
+        while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= synced) {
+            self.log.release_before(done.first_frame);
+            self.spawn(done.remove_obsolete, |()| Finished::Chore);
+        }
+    }
+
+    /// Frees memory, keeping what would spare a follower a snapshot. A follower keeps some too:
+    /// it may be the next leader.
+    pub(crate) fn trim_entries(&mut self) {
+        let limit = self.tuning.catch_up_bytes;
+        let followers = self.raft.raft.prs().iter().filter(|_| self.is_raft_leader());
+        let slowest = followers.map(|(_, peer)| peer.matched.max(peer.pending_snapshot)).min();
+        let entries = self.raft.mut_store();
+        entries.trim(slowest.unwrap_or(u64::MAX), limit / 8);
+        entries.trim(u64::MAX, limit);
+    }
+}

@@ -1,0 +1,126 @@
+//! The recent end of the replicated log, in memory, in the form that Raft reads it.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::Position;
+
+#[derive(Default)]
+pub struct Entries {
+    /// What Raft starts from.
+    pub recovered: HardState,
+    /// The latest checkpoint, which is never before `base`.
+    pub checkpoint: Position,
+    /// The entry just before the first that is held.
+    base: Position,
+    /// Each with the frame of the write-ahead log that it was written in.
+    held: VecDeque<(Entry, u64)>,
+    bytes: usize,
+}
+
+fn weight(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+/// Raft's description of a checkpoint. The content travels separately.
+pub fn snapshot_at(position: Position) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    (metadata.term, metadata.index) = (position.term, position.index);
+    metadata.set_conf_state(members());
+    snapshot
+}
+
+fn members() -> ConfState {
+    ConfState::from(([1, 2, 3], []))
+}
+
+impl Entries {
+    pub fn after(checkpoint: Position) -> Self {
+        Self { checkpoint, base: checkpoint, ..Self::default() }
+    }
+
+    pub fn end(&self) -> Position {
+        let last = self.held.back();
+        last.map_or(self.base, |(entry, _)| Position { term: entry.term, index: entry.index })
+    }
+
+    /// Adds an entry, in place of any at or after its index.
+    pub fn put(&mut self, entry: Entry, frame: u64) {
+        assert!((self.base.index + 1..=self.end().index + 1).contains(&entry.index));
+        for (replaced, _) in self.held.drain((entry.index - self.base.index - 1) as usize..) {
+            self.bytes -= weight(&replaced);
+        }
+        self.bytes += weight(&entry);
+        self.held.push_back((entry, frame));
+    }
+
+    pub fn frame_of(&self, index: u64) -> Option<u64> {
+        self.get(index).map(|(_, frame)| *frame)
+    }
+
+    /// Drops checkpointed entries up to `index`, for as long as more than `keep_bytes` are held.
+    pub fn trim(&mut self, index: u64, keep_bytes: usize) {
+        while self.bytes > keep_bytes && self.base.index < index.min(self.checkpoint.index) {
+            let (entry, _) = self.held.pop_front().expect("the checkpoint's entry is held");
+            self.bytes -= weight(&entry);
+            self.base = Position { term: entry.term, index: entry.index };
+        }
+    }
+
+    fn get(&self, index: u64) -> Option<&(Entry, u64)> {
+        self.held.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+}
+
+impl raft::Storage for Entries {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.recovered.clone(), members()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        most_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let first = self.base.index + 1;
+        if low < first {
+            return Err(StorageError::Compacted.into());
+        }
+        let most_bytes = most_bytes.into().unwrap_or(u64::MAX);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for (entry, _) in self.held.range((low - first) as usize..(high - first) as usize) {
+            bytes += entry.data.len() as u64;
+            if bytes > most_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.clone());
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some((entry, _)) => Ok(entry.term),
+            None if index == self.base.index => Ok(self.base.term),
+            None if index < self.base.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.end().index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(snapshot_at(self.checkpoint))
+    }
+}

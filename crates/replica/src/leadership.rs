@@ -1,0 +1,231 @@
+//! Who leads: when to stand for election, when to hand over, and how to know that one still leads.
+
+use std::ops::Range;
+
+use ledgerline_model::{NodeId, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{Event, Replica, Seat, message::Message};
+
+const HEARTBEAT_TICKS: usize = 3;
+/// For this long after hearing from its leader a follower helps nobody to depose it, and a leader
+/// that hears from nobody for this long steps down.
+const LEASE_TICKS: usize = 20;
+/// How long a follower waits before it stands.
+const PATIENCE_TICKS: Range<usize> = LEASE_TICKS + 2..LEASE_TICKS + 14;
+/// The same when the leader is known to be gone, and for how long that haste lasts.
+const HASTY_PATIENCE_TICKS: Range<usize> = 1..5;
+const HASTE_TICKS: u32 = 30;
+/// The preferred leader gets its group back once it has been fit for this long.
+const RETURN_TICKS: u32 = 80;
+/// A replica that handed over because of its disk does not ask to lead for this long.
+const SLOW_DISK_TICKS: u32 = 1_200;
+
+#[derive(Default)]
+pub struct Leadership {
+    /// The term for which the owner was last told to lead, until it is told to yield.
+    reign: Option<u64>,
+    patience_ticks: usize,
+    haste_ticks: u32,
+    /// Rises while the followers' disks are ahead of this one, and falls otherwise.
+    disk_lag: u32,
+    slow_disk_ticks: u32,
+    draining: bool,
+    /// The latest round that the owner waits for, that was sent, and that a follower confirmed.
+    wanted: Round,
+    sent: Round,
+    confirmed: Round,
+}
+
+/// One check that the leader still leads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Round(u64);
+
+pub fn raft_config(me: Seat, applied: u64) -> raft::Config {
+    raft::Config {
+        id: me.raft_id(),
+        applied,
+        election_tick: LEASE_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        check_quorum: true,
+        pre_vote: true,
+        // Followers learn what is replicated from the next append or heartbeat.
+        skip_bcast_commit: true,
+        max_size_per_msg: 64 << 10,
+        max_inflight_msgs: 128,
+        // `batch_append` must stay off: it corrupts appends when messages are lost.
+        ..raft::Config::default()
+    }
+}
+
+impl Replica {
+    /// Once [`confirmed`](Self::confirmed) reaches the round returned, this replica is known to
+    /// have still been the leader at some instant after this call.
+    pub fn confirm(&mut self) -> Round {
+        self.leadership.wanted = Round(self.leadership.sent.0 + 1);
+        self.leadership.wanted
+    }
+
+    pub fn confirmed(&self) -> Round {
+        self.leadership.confirmed
+    }
+
+    /// Between an [`Event::Lead`] and the first sign that the term is over.
+    pub fn is_serving(&self) -> bool {
+        self.is_raft_leader() && self.leadership.reign == Some(self.raft.raft.term)
+    }
+
+    /// Hands over, and does not ask to lead again.
+    pub fn drain(&mut self) {
+        self.leadership.draining = true;
+    }
+
+    /// A hint, which may be wrong. Unless the other follower has it too, nothing comes of it.
+    pub fn handle_peer_gone(&mut self, peer: NodeId) {
+        let Some(seat) = self.seat_of(peer).filter(|&seat| seat != self.me) else { return };
+        self.links[seat.0].fit_for_ticks = None;
+        if self.leader() == Some(peer) {
+            self.raft.raft.leader_id = raft::INVALID_ID;
+            self.raft.raft.election_elapsed = 0;
+            self.leadership.haste_ticks = HASTE_TICKS;
+            self.draw_patience();
+        }
+    }
+
+    /// Ends this term early.
+    pub fn hand_over(&mut self) {
+        let progress = |peer: &Seat| self.raft.raft.prs().get(peer.raft_id()).map(|p| p.matched);
+        let fit = self.me.others().into_iter().filter(|p| self.links[p.0].fit_for_ticks.is_some());
+        if let Some(heir) = fit.max_by_key(progress)
+            && self.raft.raft.lead_transferee.is_none()
+        {
+            self.raft.transfer_leader(heir.raft_id());
+        }
+    }
+
+    pub(crate) fn is_fit_to_lead(&self) -> bool {
+        self.standing.is_sound() && !self.leadership.draining && self.leadership.slow_disk_ticks == 0
+    }
+
+    pub(crate) fn poll_leadership(&mut self) -> Option<Event> {
+        let term = self.raft.raft.term;
+        match self.leadership.reign {
+            Some(_) if !self.is_serving() => {
+                tracing::info!(group = self.group.name, term, "no longer leading");
+                self.leadership.reign = None;
+                Some(Event::Yield)
+            }
+            None if self.is_raft_leader() && self.applied.term == term => {
+                tracing::info!(group = self.group.name, term, "leading");
+                self.stats.elections_won += 1;
+                self.leadership.reign = Some(term);
+                self.leadership.disk_lag = 0;
+                Some(Event::Lead(Term(term)))
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn tick_leadership(&mut self) {
+        for link in &mut self.links {
+            link.silent_ticks = link.silent_ticks.saturating_add(1);
+            let heard = link.silent_ticks as usize <= 3 * HEARTBEAT_TICKS;
+            link.fit_for_ticks = link.fit_for_ticks.filter(|_| heard).map(|n| n.saturating_add(1));
+        }
+        let leadership = &mut self.leadership;
+        leadership.haste_ticks = leadership.haste_ticks.saturating_sub(1);
+        leadership.slow_disk_ticks = leadership.slow_disk_ticks.saturating_sub(1);
+        if self.is_raft_leader() {
+            self.tick_as_leader();
+        } else {
+            self.tick_as_follower();
+        }
+    }
+
+    /// The election timer is ours, because Raft's own draws on randomness that cannot be seeded.
+    fn tick_as_follower(&mut self) {
+        let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
+        if self.leader().is_some() {
+            self.leadership.haste_ticks = 0;
+        } else if self.raft.raft.term == 0 && self.me == Seat(0) {
+            self.leadership.haste_ticks = HASTE_TICKS;
+        }
+        if in_haste != (self.leadership.haste_ticks > 0) {
+            self.draw_patience();
+        }
+        if !self.standing.is_suspect() {
+            self.raft.raft.election_elapsed += 1;
+        }
+        // Terms are cheap, but one whose votes are still being synced must be given its chance.
+        let patience = match self.raft.raft.state {
+            raft::StateRole::Candidate => self.leadership.patience_ticks.max(LEASE_TICKS / 2),
+            _ => self.leadership.patience_ticks,
+        };
+        if self.standing.is_sound() && self.raft.raft.election_elapsed >= patience {
+            self.raft.raft.election_elapsed = 0;
+            self.draw_patience();
+            self.raft.campaign().expect("a member may stand");
+        }
+    }
+
+    fn draw_patience(&mut self) {
+        let hasty = self.leadership.haste_ticks > 0;
+        let range = if hasty { HASTY_PATIENCE_TICKS } else { PATIENCE_TICKS };
+        self.leadership.patience_ticks = self.rng.usize(range);
+    }
+
+    fn tick_as_leader(&mut self) {
+        self.raft.tick();
+        if !self.is_raft_leader() {
+            return;
+        }
+        if self.leadership.sent > self.leadership.confirmed {
+            self.ask_followers();
+        }
+
+        // A leader applies only what it has synced itself, so its disk sets the group's pace.
+        let log = &self.raft.raft.raft_log;
+        let lag = &mut self.leadership.disk_lag;
+        *lag = if log.committed > log.persisted { *lag + 2 } else { lag.saturating_sub(3) };
+        if *lag > 24 {
+            tracing::warn!(group = self.group.name, "the disk is slower than the followers'");
+            (*lag, self.leadership.slow_disk_ticks) = (0, SLOW_DISK_TICKS);
+        }
+
+        let preferred = self.raft.raft.prs().get(Seat(0).raft_id()).expect("membership is fixed");
+        let keeps_up = preferred.state == raft::ProgressState::Replicate
+            && preferred.matched + 64 >= log.committed;
+        if !self.is_fit_to_lead() {
+            self.hand_over();
+        } else if keeps_up && self.links[0].fit_for_ticks > Some(RETURN_TICKS) {
+            self.links[0].fit_for_ticks = None;
+            self.raft.transfer_leader(Seat(0).raft_id());
+        }
+    }
+
+    /// One round is under way at a time, and serves everyone who asked before it was sent.
+    pub(crate) fn send_confirm(&mut self) {
+        let Leadership { wanted, sent, confirmed, .. } = self.leadership;
+        if self.is_serving() && wanted > sent && sent == confirmed {
+            self.ask_followers();
+        }
+    }
+
+    fn ask_followers(&mut self) {
+        self.leadership.sent = self.leadership.sent.max(self.leadership.wanted);
+        for peer in self.me.others() {
+            self.send(peer, Message::Confirm(self.leadership.sent));
+        }
+    }
+
+    pub(crate) fn answer_confirm(&mut self, to: Seat, round: Round) {
+        self.send(to, Message::Confirmed { round, term: self.raft.raft.term });
+    }
+
+    /// Two of three had not moved past this term, so no later leader had been elected.
+    pub(crate) fn handle_confirmed(&mut self, round: Round, term: u64) {
+        if self.is_serving() && term == self.raft.raft.term {
+            self.leadership.confirmed = self.leadership.confirmed.max(round);
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! One member of a group of three: a replicated log, and a table that the log's owner fills.
+//!
+//! Raft itself is `raft-rs`, and no other crate knows that. This one adds what Raft leaves open:
+//!
+//! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
+//! - `checkpoint` and `transfer`: truncating the log, and copying a table to a replica left behind;
+//! - `rejoin` and `link`: coming back safely with an old or empty disk, which Raft assumes away;
+//! - `leadership`: elections, handing over, and confirming that a leader still leads.
+//!
+//! Each turn the owner feeds in messages and finished jobs, calls [`Replica::poll`] until it
+//! returns `None`, perhaps proposes and polls again, and ends with [`Replica::flush`].
+
+mod checkpoint;
+mod entries;
+mod leadership;
+mod link;
+mod message;
+mod persist;
+mod rejoin;
+mod transfer;
+
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
+use ledgerline_model::{Group, GroupId, NodeId, Term, Topology};
+use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_storage::table::{Run, Written};
+use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Table};
+use raft::{RawNode, StateRole};
+
+pub use self::leadership::Round;
+pub use self::message::Envelope;
+use self::{entries::Entries, link::Link, message::Message, rejoin::Standing};
+
+/// Timers count ticks, and a late turn is one tick however late it is. So a node that was stalled
+/// reads what has arrived before it concludes that nothing has.
+const TICK: Duration = Duration::from_millis(25);
+
+pub struct Replica {
+    group: Group,
+    me: Seat,
+    tuning: Tuning,
+    rng: fastrand::Rng,
+    now: Moment,
+    next_tick: Moment,
+
+    raft: RawNode<Entries>,
+    disk: Arc<dyn Disk>,
+    log: Log,
+    table: Table,
+    /// The last entry handed to the owner, and the replicated entries that follow it.
+    applied: Position,
+    to_apply: VecDeque<raft::eraftpb::Entry>,
+    to_restore: Option<Bytes>,
+
+    links: [Link; 3],
+    standing: Standing,
+    persistence: persist::Persistence,
+    checkpoints: checkpoint::Checkpoints,
+    transfers: transfer::Transfers,
+    leadership: leadership::Leadership,
+
+    output: Output,
+    stats: StorageStats,
+}
+
+/// What the owner must do next. Its replicated state changes through these and in no other way.
+pub enum Event {
+    /// The table is now a checkpoint's, and this is the state that was saved with it.
+    Restore(Bytes),
+    /// The next replicated entry, and the term of the leader that proposed it.
+    Apply(Term, Bytes),
+    /// This replica leads, and every entry of an earlier term has been applied.
+    Lead(Term),
+    /// It no longer does. Whatever the owner kept as leader must go.
+    Yield,
+    /// Call [`Replica::checkpoint`] now.
+    CheckpointDue,
+}
+
+#[derive(Default)]
+pub struct Output {
+    pub messages: Vec<(NodeId, Envelope)>,
+    pub jobs: Vec<Job<Done>>,
+}
+
+/// The result of a job.
+pub struct Done(Result<Finished, Fault>);
+
+enum Finished {
+    Frame,
+    Segment(Segment),
+    Flush(Written),
+    Merge(Written),
+    ChunkRead { to: Seat, run: u64, offset: u64, bytes: Bytes },
+    ChunkWritten(transfer::Partial),
+    Copy(Option<Run>),
+    Chore,
+}
+
+/// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Position {
+    term: u64,
+    index: u64,
+}
+
+/// One of the group's three places. The first is the preferred leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Seat(usize);
+
+impl Seat {
+    fn from_raft(id: u64) -> Option<Self> {
+        (1..=3).contains(&id).then(|| Self(id as usize - 1))
+    }
+
+    fn raft_id(self) -> u64 {
+        self.0 as u64 + 1
+    }
+
+    fn others(self) -> [Self; 2] {
+        [Self((self.0 + 1) % 3), Self((self.0 + 2) % 3)]
+    }
+}
+
+impl Replica {
+    /// Recovers from `disk`. `seed` must differ on every start.
+    pub fn open(
+        topology: &Topology,
+        group: GroupId,
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        tuning: Tuning,
+        seed: u64,
+        now: Moment,
+    ) -> Result<Self, Fault> {
+        let group = topology.group(group).clone();
+        let me = Seat(group.members.iter().position(|&member| member == node).expect("a member"));
+        let (name, layout) = (&topology.node(node).name, topology.fingerprint());
+        let owner = format!("{} of {name} in cluster layout {layout:016x}", group.name);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let found = persist::recover(&disk, &owner, &tuning, &mut rng)?;
+
+        let applied = found.checkpoint.position;
+        let config = leadership::raft_config(me, applied.index);
+        let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let mut replica = Self {
+            persistence: persist::Persistence::new(found.entries.end()),
+            raft: RawNode::new(&config, found.entries, &silence).expect("a valid configuration"),
+            log: found.log,
+            applied,
+            to_apply: VecDeque::new(),
+            to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
+            links: [Link::new(rng.u64(1..)); 3],
+            standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
+            checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
+            table: found.table,
+            transfers: transfer::Transfers::default(),
+            leadership: leadership::Leadership::default(),
+            output: Output::default(),
+            stats: StorageStats::default(),
+            next_tick: now,
+            group,
+            me,
+            tuning,
+            rng,
+            now,
+            disk,
+        };
+        replica.introduce();
+        Ok(replica)
+    }
+
+    pub fn set_time(&mut self, now: Moment) {
+        self.now = now;
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, envelope: Envelope) {
+        let Some(from) = self.seat_of(from).filter(|&seat| seat != self.me) else { return };
+        let Some(message) = self.unwrap_envelope(from, envelope) else { return };
+        match message {
+            Message::Hello => {}
+            Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
+            Message::Answer { nonce, term, reach } => self.handle_answer(from, nonce, term, reach),
+            // What this replica remembers may be out of date, so it must not act on it.
+            _ if self.standing.is_suspect() => {}
+            Message::Raft(message) => self.step(message.into_raft(from, self.me)),
+            Message::Confirm(round) => self.answer_confirm(from, round),
+            Message::Confirmed { round, term } => self.handle_confirmed(round, term),
+            Message::Offer { term, manifest } => self.handle_offer(from, term, manifest),
+            Message::Fetch { run, offset } => self.handle_fetch(from, run, offset),
+            Message::Chunk { run, offset, bytes } => self.handle_chunk(run, offset, bytes),
+            Message::BadCopy { run } => self.handle_bad_copy(from, run),
+        }
+    }
+
+    pub fn handle_done(&mut self, Done(result): Done) -> Result<(), Fault> {
+        match result? {
+            Finished::Frame => self.handle_frame_synced(),
+            Finished::Segment(segment) => self.log.handle_segment(segment),
+            Finished::Flush(written) => self.handle_flushed(written),
+            Finished::Merge(written) => self.handle_merged(written),
+            Finished::ChunkRead { to, run, offset, bytes } => {
+                self.send(to, Message::Chunk { run, offset, bytes });
+            }
+            Finished::ChunkWritten(partial) => self.handle_chunk_written(partial),
+            Finished::Copy(run) => self.handle_copied(run),
+            Finished::Chore => {}
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self) -> Option<Event> {
+        if self.now >= self.next_tick {
+            self.next_tick = self.now + TICK;
+            self.tick_rejoin();
+            self.tick_leadership();
+            self.tick_transfers();
+            self.trim_entries();
+        }
+        loop {
+            if let Some(change) = self.poll_leadership() {
+                return Some(change);
+            } else if let Some(state) = self.to_restore.take() {
+                return Some(Event::Restore(state));
+            } else if let Some(entry) = self.to_apply.pop_front() {
+                self.applied = Position { term: entry.term, index: entry.index };
+                self.raft.advance_apply_to(entry.index);
+                if !entry.data.is_empty() {
+                    return Some(Event::Apply(Term(entry.term), entry.data));
+                }
+            } else if self.raft.has_ready() {
+                self.take_ready();
+            } else {
+                return self.is_checkpoint_due().then_some(Event::CheckpointDue);
+            }
+        }
+    }
+
+    /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
+    pub fn flush(&mut self) -> (&mut Output, Moment) {
+        self.send_confirm();
+        self.write_frame();
+        (&mut self.output, self.next_tick)
+    }
+
+    /// Whether the leader should close its batch. One entry is under way at a time, so batches
+    /// grow with the load and no timer is involved.
+    pub fn can_propose(&self) -> bool {
+        self.is_serving()
+            && self.raft.raft.lead_transferee.is_none()
+            && self.applied.index == self.raft.raft.raft_log.last_index()
+            && !self.is_table_overfull()
+    }
+
+    /// The entry will come back as an [`Event::Apply`], unless an [`Event::Yield`] comes first.
+    pub fn propose(&mut self, entry: Vec<u8>) {
+        assert!(self.can_propose() && !entry.is_empty());
+        self.raft.propose(Vec::new(), entry).expect("a leader takes proposals");
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// For applying entries, and nothing else.
+    pub fn table_mut(&mut self) -> &mut Table {
+        &mut self.table
+    }
+
+    /// Marks the disk as damaged, so that the next start rebuilds it from the other replicas.
+    pub fn condemn(&self) -> io::Result<()> {
+        ledgerline_storage::directory::condemn(&*self.disk)
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group.id
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.applied.index
+    }
+
+    /// This replica has voted in no later term. `None` while it cannot be sure of that.
+    pub fn term(&self) -> Option<Term> {
+        (!self.standing.is_suspect()).then_some(Term(self.raft.raft.term))
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        Seat::from_raft(self.raft.raft.leader_id).map(|seat| self.group.members[seat.0])
+    }
+
+    pub fn status(&self, work: Work) -> ReplicaStatus {
+        ReplicaStatus {
+            group: self.group.id,
+            standing: self.describe_standing(),
+            term: Term(self.raft.raft.term),
+            leader: self.leader(),
+            serving: self.is_serving(),
+            last_index: self.raft.raft.raft_log.last_index(),
+            applied_index: self.applied.index,
+            storage: StorageStats {
+                log_disk_bytes: self.log.disk_bytes(),
+                table_disk_bytes: self.table.runs().iter().map(|run| run.info.bytes).sum(),
+                table_runs: self.table.runs().len() as u64,
+                ..self.stats.clone()
+            },
+            work,
+        }
+    }
+
+    fn step(&mut self, message: raft::eraftpb::Message) {
+        if self.standing.admits(&message) {
+            // An error means only that Raft had no use for the message.
+            let _ = self.raft.step(message);
+        }
+    }
+
+    fn is_raft_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    fn seat_of(&self, node: NodeId) -> Option<Seat> {
+        self.group.members.iter().position(|&member| member == node).map(Seat)
+    }
+
+    fn spawn<T: 'static, E: Into<Fault> + 'static>(
+        &mut self,
+        job: Job<Result<T, E>>,
+        finished: impl FnOnce(T) -> Finished + Send + 'static,
+    ) {
+        self.output.jobs.push(job.map(|result| Done(result.map(finished).map_err(Into::into))));
+    }
+}

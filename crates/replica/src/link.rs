@@ -1,0 +1,88 @@
+//! Keeps a replica's past lives from speaking for it.
+//!
+//! An acknowledgment can outlast the process that sent it, and the disk that it was true of. So
+//! every message names both ends of its link, and is dropped unless it names the receiver's end
+//! as it is now. An end changes when its replica restarts, and also when that replica notices that
+//! the *other* one has. A dead process can never learn the new name, so nothing that it sent is
+//! ever accepted again, however late or often it arrives.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Envelope, Replica, Seat, message::Message};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    /// Random for each start.
+    incarnation: u64,
+    /// How often this end has seen the other's incarnation change.
+    epoch: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Link {
+    mine: End,
+    theirs: End,
+    /// For how many ticks the peer has been saying that it is fit to lead.
+    pub fit_for_ticks: Option<u32>,
+    pub silent_ticks: u32,
+}
+
+impl Link {
+    pub fn new(incarnation: u64) -> Self {
+        let mine = End { incarnation, epoch: 0 };
+        Self { mine, theirs: End::default(), fit_for_ticks: None, silent_ticks: 0 }
+    }
+}
+
+impl Replica {
+    pub(crate) fn introduce(&mut self) {
+        for peer in self.me.others() {
+            self.send(peer, Message::Hello);
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: Seat, message: Message) {
+        let envelope = self.envelope(to, message);
+        self.output.messages.push((self.group.members[to.0], envelope));
+    }
+
+    pub(crate) fn envelope(&self, to: Seat, message: Message) -> Envelope {
+        let link = &self.links[to.0];
+        Envelope { from: link.mine, to: link.theirs, fit_to_lead: self.is_fit_to_lead(), message }
+    }
+
+    pub(crate) fn unwrap_envelope(&mut self, from: Seat, envelope: Envelope) -> Option<Message> {
+        let link = &mut self.links[from.0];
+        if envelope.from.incarnation == link.theirs.incarnation {
+            link.theirs.epoch = link.theirs.epoch.max(envelope.from.epoch);
+        } else {
+            link.theirs = envelope.from;
+            link.mine.epoch += 1;
+            link.fit_for_ticks = None;
+            self.forget_acknowledgments(from);
+        }
+        let link = &mut self.links[from.0];
+        if envelope.to != link.mine {
+            self.send(from, Message::Hello);
+            return None;
+        }
+        link.silent_ticks = 0;
+        link.fit_for_ticks = envelope.fit_to_lead.then_some(link.fit_for_ticks.unwrap_or(0));
+        Some(envelope.message)
+    }
+
+    /// The peer has restarted, so it may no longer have what it said it had.
+    fn forget_acknowledgments(&mut self, peer: Seat) {
+        let raft = &mut self.raft.raft;
+        raft.msgs.retain(|message| message.to != peer.raft_id());
+        if raft.lead_transferee == Some(peer.raft_id()) {
+            raft.abort_leader_transfer();
+        }
+        let next_index = raft.raft_log.last_index() + 1;
+        let progress = raft.mut_prs().get_mut(peer.raft_id()).expect("membership is fixed");
+        progress.matched = 0;
+        progress.committed_index = 0;
+        progress.become_probe();
+        progress.next_idx = next_index;
+    }
+}

@@ -1,0 +1,110 @@
+//! What the replicas of one group say to each other.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Round, Seat, checkpoint::Manifest, link::End};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(crate) from: End,
+    pub(crate) to: End,
+    /// The sender would make a good leader now.
+    pub(crate) fit_to_lead: bool,
+    pub(crate) message: Message,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Says nothing but what its envelope says.
+    Hello,
+    Raft(RaftMessage),
+
+    /// From a suspect replica: how far did the group get?
+    Ask { nonce: u64 },
+    Answer { nonce: u64, term: u64, reach: Position },
+
+    /// From a leader: what is your term?
+    Confirm(Round),
+    Confirmed { round: Round, term: u64 },
+
+    /// From a leader whose log no longer reaches back far enough. Runs go by their hash.
+    Offer { term: u64, manifest: Manifest },
+    Fetch { run: u64, offset: u64 },
+    Chunk { run: u64, offset: u64, bytes: Bytes },
+    BadCopy { run: u64 },
+}
+
+/// The part of Raft's protocol that we use. A forwarded proposal or read cannot even be spelled,
+/// so an entry is always proposed by the leader of its own term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    kind: Kind,
+    term: u64,
+    position: Position,
+    commit: Position,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+    /// The term and content of each entry after `position`.
+    entries: Vec<(u64, Bytes)>,
+}
+
+macro_rules! kinds {
+    ($($kind:ident),*) => {
+        #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+        #[allow(clippy::enum_variant_names)]
+        enum Kind { $($kind),* }
+
+        impl Kind {
+            fn from_raft(kind: MessageType) -> Option<Self> {
+                match kind { $(MessageType::$kind => Some(Self::$kind),)* _ => None }
+            }
+
+            fn to_raft(self) -> MessageType {
+                match self { $(Self::$kind => MessageType::$kind),* }
+            }
+        }
+    };
+}
+
+kinds! {
+    MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote,
+    MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: eraftpb::Message) -> Option<Self> {
+        Some(Self {
+            kind: Kind::from_raft(message.msg_type)?,
+            term: message.term,
+            position: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+            entries: message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect(),
+        })
+    }
+
+    pub fn into_raft(self, from: Seat, to: Seat) -> eraftpb::Message {
+        let entries = (self.entries.into_iter().zip(self.position.index + 1..))
+            .map(|((term, data), index)| eraftpb::Entry { term, index, data, ..Default::default() });
+        eraftpb::Message {
+            msg_type: self.kind.to_raft(),
+            from: from.raft_id(),
+            to: to.raft_id(),
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: entries.collect(),
+            ..Default::default()
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! What a replica writes to its log, what waits for each sync, and how it reads the log back.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use ledgerline_model::NodeId;
+use ledgerline_protocol::{Moment, Tuning, codec};
+use ledgerline_storage::{Disk, Fault, Log, Provenance, Table, directory};
+use raft::eraftpb::{self, Entry, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::Manifest;
+use crate::message::{Message, RaftMessage};
+use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    /// Replaces any entries at or after its index.
+    Entry(Position, Bytes),
+    /// Every earlier entry is void: a snapshot has taken their place.
+    Reset,
+    /// Recovery starts from the last of these, and needs the frames from `first_frame` on.
+    Checkpoint { manifest: Manifest, first_frame: u64 },
+    /// Ends every frame.
+    Vows(Vows),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Vows {
+    term: u64,
+    vote: u64,
+    /// Only a hint, to apply sooner after a restart.
+    replicated_index: u64,
+    lost: bool,
+}
+
+pub struct Persistence {
+    waiting: VecDeque<Waiting>,
+    /// The last frame with something in it that Raft relies on.
+    needed_frame: u64,
+    write_began: Moment,
+    /// Where the log ends in the frame being written, and in the last one synced.
+    written_end: Position,
+    synced_end: Position,
+}
+
+impl Persistence {
+    pub fn new(end: Position) -> Self {
+        let (waiting, write_began) = Default::default();
+        Self { waiting, needed_frame: 0, write_began, written_end: end, synced_end: end }
+    }
+}
+
+/// What may happen once `frame` is synced.
+struct Waiting {
+    frame: u64,
+    ready_number: u64,
+    messages: Vec<(NodeId, Envelope)>,
+}
+
+impl Replica {
+    /// Takes the work that Raft has accumulated.
+    pub(crate) fn take_ready(&mut self) {
+        let mut ready = self.raft.ready();
+        let frame = self.log.open_frame();
+        if !ready.snapshot().is_empty() {
+            self.install_download();
+        }
+        for entry in ready.take_entries() {
+            let position = Position { term: entry.term, index: entry.index };
+            self.log.append(&Record::Entry(position, entry.data.clone()));
+            self.raft.mut_store().put(entry, frame);
+            self.stats.log_entries += 1;
+        }
+        if ready.must_sync() {
+            self.log_vows();
+        }
+        self.to_apply.extend(ready.take_committed_entries());
+
+        for message in ready.take_messages() {
+            self.send_raft(message);
+        }
+        let mut messages = Vec::new();
+        for message in ready.take_persisted_messages() {
+            // It promises nothing, and a slow disk here should not depose the leader.
+            if message.msg_type == MessageType::MsgHeartbeatResponse {
+                self.send_raft(message);
+            } else {
+                messages.extend(self.address(message));
+            }
+        }
+        let (frame, ready_number) = (self.persistence.needed_frame, ready.number());
+        self.persistence.waiting.push_back(Waiting { frame, ready_number, messages });
+        self.raft.advance_append_async(ready);
+        self.release_waiting();
+    }
+
+    /// Has the term, vote and standing written with the next frame.
+    pub(crate) fn log_vows(&mut self) {
+        self.persistence.needed_frame = self.log.open_frame();
+    }
+
+    pub(crate) fn write_frame(&mut self) {
+        let wanted = self.log.has_records() || self.persistence.needed_frame == self.log.open_frame();
+        if !wanted || self.log.is_writing() {
+            return;
+        }
+        let raft = &self.raft.raft;
+        self.log.append(&Record::Vows(Vows {
+            term: raft.term,
+            vote: raft.vote,
+            replicated_index: self.applied.index,
+            lost: self.standing.is_lost(),
+        }));
+        let (bytes, job) = self.log.write(self.standing.is_sound());
+        self.spawn(job, |()| Finished::Frame);
+        self.persistence.write_began = self.now;
+        self.persistence.written_end = self.raft.store().end();
+        self.stats.log_bytes += bytes;
+        self.checkpoints.logged_bytes += bytes;
+        if let Some(job) = self.log.prepare_segment() {
+            self.spawn(job, Finished::Segment);
+        }
+    }
+
+    pub(crate) fn handle_frame_synced(&mut self) {
+        self.log.handle_synced();
+        self.persistence.synced_end = self.persistence.written_end;
+        self.stats.log_syncs.record(self.now - self.persistence.write_began);
+        self.release_waiting();
+        self.release_checkpointed();
+        self.check_floor();
+    }
+
+    /// Where the log on the disk ends.
+    pub(crate) fn synced_position(&self) -> Position {
+        self.persistence.synced_end
+    }
+
+    fn release_waiting(&mut self) {
+        let synced = self.log.synced_frame();
+        while let Some(done) = self.persistence.waiting.pop_front_if(|next| next.frame <= synced) {
+            self.raft.on_persist_ready(done.ready_number);
+            self.output.messages.extend(done.messages);
+        }
+    }
+
+    fn send_raft(&mut self, message: eraftpb::Message) {
+        let addressed = self.address(message);
+        self.output.messages.extend(addressed);
+    }
+
+    fn address(&mut self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
+        let to = Seat::from_raft(message.to)?;
+        let message = match message.msg_type {
+            MessageType::MsgSnapshot => self.offer_checkpoint(to, message.term),
+            _ => Message::Raft(RaftMessage::from_raft(message)?),
+        };
+        Some((self.group.members[to.0], self.envelope(to, message)))
+    }
+}
+
+pub struct Recovered {
+    pub log: Log,
+    pub table: Table,
+    pub entries: Entries,
+    pub checkpoint: Manifest,
+    pub provenance: Provenance,
+    pub lost: bool,
+    /// Nothing on the disk says that it was ever part of a working group.
+    pub unused: bool,
+}
+
+/// Reads the directory. A damaged one is set aside, and an empty one takes its place.
+pub fn recover(
+    disk: &Arc<dyn Disk>,
+    owner: &str,
+    tuning: &Tuning,
+    rng: &mut fastrand::Rng,
+) -> Result<Recovered, Fault> {
+    let mut attempt = || {
+        let salt = directory::claim(&**disk, owner, rng.u64(..))?;
+        replay(disk, salt, rng.u64(1..), tuning)
+    };
+    match attempt() {
+        Err(Fault::Damaged(damage)) => {
+            tracing::error!(owner, damage, "setting the files aside, to rebuild from the others");
+            directory::condemn(&**disk)?;
+            attempt()
+        }
+        result => result,
+    }
+}
+
+fn replay(disk: &Arc<dyn Disk>, salt: u64, life: u64, tuning: &Tuning) -> Result<Recovered, Fault> {
+    let (mut log, frames, provenance) = Log::open(disk.clone(), salt, life, tuning.segment_bytes)?;
+    let damaged = |what: &str| Fault::Damaged(format!("the log {what}"));
+
+    let mut vows = Vows { term: 0, vote: 0, replicated_index: 0, lost: true };
+    let (mut checkpoint, mut needed_from) = (Manifest::default(), 1);
+    let mut logged: Vec<(Entry, u64)> = Vec::new();
+    for frame in &frames {
+        for record in codec::decode_each(&frame.records) {
+            match record.map_err(|_| damaged("has a record that cannot be read"))? {
+                Record::Entry(Position { term, index }, data) => {
+                    logged.truncate(logged.partition_point(|(entry, _)| entry.index < index));
+                    logged.push((Entry { term, index, data, ..Entry::default() }, frame.number));
+                }
+                Record::Reset => logged.clear(),
+                Record::Checkpoint { manifest, first_frame } => {
+                    (checkpoint, needed_from) = (manifest, first_frame);
+                }
+                Record::Vows(latest) => vows = latest,
+            }
+        }
+    }
+    if frames.first().is_some_and(|first| first.number > needed_from) {
+        return Err(damaged("has a bad frame before its end"));
+    }
+    log.release_before(needed_from);
+
+    let start = checkpoint.position;
+    let mut entries = Entries::after(start);
+    for (entry, frame) in logged.into_iter().filter(|(entry, _)| entry.index > start.index) {
+        if entry.index != entries.end().index + 1 {
+            return Err(damaged("skips an entry"));
+        }
+        entries.put(entry, frame);
+    }
+    (entries.recovered.term, entries.recovered.vote) = (vows.term, vows.vote);
+    entries.recovered.commit = vows.replicated_index.max(start.index);
+
+    let table = Table::open(disk.clone(), &checkpoint.runs, tuning)?;
+    let unused = vows.term == 0 && directory::set_aside(&**disk)?.is_empty();
+    Ok(Recovered { log, table, entries, checkpoint, provenance, lost: vows.lost, unused })
+}

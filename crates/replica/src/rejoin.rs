@@ -1,0 +1,174 @@
+//! How a replica comes back when its disk may have forgotten something.
+//!
+//! Raft is safe only if a replica remembers its votes and acknowledgments, and an old disk passes
+//! every checksum. So unless the witness vouches for the disk, a starting replica is *suspect*:
+//!
+//! 1. It asks both others how far the group got, twice. The first round makes them deaf to its
+//!    past lives (see `link`). Whatever was replicated with the help of those is by then on one of
+//!    their disks, so the second round hears of it.
+//! 2. It adopts the highest term, counts its vote in that term as spent, and takes the furthest
+//!    log position as its *floor*.
+//! 3. It *catches up*: it follows, but neither stands for election nor votes for a log below the
+//!    floor, until its own log is there.
+//!
+//! A replica that is known to have lost data gives no answers until then. With two such replicas
+//! the group waits for an operator, rather than take the word of the blind.
+
+use ledgerline_model::status;
+use ledgerline_storage::{Job, Lane, Provenance, directory};
+use raft::eraftpb::{self, MessageType};
+
+use crate::{Finished, Position, Replica, Seat, message::Message};
+
+pub enum Standing {
+    Suspect { lost: bool, unused: bool, inquiry: Inquiry },
+    CatchingUp { lost: bool, floor: Position },
+    Sound,
+}
+
+pub struct Inquiry {
+    round: u8,
+    nonce: u64,
+    answered: [bool; 3],
+    /// The highest heard, in either round.
+    term: u64,
+    floor: Position,
+}
+
+impl Standing {
+    pub fn at_start(found: Provenance, lost: bool, unused: bool, rng: &mut fastrand::Rng) -> Self {
+        if found == Provenance::Current {
+            return Self::Sound;
+        }
+        let (nonce, floor) = (rng.u64(..), Position::default());
+        let inquiry = Inquiry { round: 1, nonce, answered: [false; 3], term: 0, floor };
+        let behind = found == Provenance::Behind;
+        Self::Suspect { lost: lost || behind, unused: unused && !behind, inquiry }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        matches!(self, Self::Suspect { .. })
+    }
+
+    pub fn is_sound(&self) -> bool {
+        matches!(self, Self::Sound)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Suspect { lost: true, .. } | Self::CatchingUp { lost: true, .. })
+    }
+
+    /// Whether Raft may see the message.
+    pub fn admits(&self, message: &eraftpb::Message) -> bool {
+        let Self::CatchingUp { floor, .. } = self else { return self.is_sound() };
+        match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                Position { term: message.log_term, index: message.index } >= *floor
+            }
+            MessageType::MsgTimeoutNow => false,
+            _ => true,
+        }
+    }
+}
+
+impl Replica {
+    /// Declares that an empty disk is new rather than lost. It still asks the others, so a
+    /// mistaken call on one replica of a living group does no harm.
+    pub fn bootstrap(&mut self) {
+        if let Standing::Suspect { lost, unused: true, .. } = &mut self.standing {
+            *lost = false;
+            self.log_vows();
+        }
+    }
+
+    /// An operator's word that the replica may stop waiting for what it is waiting for.
+    pub fn vouch(&mut self) {
+        tracing::warn!(group = self.group.name, "an operator vouched for this replica");
+        match self.standing {
+            Standing::Suspect { .. } => self.end_inquiry(),
+            Standing::CatchingUp { .. } => self.become_sound(),
+            Standing::Sound => {}
+        }
+    }
+
+    pub(crate) fn tick_rejoin(&mut self) {
+        let Standing::Suspect { inquiry, .. } = &self.standing else { return };
+        let (nonce, answered) = (inquiry.nonce, inquiry.answered);
+        for peer in self.me.others().into_iter().filter(|peer| !answered[peer.0]) {
+            self.send(peer, Message::Ask { nonce });
+        }
+    }
+
+    pub(crate) fn answer_rejoiner(&mut self, from: Seat, nonce: u64) {
+        let floor = match self.standing {
+            _ if self.standing.is_lost() => return,
+            Standing::CatchingUp { floor, .. } => floor,
+            _ => Position::default(),
+        };
+        // An entry that is not synced here may vanish, and leave a floor that nobody can reach.
+        let reach = self.synced_position().max(floor);
+        self.send(from, Message::Answer { nonce, term: self.raft.raft.term, reach });
+    }
+
+    pub(crate) fn handle_answer(&mut self, from: Seat, nonce: u64, term: u64, reach: Position) {
+        let Standing::Suspect { inquiry, .. } = &mut self.standing else { return };
+        if nonce != inquiry.nonce {
+            return;
+        }
+        inquiry.answered[from.0] = true;
+        inquiry.term = inquiry.term.max(term);
+        inquiry.floor = inquiry.floor.max(reach);
+        if !self.me.others().iter().all(|peer| inquiry.answered[peer.0]) {
+            return;
+        }
+        if inquiry.round == 2 {
+            return self.end_inquiry();
+        }
+        (inquiry.round, inquiry.nonce, inquiry.answered) = (2, self.rng.u64(..), [false; 3]);
+        self.tick_rejoin();
+    }
+
+    fn end_inquiry(&mut self) {
+        let Standing::Suspect { lost, ref inquiry, .. } = self.standing else { return };
+        let raft = &mut self.raft.raft;
+        raft.become_follower(raft.term.max(inquiry.term), raft::INVALID_ID);
+        if raft.vote == raft::INVALID_ID {
+            raft.vote = raft.id;
+        }
+        self.standing = Standing::CatchingUp { lost, floor: inquiry.floor };
+        self.check_floor();
+    }
+
+    pub(crate) fn check_floor(&mut self) {
+        if matches!(self.standing, Standing::CatchingUp { floor, .. } if self.synced_position() >= floor)
+        {
+            self.become_sound();
+        }
+    }
+
+    fn become_sound(&mut self) {
+        tracing::info!(group = self.group.name, "the disk is up to date");
+        self.standing = Standing::Sound;
+        // The frame that carries this also brings the witness back.
+        self.log_vows();
+        let disk = self.disk.clone();
+        let tidy = Job::new(Lane::Merge, move || {
+            directory::set_aside(&*disk)?.iter().try_for_each(|name| disk.remove(name))
+        });
+        self.spawn(tidy, |()| Finished::Chore);
+    }
+
+    pub(crate) fn describe_standing(&self) -> status::Standing {
+        match &self.standing {
+            Standing::Suspect { lost, inquiry, .. } => {
+                let silent = self.me.others().into_iter().filter(|peer| !inquiry.answered[peer.0]);
+                let silent = silent.map(|peer| self.group.members[peer.0]).collect();
+                status::Standing::Suspect { lost: *lost, silent }
+            }
+            Standing::CatchingUp { floor, .. } => {
+                status::Standing::CatchingUp { floor_index: floor.index }
+            }
+            Standing::Sound => status::Standing::Sound,
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! The write-ahead log: numbered frames in a pool of reusable segment files.
+//!
+//! A *frame* is one write and one sync: whatever was appended while the previous frame was on its
+//! way to the disk. It starts on a page boundary, so only the newest frame can ever be torn.
+//!
+//! Segments are filled with zeros ahead of time and then overwritten for ever, so a sync changes
+//! no file metadata. Their names mean nothing: recovery looks for frames on every page, and
+//! returns the unbroken sequence that ends with the newest. A bad frame in mid-log therefore shows
+//! as a missing *beginning*, which the caller notices, and can never pass for the end.
+
+use std::{io, mem, sync::Arc};
+
+use bytes::Bytes;
+use ledgerline_protocol::codec;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, checksum, directory};
+
+const SPARE_SEGMENTS: usize = 2;
+
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    salt: u64,
+    /// Random for each start, so that two histories of one directory never share a frame.
+    life: u64,
+    segment_bytes: u64,
+    segments: Vec<Segment>,
+    next_segment_name: u64,
+    preparing_segment: bool,
+    /// Where the next frame goes, if it fits.
+    current: usize,
+    offset: u64,
+    /// The next frame: room for its header, then the records so far.
+    open: Vec<u8>,
+    /// The last frame handed to the disk, and the last known to be on it.
+    written: u64,
+    synced: u64,
+    /// Frames before this one may be overwritten.
+    needed_from: u64,
+}
+
+pub struct Segment {
+    file: Arc<dyn File>,
+    bytes: u64,
+    /// The newest frame in it, or 0.
+    last_frame: u64,
+}
+
+pub struct Frame {
+    /// From 1.
+    pub number: u64,
+    pub records: Bytes,
+}
+
+/// What the witness says of the directory that was found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// It has every frame that was ever reported as synced.
+    Current,
+    /// There is no witness, as after a reboot.
+    Unknown,
+    /// It lacks a frame that was reported as synced.
+    Behind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct FrameId {
+    number: u64,
+    life: u64,
+}
+
+impl Log {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        salt: u64,
+        life: u64,
+        segment_bytes: u64,
+    ) -> Result<(Self, Vec<Frame>, Provenance), Fault> {
+        let names = directory::numbered(&*disk, "log-")?;
+        let mut segments = Vec::new();
+        let mut found = Vec::new();
+        for name in &names {
+            let file = disk.open(&format!("log-{name}"), Access::Log)?;
+            // A crash may have left a frame that can be read but is not yet safe.
+            file.sync()?;
+            let mut bytes = vec![0; file.size()? as usize / PAGE_BYTES * PAGE_BYTES];
+            file.read_at(0, &mut bytes)?;
+            let mut segment = Segment { file, bytes: bytes.len() as u64, last_frame: 0 };
+            for (id, records, end) in scan(bytes.into(), salt) {
+                segment.last_frame = segment.last_frame.max(id.number);
+                found.push((id, records, segments.len(), end));
+            }
+            segments.push(segment);
+        }
+        disk.sync()?;
+        found.sort_by_key(|(id, ..)| id.number);
+        let last_gap = found.windows(2).rposition(|pair| pair[0].0.number + 1 != pair[1].0.number);
+        found.drain(..last_gap.map_or(0, |gap| gap + 1));
+
+        let provenance = match disk.witness()?.map(|bytes| codec::decode::<FrameId>(&bytes)) {
+            None => Provenance::Unknown,
+            Some(Ok(seen)) if found.iter().any(|(id, ..)| *id == seen) => Provenance::Current,
+            Some(_) => {
+                // Keep the verdict, but vouch for no directory: not even the one that was taken
+                // away, which falls behind as soon as this one is used.
+                disk.set_witness(Some(&codec::encode(&FrameId { number: 0, life: 0 })))?;
+                Provenance::Behind
+            }
+        };
+
+        let name = names.iter().max().map_or(0, |last| last + 1);
+        if segments.is_empty() {
+            segments.push(Segment::prepare(&*disk, name, segment_bytes)?);
+        }
+        let (last, current, offset) =
+            found.last().map_or((0, 0, 0), |(id, _, segment, end)| (id.number, *segment, *end));
+        let log = Self {
+            disk,
+            salt,
+            life,
+            segment_bytes,
+            segments,
+            next_segment_name: name + 1,
+            preparing_segment: false,
+            current,
+            offset,
+            open: vec![0; HEADER_BYTES],
+            written: last,
+            synced: last,
+            needed_from: 1,
+        };
+        let frames = found.into_iter().map(|(id, records, ..)| Frame { number: id.number, records });
+        Ok((log, frames.collect(), provenance))
+    }
+
+    pub fn append(&mut self, record: &impl Serialize) {
+        codec::encode_into(record, &mut self.open);
+    }
+
+    /// The frame that [`append`](Self::append) is adding to.
+    pub fn open_frame(&self) -> u64 {
+        self.written + 1
+    }
+
+    pub fn synced_frame(&self) -> u64 {
+        self.synced
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.open.len() > HEADER_BYTES
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.written > self.synced
+    }
+
+    /// Closes the open frame. Returns its size, and a job whose success must be reported to
+    /// [`handle_synced`](Self::handle_synced). With `witnessed`, a later start within this boot
+    /// can tell whether it was given this very directory.
+    pub fn write(&mut self, witnessed: bool) -> (u64, Job<io::Result<()>>) {
+        assert!(!self.is_writing(), "one frame at a time, or more than one could be torn");
+        let mut next = Vec::with_capacity(self.open.len().min(1 << 20).next_multiple_of(PAGE_BYTES));
+        next.resize(HEADER_BYTES, 0);
+        let mut frame = mem::replace(&mut self.open, next);
+        let bytes = frame.len().next_multiple_of(PAGE_BYTES) as u64;
+
+        // Without a free segment the current one grows: slower, but nothing waits.
+        if self.offset + bytes > self.segments[self.current].bytes
+            && let Some(free) = (0..self.segments.len()).find(|&index| self.is_free(index))
+        {
+            (self.current, self.offset) = (free, 0);
+        }
+        self.written += 1;
+        let offset = self.offset;
+        self.offset += bytes;
+        let segment = &mut self.segments[self.current];
+        segment.last_frame = self.written;
+        segment.bytes = segment.bytes.max(self.offset);
+
+        let id = FrameId { number: self.written, life: self.life };
+        let (disk, file, salt) = (self.disk.clone(), segment.file.clone(), self.salt);
+        let job = Job::new(Lane::Log, move || {
+            write_header(&mut frame, id, salt);
+            frame.resize(bytes as usize, 0);
+            file.write_at(offset, &frame)?;
+            file.sync()?;
+            if witnessed { disk.set_witness(Some(&codec::encode(&id))) } else { Ok(()) }
+        });
+        (bytes, job)
+    }
+
+    pub fn handle_synced(&mut self) {
+        assert_eq!(self.synced + 1, self.written);
+        self.synced = self.written;
+    }
+
+    /// Lets frames before this one be overwritten.
+    pub fn release_before(&mut self, frame: u64) {
+        self.needed_from = self.needed_from.max(frame);
+    }
+
+    /// A job that makes a spare segment, if one is wanted. Pass its result to
+    /// [`handle_segment`](Self::handle_segment).
+    pub fn prepare_segment(&mut self) -> Option<Job<io::Result<Segment>>> {
+        let free = (0..self.segments.len()).filter(|&index| self.is_free(index));
+        if self.preparing_segment || free.count() >= SPARE_SEGMENTS {
+            return None;
+        }
+        self.preparing_segment = true;
+        let (disk, name, bytes) = (self.disk.clone(), self.next_segment_name, self.segment_bytes);
+        self.next_segment_name += 1;
+        Some(Job::new(Lane::Checkpoint, move || Segment::prepare(&*disk, name, bytes)))
+    }
+
+    pub fn handle_segment(&mut self, segment: Segment) {
+        self.preparing_segment = false;
+        self.segments.push(segment);
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    fn is_free(&self, index: usize) -> bool {
+        index != self.current && self.segments[index].last_frame < self.needed_from
+    }
+}
+
+impl Segment {
+    fn prepare(disk: &dyn Disk, name: u64, bytes: u64) -> io::Result<Self> {
+        let file = disk.create(&format!("log-{name}"), Access::Log)?;
+        let zeros = vec![0; bytes.min(256 << 10) as usize];
+        for offset in (0..bytes).step_by(zeros.len()) {
+            file.write_at(offset, &zeros[..zeros.len().min((bytes - offset) as usize)])?;
+        }
+        file.sync()?;
+        disk.sync()?;
+        Ok(Self { file, bytes, last_frame: 0 })
+    }
+}
+
+/// Four words: the frame's number; the life that wrote it; the records' length and checksum; and
+/// a salted hash of those three.
+const HEADER_BYTES: usize = 32;
+
+fn write_header(frame: &mut [u8], id: FrameId, salt: u64) {
+    let (header, records) = frame.split_at_mut(HEADER_BYTES);
+    let words = header.as_chunks_mut::<8>().0;
+    words[0] = id.number.to_le_bytes();
+    words[1] = id.life.to_le_bytes();
+    words[2] = ((records.len() as u64) << 32 | u64::from(checksum(records))).to_le_bytes();
+    words[3] = xxh3_64_with_seed(words[..3].as_flattened(), salt).to_le_bytes();
+}
+
+/// Every intact frame in a segment, with the offset of the page after it.
+fn scan(segment: Bytes, salt: u64) -> Vec<(FrameId, Bytes, u64)> {
+    let frame_at = |at: usize| {
+        let words = segment[at..at + HEADER_BYTES].as_chunks::<8>().0;
+        let [number, life, content, hash] = [0, 1, 2, 3].map(|n| u64::from_le_bytes(words[n]));
+        let records = at + HEADER_BYTES..at + HEADER_BYTES + (content >> 32) as usize;
+        let intact = hash == xxh3_64_with_seed(words[..3].as_flattened(), salt)
+            && checksum(segment.get(records.clone())?) == content as u32;
+        intact.then_some((FrameId { number, life }, records))
+    };
+    let (mut frames, mut at) = (Vec::new(), 0);
+    while at < segment.len() {
+        match frame_at(at) {
+            Some((id, records)) => {
+                at = records.end.next_multiple_of(PAGE_BYTES);
+                frames.push((id, segment.slice(records), at as u64));
+            }
+            None => at += PAGE_BYTES,
+        }
+    }
+    frames
+}

@@ -1,0 +1,317 @@
+//! An ordered map from keys to *lists* of values, newest first, that lives mostly on disk.
+//!
+//! Writes only ever add a value, to a memtable. A checkpoint freezes the memtable and writes it
+//! out as an immutable *run*, so its cost follows what changed and not what is stored. Runs of
+//! like size are merged in the background, which is when the owner's [`Retention`] drops the
+//! values that nobody can need. A list of runs is a complete snapshot, cheap to keep and to send.
+//!
+//! A key's first eight bytes are its *group*. Keys of one group lie together, and a scan stays
+//! within one, which lets it skip every run that does not have the group.
+
+mod cursor;
+mod filter;
+mod memtable;
+mod run;
+
+use std::{io, mem, ops::ControlFlow, ops::Range, sync::Arc};
+
+use ledgerline_protocol::Tuning;
+use xxhash_rust::xxh3::Xxh3;
+
+pub use self::cursor::Cursor;
+use self::cursor::Source;
+use self::memtable::Memtable;
+pub use self::run::{Run, RunInfo};
+use crate::{Disk, Fault, Job, Lane, directory};
+
+pub struct Table {
+    disk: Arc<dyn Disk>,
+    block_bytes: usize,
+    merge_runs: usize,
+    active: Memtable,
+    /// Being written as the next run.
+    frozen: Option<Arc<Memtable>>,
+    /// Oldest first.
+    runs: Vec<Arc<Run>>,
+    merging: bool,
+    /// Counts replacements of the whole table, which make the jobs under way pointless.
+    generation: u64,
+    next_name: u64,
+    /// Files that are no longer part of the table, but that the last checkpoint may name.
+    obsolete: Vec<u64>,
+}
+
+/// What the table's owner still needs.
+#[derive(Clone)]
+pub struct Retention {
+    /// Judges each key's values, newest first.
+    pub sieve: Arc<Sieve>,
+    /// Runs with only groups below this one are dropped whole.
+    pub lowest_group: u64,
+    /// Whether runs need filters. They do not if lookups mostly fall outside their range of keys.
+    pub filtered: bool,
+}
+
+pub type Sieve = dyn Fn(&[u8], &[u8]) -> Verdict + Send + Sync;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Keep,
+    /// Keep this value, and none older.
+    KeepLast,
+    /// This value and the older ones amount to nothing. It is kept only to hide them.
+    Tombstone,
+}
+
+/// The result of a flush or a merge.
+pub struct Written {
+    generation: u64,
+    run: Run,
+    /// The runs that a merge read.
+    replaces: Vec<u64>,
+}
+
+pub fn group_of(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.first_chunk().expect("a key begins with its group"))
+}
+
+impl Table {
+    /// Opens the runs that a checkpoint names, and removes any others.
+    pub fn open(disk: Arc<dyn Disk>, runs: &[RunInfo], tuning: &Tuning) -> Result<Self, Fault> {
+        let runs = runs.iter().map(|info| Run::open(&*disk, *info).map(Arc::new));
+        let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        let names = directory::numbered(&*disk, "run-")?;
+        for name in names.iter().filter(|&&name| runs.iter().all(|run| run.info.name != name)) {
+            disk.remove(&Run::file_name(*name))?;
+        }
+        Ok(Self {
+            disk,
+            block_bytes: tuning.block_bytes,
+            merge_runs: tuning.merge_runs,
+            active: Memtable::default(),
+            frozen: None,
+            runs,
+            merging: false,
+            generation: 0,
+            next_name: names.iter().max().map_or(0, |last| last + 1),
+            obsolete: Vec::new(),
+        })
+    }
+
+    /// Makes the concatenation of `value` the key's newest value.
+    pub fn push(&mut self, key: &[u8], value: &[&[u8]]) {
+        self.active.push(key, value);
+    }
+
+    /// Shows the key's values to `visit`, newest first, until it breaks.
+    pub fn values<T>(
+        &self,
+        key: &[u8],
+        mut visit: impl FnMut(&[u8]) -> ControlFlow<T>,
+    ) -> Result<Option<T>, Fault> {
+        for value in self.memtables().flat_map(|memtable| memtable.values(key)) {
+            if let ControlFlow::Break(found) = visit(value) {
+                return Ok(Some(found));
+            }
+        }
+        let hash = filter::hash(key);
+        for run in self.runs.iter().rev().filter(|run| run.may_hold(key, hash)) {
+            let mut rows = run.seek(key)?;
+            while let Some((_, value)) = rows.row().filter(|(found, _)| *found == key) {
+                if let ControlFlow::Break(found) = visit(value) {
+                    return Ok(Some(found));
+                }
+                rows.advance()?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// A cursor at the first key not below `from`. It is only meaningful within that key's group.
+    pub fn seek(&self, from: &[u8]) -> Result<Cursor<'_>, Fault> {
+        let mut sources: Vec<_> = self.memtables().map(|m| Source::Memory(m.seek(from))).collect();
+        for run in self.runs.iter().rev().filter(|run| run.may_hold_group(from)) {
+            sources.push(Source::Run(run.seek(from)?));
+        }
+        Ok(Cursor::new(sources))
+    }
+
+    /// A hash of every key with its newest value, as `essence` reduces it. Reads everything.
+    pub fn digest(
+        &self,
+        essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>>,
+    ) -> Result<u64, Fault> {
+        let mut cursor = everything(self.memtables(), &self.runs)?;
+        let mut digest = Xxh3::new();
+        while let Some((key, value)) = cursor.row() {
+            let key = key.to_vec();
+            if let Some(essence) = essence(&key, value) {
+                digest.update(&key);
+                digest.update(&essence);
+            }
+            cursor.skip(&key)?;
+        }
+        Ok(digest.digest())
+    }
+
+    /// What is in memory only, and not yet being written.
+    pub fn unflushed_bytes(&self) -> usize {
+        self.active.bytes()
+    }
+
+    pub fn runs(&self) -> &[Arc<Run>] {
+        &self.runs
+    }
+
+    /// Freezes everything pushed so far. Once the job's result is [adopted](Self::adopt), the runs
+    /// hold exactly that.
+    pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
+        assert!(self.frozen.is_none(), "one flush at a time");
+        let successor = self.active.successor();
+        let frozen = Arc::new(mem::replace(&mut self.active, successor));
+        self.frozen = Some(frozen.clone());
+        let end = self.runs.len();
+        self.write(Lane::Checkpoint, Some(frozen), end..end, retention)
+    }
+
+    /// A job that merges some runs, if there are enough of like size and none is under way.
+    pub fn merge(&mut self, retention: &Retention) -> Option<Job<Result<Written, Fault>>> {
+        let sizes: Vec<_> = self.runs.iter().map(|run| run.info.bytes).collect();
+        let inputs = like_sized(&sizes, self.merge_runs).filter(|_| !self.merging)?;
+        self.merging = true;
+        Some(self.write(Lane::Merge, None, inputs, retention))
+    }
+
+    /// Returns false if the table has been replaced since the job began.
+    pub fn adopt(&mut self, Written { generation, run, replaces }: Written) -> bool {
+        if generation != self.generation {
+            self.obsolete.push(run.info.name);
+            return false;
+        }
+        let at = match replaces.first() {
+            None => {
+                self.frozen = None;
+                self.runs.len()
+            }
+            Some(&first) => {
+                self.merging = false;
+                self.runs.iter().position(|run| run.info.name == first).expect("inputs stay")
+            }
+        };
+        let empty = run.is_empty().then_some(run.info.name);
+        self.runs.splice(at..at + replaces.len(), empty.is_none().then(|| Arc::new(run)));
+        self.obsolete.extend(replaces.into_iter().chain(empty));
+        true
+    }
+
+    /// Drops the runs that hold nothing but expired groups.
+    pub fn expire(&mut self, retention: &Retention) {
+        if !self.merging {
+            let expired = self.runs.extract_if(.., |run| run.last_group() < retention.lowest_group);
+            self.obsolete.extend(expired.map(|run| run.info.name));
+        }
+    }
+
+    /// Becomes a copy of another replica's table.
+    pub fn replace(&mut self, runs: Vec<Arc<Run>>) {
+        self.obsolete.extend(mem::replace(&mut self.runs, runs).iter().map(|run| run.info.name));
+        (self.active, self.frozen, self.merging) = (Memtable::default(), None, false);
+        self.generation += 1;
+    }
+
+    /// A name that no run of this directory has.
+    pub fn new_name(&mut self) -> u64 {
+        self.next_name += 1;
+        self.next_name - 1
+    }
+
+    /// Has a run that never became part of the table removed with the next obsolete ones.
+    pub fn discard(&mut self, name: u64) {
+        self.obsolete.push(name);
+    }
+
+    /// A job that removes the runs that have left the table. It must wait until a checkpoint
+    /// with the present list of runs is synced.
+    pub fn remove_obsolete(&mut self) -> Job<io::Result<()>> {
+        let (disk, names) = (self.disk.clone(), mem::take(&mut self.obsolete));
+        Job::new(Lane::Checkpoint, move || {
+            names.into_iter().try_for_each(|name| disk.remove(&Run::file_name(name)))
+        })
+    }
+
+    /// Newest first.
+    fn memtables(&self) -> impl Iterator<Item = &Memtable> {
+        std::iter::once(&self.active).chain(self.frozen.as_deref())
+    }
+
+    fn write(
+        &mut self,
+        lane: Lane,
+        memtable: Option<Arc<Memtable>>,
+        inputs: Range<usize>,
+        retention: &Retention,
+    ) -> Job<Result<Written, Fault>> {
+        let is_oldest = inputs.start == 0;
+        let inputs = self.runs[inputs].to_vec();
+        let (disk, name, retention) = (self.disk.clone(), self.new_name(), retention.clone());
+        let (generation, block_bytes) = (self.generation, self.block_bytes);
+        Job::new(lane, move || {
+            let names = inputs.iter().map(|run| run.names()).sum::<usize>()
+                + memtable.as_deref().map_or(0, Memtable::names);
+            let filter = retention.filtered.then(|| filter::Filter::with_room_for(names));
+            let mut writer = run::Writer::create(&*disk, name, block_bytes, filter)?;
+            let mut cursor = everything(memtable.as_deref().into_iter(), &inputs)?;
+            let mut finished_key = Vec::new();
+            while let Some((key, value)) = cursor.row() {
+                let verdict = (retention.sieve)(key, value);
+                if !(verdict == Verdict::Tombstone && is_oldest) {
+                    writer.push(key, value)?;
+                }
+                if verdict == Verdict::Keep {
+                    cursor.advance()?;
+                } else {
+                    key.clone_into(&mut finished_key);
+                    cursor.skip(&finished_key)?;
+                }
+            }
+            let replaces = inputs.iter().map(|run| run.info.name).collect();
+            Ok(Written { generation, run: writer.finish(&*disk)?, replaces })
+        })
+    }
+}
+
+fn everything<'a>(
+    memtables: impl Iterator<Item = &'a Memtable>,
+    runs: &'a [Arc<Run>],
+) -> Result<Cursor<'a>, Fault> {
+    let memory = memtables.map(|memtable| Ok(Source::Memory(memtable.all())));
+    let disk = runs.iter().rev().map(|run| run.seek(&[0; 8]).map(Source::Run));
+    Ok(Cursor::new(memory.chain(disk).collect::<Result<_, _>>()?))
+}
+
+/// The newest stretch of at least `enough` runs in which none dwarfs all the newer ones.
+fn like_sized(sizes: &[u64], enough: usize) -> Option<Range<usize>> {
+    let (mut end, mut largest) = (sizes.len(), 0);
+    for (at, &size) in sizes.iter().enumerate().rev() {
+        if size > largest * 3 {
+            if end - (at + 1) >= enough {
+                return Some(at + 1..end);
+            }
+            end = at + 1;
+        }
+        largest = largest.max(size);
+    }
+    (end >= enough).then_some(0..end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::like_sized;
+
+    #[test]
+    fn merges_leave_much_larger_runs_alone() {
+        assert_eq!(like_sized(&[80, 10, 12], 3), None);
+        assert_eq!(like_sized(&[80, 10, 12, 9], 3), Some(1..4));
+        assert_eq!(like_sized(&[80, 1, 70, 10], 3), Some(0..3));
+    }
+}

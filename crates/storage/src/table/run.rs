@@ -1,0 +1,288 @@
+//! An immutable file of sorted rows.
+//!
+//! The file is a sequence of checksummed blocks, then a checksummed index: each block's last key,
+//! and a filter. The index stays in memory, so a lookup reads one block or none.
+
+use std::{io, ops::Range, sync::Arc};
+
+use ledgerline_protocol::codec;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::filter::{self, Filter};
+use super::group_of;
+use crate::{Access, Disk, Fault, File, seal, unseal};
+
+/// Runs are written and verified in pieces of this size.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// What a checkpoint records of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunInfo {
+    /// Local to one directory: a copy gets a name of its own.
+    pub name: u64,
+    pub bytes: u64,
+    /// Of the whole file.
+    pub hash: u64,
+    index_at: u64,
+}
+
+pub struct Run {
+    pub info: RunInfo,
+    file: Arc<dyn File>,
+    index: Index,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Index {
+    blocks: Vec<Block>,
+    /// The blocks' last keys, end to end.
+    #[serde(with = "serde_bytes")]
+    last_keys: Vec<u8>,
+    first_group: u64,
+    /// Of keys and of groups, which number `names` together.
+    filter: Option<Filter>,
+    names: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Block {
+    /// Repeated from the last key, so that a search seldom has to look at it.
+    last_group: u64,
+    last_key: Range<usize>,
+    end: u64,
+}
+
+impl Run {
+    pub fn file_name(name: u64) -> String {
+        format!("run-{name}")
+    }
+
+    pub fn open(disk: &dyn Disk, info: RunInfo) -> Result<Self, Fault> {
+        let file = disk.open(&Self::file_name(info.name), Access::Bulk)?;
+        let mut bytes = vec![0; (info.bytes - info.index_at) as usize];
+        file.read_at(info.index_at, &mut bytes)?;
+        let index = unseal(&bytes).and_then(|bytes| codec::decode(bytes).ok());
+        Ok(Self { info, file, index: index.ok_or_else(|| damaged(info, "its index"))? })
+    }
+
+    /// Raw bytes, for a copy. The receiver [verifies](Self::verify) the whole.
+    pub fn read_raw(&self, offset: u64, most_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; most_bytes.min(self.info.bytes.saturating_sub(offset) as usize)];
+        self.file.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Reads the whole file.
+    pub fn verify(&self) -> Result<(), Fault> {
+        let mut hash = Xxh3::new();
+        for offset in (0..self.info.bytes).step_by(PIECE_BYTES) {
+            hash.update(&self.read_raw(offset, PIECE_BYTES)?);
+        }
+        if hash.digest() == self.info.hash { Ok(()) } else { Err(damaged(self.info, "the file")) }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.index.blocks.is_empty()
+    }
+
+    pub(super) fn names(&self) -> usize {
+        self.index.names
+    }
+
+    pub(super) fn last_group(&self) -> u64 {
+        self.index.blocks.last().map_or(0, |block| block.last_group)
+    }
+
+    pub(super) fn may_hold(&self, key: &[u8], hash: u64) -> bool {
+        (self.index.first_group..=self.last_group()).contains(&group_of(key))
+            && self.index.filter.as_ref().is_none_or(|filter| filter.may_hold(hash))
+    }
+
+    pub(super) fn may_hold_group(&self, key: &[u8]) -> bool {
+        self.may_hold(key, filter::hash(&key[..8]))
+    }
+
+    /// The rows from the first key that is not below `from`.
+    pub(super) fn seek(&self, from: &[u8]) -> Result<Rows<'_>, Fault> {
+        let group = group_of(from);
+        let block = self.index.blocks.partition_point(|block| {
+            block.last_group < group || block.last_group == group && self.last_key(block) < from
+        });
+        let mut rows = Rows { run: self, block, bytes: Vec::new(), key: 0..0, value: 0..0 };
+        rows.load(block)?;
+        while rows.row().is_some_and(|(key, _)| (group_of(key), key) < (group, from)) {
+            rows.advance()?;
+        }
+        Ok(rows)
+    }
+
+    fn last_key(&self, block: &Block) -> &[u8] {
+        &self.index.last_keys[block.last_key.clone()]
+    }
+}
+
+fn damaged(info: RunInfo, part: &str) -> Fault {
+    Fault::Damaged(format!("{}: bad checksum in {part}", Run::file_name(info.name)))
+}
+
+/// A position in a run. A row is two bytes of key length, four of value length, key and value.
+pub struct Rows<'a> {
+    run: &'a Run,
+    block: usize,
+    /// The block's rows. Empty at the end of the run.
+    bytes: Vec<u8>,
+    key: Range<usize>,
+    value: Range<usize>,
+}
+
+impl Rows<'_> {
+    pub fn row(&self) -> Option<(&[u8], &[u8])> {
+        Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
+    }
+
+    pub fn advance(&mut self) -> Result<(), Fault> {
+        if self.value.end < self.bytes.len() {
+            self.parse(self.value.end);
+            return Ok(());
+        }
+        self.load(self.block + 1)
+    }
+
+    pub fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
+        // A hot key's values can fill many blocks, which need not be read.
+        let rest = &self.run.index.blocks[self.block..];
+        if self.run.last_key(&rest[0]) == key {
+            self.load(self.block + rest.partition_point(|block| self.run.last_key(block) == key))?;
+        }
+        while self.row().is_some_and(|(next, _)| next == key) {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    fn load(&mut self, block: usize) -> Result<(), Fault> {
+        let blocks = &self.run.index.blocks;
+        self.block = block;
+        let Some(&Block { end, .. }) = blocks.get(block) else {
+            self.bytes.clear();
+            self.key = 0..1;
+            return Ok(());
+        };
+        let start = block.checked_sub(1).map_or(0, |previous| blocks[previous].end);
+        self.bytes.resize((end - start) as usize, 0);
+        self.run.file.read_at(start, &mut self.bytes)?;
+        let rows = unseal(&self.bytes).ok_or_else(|| damaged(self.run.info, "a block"))?.len();
+        self.bytes.truncate(rows);
+        self.parse(0);
+        Ok(())
+    }
+
+    fn parse(&mut self, at: usize) {
+        let &[a, b, c, d, e, f] = self.bytes[at..].first_chunk().expect("a checked block");
+        self.key = at + 6..at + 6 + usize::from(u16::from_le_bytes([a, b]));
+        self.value = self.key.end..self.key.end + u32::from_le_bytes([c, d, e, f]) as usize;
+    }
+}
+
+pub struct Writer {
+    name: u64,
+    file: Arc<dyn File>,
+    block_bytes: usize,
+    index: Index,
+    hash: Xxh3,
+    /// Bytes in the file, and those that follow them, of which the last are the open block.
+    written: u64,
+    buffer: Vec<u8>,
+    block_at: usize,
+    last_key: Vec<u8>,
+}
+
+impl Writer {
+    pub fn create(
+        disk: &dyn Disk,
+        name: u64,
+        block_bytes: usize,
+        filter: Option<Filter>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            name,
+            file: disk.create(&Run::file_name(name), Access::Bulk)?,
+            block_bytes,
+            index: Index { filter, ..Index::default() },
+            hash: Xxh3::new(),
+            written: 0,
+            buffer: Vec::new(),
+            block_at: 0,
+            last_key: Vec::new(),
+        })
+    }
+
+    /// Keys must come in order.
+    pub fn push(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        if key != self.last_key {
+            assert!(key > &self.last_key[..]);
+            if self.last_key.is_empty() {
+                self.index.first_group = group_of(key);
+            }
+            if !self.last_key.starts_with(&key[..8]) {
+                self.note_name(&key[..8]);
+            }
+            self.note_name(key);
+            key.clone_into(&mut self.last_key);
+        }
+        self.buffer.extend((key.len() as u16).to_le_bytes());
+        self.buffer.extend((value.len() as u32).to_le_bytes());
+        self.buffer.extend_from_slice(key);
+        self.buffer.extend_from_slice(value);
+        if self.buffer.len() - self.block_at >= self.block_bytes {
+            self.close_block();
+            if self.buffer.len() >= PIECE_BYTES {
+                self.write_buffer()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
+        if self.buffer.len() > self.block_at {
+            self.close_block();
+        }
+        let index_at = self.written + self.buffer.len() as u64;
+        codec::encode_into(&self.index, &mut self.buffer);
+        seal(&mut self.buffer, self.block_at);
+        self.write_buffer()?;
+        self.file.sync()?;
+        disk.sync()?;
+        let Self { name, file, index, hash, written: bytes, .. } = self;
+        Ok(Run { info: RunInfo { name, bytes, hash: hash.digest(), index_at }, file, index })
+    }
+
+    fn note_name(&mut self, name: &[u8]) {
+        self.index.names += 1;
+        if let Some(filter) = &mut self.index.filter {
+            filter.insert(filter::hash(name));
+        }
+    }
+
+    fn close_block(&mut self) {
+        seal(&mut self.buffer, self.block_at);
+        self.block_at = self.buffer.len();
+        let key_at = self.index.last_keys.len();
+        self.index.last_keys.extend_from_slice(&self.last_key);
+        self.index.blocks.push(Block {
+            last_group: group_of(&self.last_key),
+            last_key: key_at..self.index.last_keys.len(),
+            end: self.written + self.buffer.len() as u64,
+        });
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        self.file.write_at(self.written, &self.buffer)?;
+        self.hash.update(&self.buffer);
+        self.written += self.buffer.len() as u64;
+        self.buffer.clear();
+        self.block_at = 0;
+        Ok(())
+    }
+}
