@@ -1,22 +1,33 @@
-//! One node as a pure state machine: its replicas and, on a coordinator, its gateway.
+//! One node as a pure state machine: a coordinator, or one replica of one shard.
 //!
 //! A driver (the server, or the simulator) repeats one *turn*: it passes in whatever has arrived
 //! through the `handle_*` methods, calls [`Node::turn`], and carries out the [`Output`]. The more
 //! arrives in a turn, the larger every batch becomes.
-#![allow(unused_variables)]
 
-use std::{sync::Arc, time::Duration};
+mod admin;
+mod role;
 
-use ledgerline_model::{Group, GroupId, NodeId, Topology};
-use ledgerline_protocol::{Clock, Moment, Request, RequestId, Response, Tuning};
+use std::{mem, sync::Arc, time::Duration};
+
+use ledgerline_coordinator::Coordinator;
+use ledgerline_model::{Group, GroupId, GroupKind, Invalid, NodeId, Topology};
+use ledgerline_participant::Shard;
+use ledgerline_protocol::{
+    self as protocol, Clock, Leader, Moment, Outbox, Request, RequestId, Response, ToShard, Tuning,
+};
+pub use ledgerline_replica::Done;
+use ledgerline_replica::{Envelope, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
+use serde::{Deserialize, Serialize};
+
+use self::role::Role;
 
 /// Encoded with `ledgerline_protocol::codec`.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Message;
-
-/// What a job returns.
-pub struct Done;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Replica(GroupId, Envelope),
+    Protocol(protocol::Message),
+}
 
 /// The work that a turn leaves for the driver, which drains these vectors.
 #[derive(Default)]
@@ -28,7 +39,16 @@ pub struct Output {
     pub jobs: Vec<(GroupId, Job<Done>)>,
 }
 
-pub struct Node;
+pub struct Node {
+    topology: Arc<Topology>,
+    me: NodeId,
+    now: Moment,
+    role: Role,
+    /// Indexed by node: the shard that it is a replica of.
+    shards: Vec<Option<GroupId>>,
+    outbox: Outbox,
+    responses: Vec<(RequestId, Response)>,
+}
 
 impl Node {
     /// Recovers each replica from its own directory. `seed` must differ on every start.
@@ -38,20 +58,58 @@ impl Node {
         tuning: Tuning,
         seed: u64,
         clock: Clock,
-        disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
+        mut disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
     ) -> Result<Self, Fault> {
-        todo!()
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let replicas = topology.groups_of(me).map(|group| {
+            let disk = disk_of(group);
+            Replica::open(&topology, group.id, me, disk, tuning.clone(), rng.u64(..), clock.now)
+        });
+        let mut replicas = replicas.collect::<Result<Vec<_>, _>>()?;
+        let role = match topology.groups_of(me).next().map(|group| group.kind) {
+            Some(GroupKind::Shard { store, .. }) => {
+                let store = ledgerline_stores::store_of(topology.stores()[store].kind);
+                let shard = Shard::new(replicas.remove(0), topology.clone(), me, store, tuning);
+                Role::Store(Box::new(shard))
+            }
+            _ => {
+                let first_number = rng.u64(..1 << 62);
+                let coordinator =
+                    Coordinator::new(replicas, topology.clone(), tuning, first_number);
+                Role::Coordinator(Box::new(coordinator))
+            }
+        };
+        let mut shards = vec![None; topology.nodes().len()];
+        for shard in topology.shards() {
+            shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
+        }
+        let (outbox, responses) = Default::default();
+        let mut node = Self { topology, me, now: clock.now, role, shards, outbox, responses };
+        node.set_clock(clock);
+        Ok(node)
     }
 
     /// Begins a turn.
     pub fn set_clock(&mut self, clock: Clock) {
-        todo!()
+        self.now = clock.now;
+        match &mut self.role {
+            Role::Coordinator(coordinator) => coordinator.set_clock(clock),
+            Role::Store(shard) => shard.set_time(clock.now),
+        }
     }
 
     /// `from` is who the transport knows the sender to be. A message that this sender has no
     /// business sending is dropped.
     pub fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Fault> {
-        todo!()
+        match message {
+            Message::Replica(group, envelope) => {
+                if let Some(replica) = self.role.replica(group) {
+                    replica.handle_message(from, envelope);
+                }
+                Ok(())
+            }
+            Message::Protocol(message) => self.route(from, message).inspect_err(|f| self.mark(f)),
+        }
     }
 
     pub fn handle_request(
@@ -60,23 +118,142 @@ impl Node {
         request: Request,
         timeout: Duration,
     ) -> Result<(), Fault> {
-        todo!()
+        let rejected = |problem| Response::Rejected(Invalid::new("node", problem).into());
+        let response = match (request, &mut self.role) {
+            (Request::Admin(node, admin), _) if node == self.me => {
+                self.administer(admin).inspect_err(|fault| self.mark(fault))?
+            }
+            (Request::Admin(node, _), _) if usize::from(node.0) >= self.shards.len() => {
+                rejected("is not in the cluster")
+            }
+            (request, Role::Coordinator(coordinator)) => {
+                coordinator.accept(id, request, timeout);
+                return Ok(());
+            }
+            (_, Role::Store(_)) => rejected("this is a store node; ask a coordinator"),
+        };
+        self.responses.push((id, response));
+        Ok(())
     }
 
     pub fn handle_done(&mut self, group: GroupId, done: Done) -> Result<(), Fault> {
-        todo!()
+        let replica = self.role.replica(group).expect("the job was one of this node's");
+        replica.handle_done(done).inspect_err(|fault| self.mark(fault))
     }
 
     /// A hint that the peer's process is gone: its connection was closed or refused. It only
     /// makes an election start sooner, so it may be wrong.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
-        todo!()
+        self.role.replicas().for_each(|replica| replica.handle_peer_gone(peer));
     }
 
     /// Ends a turn, and returns when the next is due even if nothing arrives.
     ///
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
-        todo!()
+        self.settle(output).inspect_err(|fault| self.mark(fault))?;
+        output.responses.append(&mut self.responses);
+        let mut next_turn = self.now + Duration::from_secs(1);
+        for replica in self.role.replicas() {
+            let group = replica.group();
+            let (work, due) = replica.flush();
+            let messages = work.messages.drain(..);
+            output.messages.extend(messages.map(|(to, it)| (to, Message::Replica(group, it))));
+            output.jobs.extend(work.jobs.drain(..).map(|job| (group, job)));
+            next_turn = next_turn.min(due);
+        }
+        Ok(next_turn)
+    }
+
+    /// Works until the node has nothing more to say to itself.
+    fn settle(&mut self, output: &mut Output) -> Result<(), Fault> {
+        self.dispatch(output)?;
+        loop {
+            match &mut self.role {
+                Role::Coordinator(coordinator) => coordinator.turn()?,
+                Role::Store(shard) => shard.turn(&mut self.outbox)?,
+            }
+            if !self.dispatch(output)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether any message was for this node itself.
+    fn dispatch(&mut self, output: &mut Output) -> Result<bool, Fault> {
+        if let Role::Coordinator(coordinator) = &mut self.role {
+            self.outbox.append(coordinator.outbox());
+        }
+        let mut any_own = false;
+        for (to, message) in mem::take(&mut self.outbox) {
+            if to == self.me {
+                any_own = true;
+                self.route(to, message)?;
+            } else {
+                output.messages.push((to, Message::Protocol(message)));
+            }
+        }
+        if let Role::Coordinator(coordinator) = &mut self.role {
+            self.responses.append(coordinator.responses());
+        }
+        Ok(any_own)
+    }
+
+    fn route(&mut self, from: NodeId, message: protocol::Message) -> Result<(), Fault> {
+        use protocol::Message::*;
+        let sender_shard = self.shards[usize::from(from.0)];
+        let groups = self.topology.groups();
+        let sender_is_in = |id: GroupId| {
+            groups.get(usize::from(id.0)).is_some_and(|it| it.members.contains(&from))
+        };
+        match (message, &mut self.role) {
+            (Shard(message), Role::Store(shard)) => {
+                let authorised = match &message {
+                    ToShard::Stage(stage) => sender_is_in(stage.attempt.group),
+                    ToShard::Finish(finish) => sender_is_in(finish.attempt.group),
+                    ToShard::Read { .. } | ToShard::Survey { .. } => true,
+                };
+                if authorised && sender_shard.is_none() {
+                    shard.handle(from, message, &mut self.outbox)?;
+                }
+            }
+            (Coordinator(message), Role::Coordinator(coordinator)) => {
+                coordinator.handle(from, sender_shard, message)?;
+            }
+            (WhoLeads(group), role) => {
+                let term =
+                    role.replica(group).filter(|it| it.is_serving()).and_then(|it| it.term());
+                self.outbox.extend(term.map(|term| (from, Leads(group, term))));
+            }
+            (Leads(group, term), Role::Coordinator(coordinator)) if sender_is_in(group) => {
+                coordinator.handle_leads(group, Leader { node: from, term });
+            }
+            (Leads(group, term), Role::Store(shard)) if sender_is_in(group) => {
+                shard.handle_new_term(group, term);
+            }
+            (Request(id, protocol::Request::Admin(_, admin), _), _) if sender_shard.is_none() => {
+                let response = self.administer(admin)?;
+                self.outbox.push((from, Response(id, response)));
+            }
+            (Request(id, request, timeout), Role::Coordinator(it)) if sender_shard.is_none() => {
+                it.handle_request(from, id, request, timeout)?;
+            }
+            (Response(id, response), Role::Coordinator(it)) => {
+                it.handle_response(from, id, response)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes sure that a damaged directory is rebuilt on the next start, and not used again.
+    fn mark(&mut self, fault: &Fault) {
+        if matches!(fault, Fault::Damaged(_)) {
+            for replica in self.role.replicas() {
+                if let Err(error) = replica.condemn_if_damaged() {
+                    tracing::error!(%error, "could not mark the directory as damaged");
+                }
+            }
+        }
     }
 }

@@ -4,15 +4,20 @@
 
 mod check;
 pub mod codec;
+mod message;
 mod plan;
 pub mod probe;
 mod request;
 mod time;
 mod tuning;
 
+pub use message::{
+    AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
+    Stage, ToCoordinator, ToShard,
+};
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
-pub use time::{Clock, Moment};
+pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
 
 /// Hashes alike in every process, so that a simulated run replays exactly.

@@ -29,3 +29,25 @@ impl Sub for Moment {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 }
+
+/// Chores that are due every so often, and that no turn is scheduled for: they happen in the first
+/// turn after they fall due.
+#[derive(Clone, Copy, Debug)]
+pub struct Every {
+    period: Duration,
+    next: Moment,
+}
+
+impl Every {
+    pub const fn new(period: Duration) -> Self {
+        Self { period, next: Moment(0) }
+    }
+
+    pub fn is_due(&mut self, now: Moment) -> bool {
+        let due = now >= self.next;
+        if due {
+            self.next = now + self.period;
+        }
+        due
+    }
+}

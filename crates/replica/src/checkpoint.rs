@@ -117,7 +117,8 @@ impl Replica {
 
     fn record_checkpoint(&mut self, position: Position, state: Bytes) {
         let runs = self.table.runs().to_vec();
-        let manifest = Manifest { position, runs: runs.iter().map(|run| run.info).collect(), state };
+        let manifest =
+            Manifest { position, runs: runs.iter().map(|run| run.info).collect(), state };
         let frame = self.log.open_frame();
         let first_frame = self.raft.store().frame_of(position.index + 1).unwrap_or(frame);
         self.log.append(&Record::Checkpoint { manifest: manifest.clone(), first_frame });

@@ -104,7 +104,9 @@ impl Replica {
     }
 
     pub(crate) fn is_fit_to_lead(&self) -> bool {
-        self.standing.is_sound() && !self.leadership.draining && self.leadership.slow_disk_ticks == 0
+        self.standing.is_sound()
+            && !self.leadership.draining
+            && self.leadership.slow_disk_ticks == 0
     }
 
     pub(crate) fn poll_leadership(&mut self) -> Option<Event> {

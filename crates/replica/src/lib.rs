@@ -26,7 +26,7 @@ use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning};
 use ledgerline_storage::table::{Run, Written};
-use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Table};
+use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Table, directory};
 use raft::{RawNode, StateRole};
 
 pub use self::leadership::Round;
@@ -100,8 +100,18 @@ enum Finished {
 }
 
 /// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 struct Position {
     term: u64,
     index: u64,
@@ -270,9 +280,9 @@ impl Replica {
         &mut self.table
     }
 
-    /// Marks the disk as damaged, so that the next start rebuilds it from the other replicas.
-    pub fn condemn(&self) -> io::Result<()> {
-        ledgerline_storage::directory::condemn(&*self.disk)
+    /// If a read has met damage, has the next start rebuild the disk from the other replicas.
+    pub fn condemn_if_damaged(&self) -> io::Result<()> {
+        if self.table.is_damaged() { directory::condemn(&*self.disk) } else { Ok(()) }
     }
 
     pub fn group(&self) -> GroupId {

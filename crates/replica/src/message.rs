@@ -22,18 +22,39 @@ pub enum Message {
     Raft(RaftMessage),
 
     /// From a suspect replica: how far did the group get?
-    Ask { nonce: u64 },
-    Answer { nonce: u64, term: u64, reach: Position },
+    Ask {
+        nonce: u64,
+    },
+    Answer {
+        nonce: u64,
+        term: u64,
+        reach: Position,
+    },
 
     /// From a leader: what is your term?
     Confirm(Round),
-    Confirmed { round: Round, term: u64 },
+    Confirmed {
+        round: Round,
+        term: u64,
+    },
 
     /// From a leader whose log no longer reaches back far enough. Runs go by their hash.
-    Offer { term: u64, manifest: Manifest },
-    Fetch { run: u64, offset: u64 },
-    Chunk { run: u64, offset: u64, bytes: Bytes },
-    BadCopy { run: u64 },
+    Offer {
+        term: u64,
+        manifest: Manifest,
+    },
+    Fetch {
+        run: u64,
+        offset: u64,
+    },
+    Chunk {
+        run: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+    BadCopy {
+        run: u64,
+    },
 }
 
 /// The part of Raft's protocol that we use. A forwarded proposal or read cannot even be spelled,
@@ -89,8 +110,9 @@ impl RaftMessage {
     }
 
     pub fn into_raft(self, from: Seat, to: Seat) -> eraftpb::Message {
-        let entries = (self.entries.into_iter().zip(self.position.index + 1..))
-            .map(|((term, data), index)| eraftpb::Entry { term, index, data, ..Default::default() });
+        let entries = (self.entries.into_iter().zip(self.position.index + 1..)).map(
+            |((term, data), index)| eraftpb::Entry { term, index, data, ..Default::default() },
+        );
         eraftpb::Message {
             msg_type: self.kind.to_raft(),
             from: from.raft_id(),

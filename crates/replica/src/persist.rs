@@ -101,7 +101,8 @@ impl Replica {
     }
 
     pub(crate) fn write_frame(&mut self) {
-        let wanted = self.log.has_records() || self.persistence.needed_frame == self.log.open_frame();
+        let wanted =
+            self.log.has_records() || self.persistence.needed_frame == self.log.open_frame();
         if !wanted || self.log.is_writing() {
             return;
         }

@@ -111,7 +111,8 @@ impl Replica {
         if !wanted {
             return;
         }
-        let Copy::Fetching(mut partial) = mem::replace(&mut self.transfers.copy, Copy::Writing(hash))
+        let Copy::Fetching(mut partial) =
+            mem::replace(&mut self.transfers.copy, Copy::Writing(hash))
         else {
             unreachable!()
         };

@@ -130,7 +130,8 @@ impl Log {
             synced: last,
             needed_from: 1,
         };
-        let frames = found.into_iter().map(|(id, records, ..)| Frame { number: id.number, records });
+        let frames =
+            found.into_iter().map(|(id, records, ..)| Frame { number: id.number, records });
         Ok((log, frames.collect(), provenance))
     }
 
@@ -160,7 +161,8 @@ impl Log {
     /// can tell whether it was given this very directory.
     pub fn write(&mut self, witnessed: bool) -> (u64, Job<io::Result<()>>) {
         assert!(!self.is_writing(), "one frame at a time, or more than one could be torn");
-        let mut next = Vec::with_capacity(self.open.len().min(1 << 20).next_multiple_of(PAGE_BYTES));
+        let mut next =
+            Vec::with_capacity(self.open.len().min(1 << 20).next_multiple_of(PAGE_BYTES));
         next.resize(HEADER_BYTES, 0);
         let mut frame = mem::replace(&mut self.open, next);
         let bytes = frame.len().next_multiple_of(PAGE_BYTES) as u64;

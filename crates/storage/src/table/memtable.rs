@@ -45,7 +45,7 @@ impl Memtable {
         self.groups.values().map(|keys| keys.len() + 1).sum()
     }
 
-    pub fn push(&mut self, key: &[u8], value: &[&[u8]]) {
+    pub fn push(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
         let at = u32::try_from(self.rows.len()).expect("flushed long before 4 GiB");
         let keys = self.groups.entry(group_of(key)).or_default();
         let older = match keys.binary_search_by(|&at| row(&self.rows, at).key.cmp(key)) {
@@ -55,11 +55,12 @@ impl Memtable {
                 NONE
             }
         };
-        let value_bytes: usize = value.iter().map(|part| part.len()).sum();
-        let header = [older, key.len() as u32, value_bytes as u32].map(u32::to_le_bytes);
-        for part in [header.as_flattened(), key].iter().chain(value) {
-            self.rows.extend_from_slice(part);
-        }
+        self.rows.extend_from_slice(&[0; HEADER_BYTES]);
+        self.rows.extend_from_slice(key);
+        write(&mut self.rows);
+        let (header, row) = self.rows[at as usize..].split_at_mut(HEADER_BYTES);
+        let fields = [older, key.len() as u32, (row.len() - key.len()) as u32];
+        header.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
     }
 
     /// Newest first.

@@ -98,9 +98,9 @@ impl Table {
         })
     }
 
-    /// Makes the concatenation of `value` the key's newest value.
-    pub fn push(&mut self, key: &[u8], value: &[&[u8]]) {
-        self.active.push(key, value);
+    /// Gives the key a new value: whatever `write` appends to the buffer that it is lent.
+    pub fn push(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
+        self.active.push(key, write);
     }
 
     /// Shows the key's values to `visit`, newest first, until it breaks.
@@ -137,10 +137,7 @@ impl Table {
     }
 
     /// A hash of every key with its newest value, as `essence` reduces it. Reads everything.
-    pub fn digest(
-        &self,
-        essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>>,
-    ) -> Result<u64, Fault> {
+    pub fn digest(&self, essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>>) -> Result<u64, Fault> {
         let mut cursor = everything(self.memtables(), &self.runs)?;
         let mut digest = Xxh3::new();
         while let Some((key, value)) = cursor.row() {
@@ -152,6 +149,11 @@ impl Table {
             cursor.skip(&key)?;
         }
         Ok(digest.digest())
+    }
+
+    /// Whether a read of one of the runs, here or in a job, has met damage.
+    pub fn is_damaged(&self) -> bool {
+        self.runs.iter().any(|run| run.is_damaged())
     }
 
     /// What is in memory only, and not yet being written.

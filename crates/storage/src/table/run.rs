@@ -3,6 +3,7 @@
 //! The file is a sequence of checksummed blocks, then a checksummed index: each block's last key,
 //! and a filter. The index stays in memory, so a lookup reads one block or none.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, ops::Range, sync::Arc};
 
 use ledgerline_protocol::codec;
@@ -31,6 +32,8 @@ pub struct Run {
     pub info: RunInfo,
     file: Arc<dyn File>,
     index: Index,
+    /// A node may have several replicas, and must know which of them to rebuild.
+    damaged: AtomicBool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -63,13 +66,14 @@ impl Run {
         let mut bytes = vec![0; (info.bytes - info.index_at) as usize];
         file.read_at(info.index_at, &mut bytes)?;
         let index = unseal(&bytes).and_then(|bytes| codec::decode(bytes).ok());
-        Ok(Self { info, file, index: index.ok_or_else(|| damaged(info, "its index"))? })
+        let index = index.ok_or_else(|| bad_checksum(info, "its index"))?;
+        Ok(Self { info, file, index, damaged: false.into() })
     }
 
     /// Raw bytes, for a copy. The receiver [verifies](Self::verify) the whole.
-    pub fn read_raw(&self, offset: u64, most_bytes: usize) -> io::Result<Vec<u8>> {
+    pub fn read_raw(&self, offset: u64, most_bytes: usize) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; most_bytes.min(self.info.bytes.saturating_sub(offset) as usize)];
-        self.file.read_at(offset, &mut bytes)?;
+        self.file.read_at(offset, &mut bytes).map_err(|error| self.note(error.into()))?;
         Ok(bytes)
     }
 
@@ -79,7 +83,19 @@ impl Run {
         for offset in (0..self.info.bytes).step_by(PIECE_BYTES) {
             hash.update(&self.read_raw(offset, PIECE_BYTES)?);
         }
-        if hash.digest() == self.info.hash { Ok(()) } else { Err(damaged(self.info, "the file")) }
+        if hash.digest() != self.info.hash {
+            return Err(self.note(bad_checksum(self.info, "the file")));
+        }
+        Ok(())
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged.load(Ordering::Relaxed)
+    }
+
+    fn note(&self, fault: Fault) -> Fault {
+        self.damaged.fetch_or(matches!(fault, Fault::Damaged(_)), Ordering::Relaxed);
+        fault
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -122,7 +138,7 @@ impl Run {
     }
 }
 
-fn damaged(info: RunInfo, part: &str) -> Fault {
+fn bad_checksum(info: RunInfo, part: &str) -> Fault {
     Fault::Damaged(format!("{}: bad checksum in {part}", Run::file_name(info.name)))
 }
 
@@ -171,9 +187,11 @@ impl Rows<'_> {
         };
         let start = block.checked_sub(1).map_or(0, |previous| blocks[previous].end);
         self.bytes.resize((end - start) as usize, 0);
-        self.run.file.read_at(start, &mut self.bytes)?;
-        let rows = unseal(&self.bytes).ok_or_else(|| damaged(self.run.info, "a block"))?.len();
-        self.bytes.truncate(rows);
+        let run = self.run;
+        run.file.read_at(start, &mut self.bytes).map_err(|error| run.note(error.into()))?;
+        let rows =
+            unseal(&self.bytes).ok_or_else(|| run.note(bad_checksum(run.info, "a block")))?;
+        self.bytes.truncate(rows.len());
         self.parse(0);
         Ok(())
     }
@@ -255,7 +273,8 @@ impl Writer {
         self.file.sync()?;
         disk.sync()?;
         let Self { name, file, index, hash, written: bytes, .. } = self;
-        Ok(Run { info: RunInfo { name, bytes, hash: hash.digest(), index_at }, file, index })
+        let info = RunInfo { name, bytes, hash: hash.digest(), index_at };
+        Ok(Run { info, file, index, damaged: false.into() })
     }
 
     fn note_name(&mut self, name: &[u8]) {

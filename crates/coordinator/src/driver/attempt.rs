@@ -1,0 +1,275 @@
+//! One try at a transaction: claim, vote, timestamp.
+//!
+//! The branch most likely to be refused goes first and alone, so a buyer who has lost the race
+//! costs one message and no store's log. It may queue, since the attempt holds nothing yet. The
+//! other branches go together and may not, since by then it does. If one of them is blocked, the
+//! attempt is undone and that branch goes first. If that fails too, the branches go one at a time
+//! in the global order of shards, in which waiting can close no cycle. So there is neither deadlock
+//! nor livelock, and the application sees none of this.
+
+use std::time::Duration;
+
+use ledgerline_model::{GroupId, Outcome, Reason, Term, Timestamp};
+use ledgerline_protocol::{
+    AttemptId, CommitPlan, Decision, Finish, Leader, Moment, Reply, Stage, ToShard,
+};
+use smallvec::{SmallVec, smallvec};
+
+use super::{Context, Driver};
+use crate::stamper::{self, Purpose};
+
+/// Stage requests that have no vote yet are sent again this often.
+const RESEND_AFTER: Duration = Duration::from_millis(400);
+/// An attempt that has got nowhere by now lets go of its keys, and another begins.
+const RESTART_AFTER: Duration = stamper::FORGET_AFTER;
+/// At most one abort in this time is timed.
+const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(10);
+
+pub struct Attempt {
+    plan: CommitPlan,
+    deadline: Moment,
+    order: Order,
+    /// One for each of the plan's branches.
+    progress: SmallVec<[Progress; 4]>,
+    phase: Phase,
+    began: Moment,
+    phase_began: Moment,
+    resend_at: Moment,
+}
+
+#[derive(Clone, Copy)]
+enum Order {
+    /// The plan's guess at the contended branch, then the rest.
+    Guessed,
+    /// The branch that blocked the last attempt, then the rest.
+    Learned(usize),
+    OneByOne,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// Never sent, or turned away: the shard holds nothing.
+    Idle,
+    /// To the shard's leader of that term, and lost if that leader is.
+    Sent(Term),
+    Claimed(Term),
+    Voted,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Validating,
+    Voting,
+    Stamping,
+    /// Its commit record is on its way to the log. Only the log can end it now.
+    Committing,
+}
+
+impl Attempt {
+    pub fn first(plan: CommitPlan, deadline: Moment) -> Box<Self> {
+        let (began, phase_began, resend_at) = Default::default();
+        let (order, progress, phase) = (Order::Guessed, SmallVec::new(), Phase::Validating);
+        Box::new(Self { plan, deadline, order, progress, phase, began, phase_began, resend_at })
+    }
+
+    /// The branch that everything after it is held back for, if any is.
+    fn front(&self) -> Option<usize> {
+        let unclaimed =
+            |&at: &usize| matches!(self.progress[at], Progress::Idle | Progress::Sent(_));
+        match self.order {
+            Order::Guessed => Some(self.plan.first).filter(unclaimed),
+            Order::Learned(first) => Some(first).filter(unclaimed),
+            Order::OneByOne => (0..self.progress.len()).find(unclaimed),
+        }
+    }
+
+    fn enter(&mut self, phase: Phase, cx: &mut Context) {
+        let times = match self.phase {
+            Phase::Validating => &mut cx.stats.validate,
+            Phase::Voting => &mut cx.stats.vote,
+            Phase::Stamping | Phase::Committing => &mut cx.stats.timestamp,
+        };
+        times.record(cx.now - self.phase_began);
+        (self.phase, self.phase_began) = (phase, cx.now);
+    }
+
+    /// Stages the branches whose turn it is. With `again`, also those that have not voted.
+    fn send(&mut self, id: AttemptId, floor: u64, again: bool, cx: &mut Context) {
+        let front = self.front();
+        for (at, branch) in self.plan.branches.iter().enumerate() {
+            let leader = cx.shared.directory.leader_of(branch.shard);
+            let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
+            let shard_term = match *progress {
+                Progress::Idle if front.is_none_or(|front| front == at) => {
+                    *progress = Progress::Sent(leader.term);
+                    leader.term
+                }
+                Progress::Sent(term) | Progress::Claimed(term) if again => {
+                    cx.shared.directory.doubt(branch.shard);
+                    term
+                }
+                _ => continue,
+            };
+            let stage = Stage {
+                attempt: id,
+                floor,
+                txn: self.plan.key,
+                shard_term,
+                may_wait: front == Some(at),
+                report_claim: front == Some(at) && self.plan.branches.len() > 1,
+                body: branch.body.clone(),
+            };
+            cx.shared.send(leader.node, ToShard::Stage(stage));
+        }
+    }
+}
+
+impl Driver {
+    pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
+        let sequence = self.next_sequence;
+        attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
+        (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
+        (attempt.began, attempt.resend_at) = (cx.now, cx.now + RESEND_AFTER);
+        attempt.send(self.attempt_id(sequence), self.floor(), false, cx);
+        self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
+        self.attempts.insert(sequence, attempt);
+        self.next_sequence += 1;
+    }
+
+    pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
+        let (floor, sequence) = (self.floor(), id.sequence);
+        if id.term != self.term {
+            return;
+        } else if reply == Reply::Freed {
+            let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);
+            return timed.into_iter().for_each(|(_, since)| cx.stats.undo.record(cx.now - since));
+        }
+        let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
+        let Ok(at) = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard) else {
+            return;
+        };
+        let (Progress::Sent(term) | Progress::Claimed(term)) = attempt.progress[at] else { return };
+        attempt.progress[at] = match reply {
+            Reply::Claimed => Progress::Claimed(term),
+            Reply::Voted => Progress::Voted,
+            _ => Progress::Idle,
+        };
+        if attempt.phase == Phase::Validating {
+            attempt.enter(Phase::Voting, cx);
+        }
+        match reply {
+            Reply::Refused { reason, op } => self.abort(sequence, reason, op, cx),
+            Reply::Blocked => {
+                attempt.order = match attempt.order {
+                    Order::Guessed => Order::Learned(at),
+                    Order::Learned(_) | Order::OneByOne => Order::OneByOne,
+                };
+                self.restart(sequence, cx);
+            }
+            // Only now, so that readers need wait for nothing but voted intents.
+            _ if attempt.progress.iter().all(|progress| *progress == Progress::Voted) => {
+                attempt.enter(Phase::Stamping, cx);
+                cx.shared.stamper.request(Purpose::Commit(id), cx.now);
+            }
+            _ => attempt.send(id, floor, false, cx),
+        }
+    }
+
+    pub fn handle_stamp(&mut self, id: AttemptId, at: Timestamp, cx: &mut Context) {
+        let attempt = self.attempts.get_mut(&id.sequence).filter(|_| id.term == self.term);
+        let Some(attempt) = attempt else { return };
+        if attempt.plan.snapshot >= Some(at) {
+            // The client made the snapshot up, so nobody can say what it would have read.
+            return self.abort(id.sequence, Reason::Conflict, None, cx);
+        }
+        attempt.enter(Phase::Committing, cx);
+        let CommitPlan { key, digest, .. } = attempt.plan;
+        self.propose(key, Some(digest), Outcome::Committed(at), cx);
+    }
+
+    /// A claim that had not become a vote may have gone with the shard's last leader.
+    pub fn handle_new_leader(&mut self, shard: GroupId, leader: Leader, cx: &mut Context) {
+        let affected = self.attempts.iter().filter_map(|(sequence, attempt)| {
+            let at = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard).ok()?;
+            Some((*sequence, attempt.progress[at]))
+        });
+        for (sequence, progress) in affected.collect::<Vec<_>>() {
+            match progress {
+                Progress::Sent(term) | Progress::Claimed(term) if term < leader.term => {
+                    self.restart(sequence, cx);
+                }
+                Progress::Idle => self.send(sequence, false, cx),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn check_timeouts(&mut self, cx: &mut Context) {
+        let overdue = self.attempts.iter().filter(|(_, attempt)| {
+            attempt.phase != Phase::Committing && attempt.deadline.min(attempt.resend_at) <= cx.now
+        });
+        for sequence in overdue.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
+            let attempt = self.attempts.get_mut(&sequence).expect("it was just here");
+            if attempt.deadline <= cx.now {
+                self.abort(sequence, Reason::Unavailable, None, cx);
+            } else if cx.now - attempt.began >= RESTART_AFTER {
+                self.restart(sequence, cx);
+            } else {
+                attempt.resend_at = cx.now + RESEND_AFTER;
+                self.send(sequence, true, cx);
+            }
+        }
+    }
+
+    /// Tells every shard that may hold something. An abort need not wait for the log: once the
+    /// attempt is gone from here, nothing can commit it.
+    pub(super) fn end_attempt(
+        &mut self,
+        sequence: u64,
+        decision: Decision,
+        cx: &mut Context,
+    ) -> Option<Box<Attempt>> {
+        let attempt = self.attempts.remove(&sequence)?;
+        let timed = decision == Decision::Abort
+            && attempt.progress.iter().any(|progress| *progress != Progress::Idle)
+            && self.timed_undo.is_none_or(|(_, since)| cx.now - since >= UNDO_SAMPLE_GAP);
+        if timed {
+            self.timed_undo = Some((sequence, cx.now));
+        }
+        let finish =
+            Finish { attempt: self.attempt_id(sequence), floor: self.floor(), decision, timed };
+        for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
+            if let Some(leader) = cx.shared.directory.leader_of(branch.shard)
+                && *progress != Progress::Idle
+            {
+                cx.shared.send(leader.node, ToShard::Finish(finish));
+            }
+        }
+        Some(attempt)
+    }
+
+    fn abort(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
+        let plan = self.end_attempt(sequence, Decision::Abort, cx).expect("it is live").plan;
+        self.propose(plan.key, Some(plan.digest), Outcome::Aborted { reason, op }, cx);
+    }
+
+    fn restart(&mut self, sequence: u64, cx: &mut Context) {
+        let attempt = self.end_attempt(sequence, Decision::Abort, cx).expect("it is live");
+        cx.stats.restarts += 1;
+        self.begin(attempt, cx);
+    }
+
+    fn send(&mut self, sequence: u64, again: bool, cx: &mut Context) {
+        let (id, floor) = (self.attempt_id(sequence), self.floor());
+        self.attempts.get_mut(&sequence).expect("it is live").send(id, floor, again, cx);
+    }
+
+    fn attempt_id(&self, sequence: u64) -> AttemptId {
+        AttemptId { group: self.group, term: self.term, sequence }
+    }
+
+    /// Every attempt below this is over.
+    fn floor(&self) -> u64 {
+        self.attempts.first_key_value().map_or(self.next_sequence, |(sequence, _)| *sequence)
+    }
+}

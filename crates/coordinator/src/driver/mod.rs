@@ -1,0 +1,264 @@
+//! Two-phase commit, as run by a decision group's leader for one term.
+//!
+//! This file takes requests and gives answers. `attempt` deals with the shards in between, and
+//! `collect` lets old outcomes go. Nobody hears an outcome, commit or abort, before it has come
+//! back from the log. A driver that is deposed just vanishes: its clients ask again, and its
+//! shards ask what happened.
+
+mod attempt;
+mod collect;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, time::Duration};
+
+use ledgerline_model::status::DecisionStats;
+use ledgerline_model::{GroupId, Invalid, Outcome, Reason, Rejection, Term, limits};
+use ledgerline_protocol::{
+    AttemptId, CommitPlan, Decision, Every, Finish, HashMap, Inquiry, Moment, Request, Response,
+    TxnKey, Unavailable, codec,
+};
+use ledgerline_replica::{Replica, Round};
+use ledgerline_storage::Fault;
+use smallvec::SmallVec;
+
+use self::attempt::Attempt;
+use crate::outcomes::{self, Decided, Horizons, Record};
+use crate::{Caller, Shared};
+
+/// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
+const CALLERS: usize = 16;
+
+pub struct Driver {
+    group: GroupId,
+    term: Term,
+    /// Every id that has been taken on and has no outcome yet.
+    pending: HashMap<TxnKey, Pending>,
+    pending_bytes: usize,
+    /// Every attempt that may still commit, by sequence number.
+    attempts: BTreeMap<u64, Box<Attempt>>,
+    next_sequence: u64,
+    /// Encoded records for the next entry.
+    batch: Vec<u8>,
+    /// "No outcome yet" is a read, which a deposed leader must not answer.
+    lookups: VecDeque<(Round, Caller, TxnKey)>,
+    /// The abort that is being timed, and since when.
+    timed_undo: Option<(u64, Moment)>,
+    collector: collect::Collector,
+    chores: Every,
+}
+
+/// The rest of the node, for the length of one call.
+pub struct Context<'a> {
+    pub now: Moment,
+    pub replica: &'a mut Replica,
+    pub horizons: &'a Horizons,
+    pub stats: &'a mut DecisionStats,
+    pub shared: &'a mut Shared,
+}
+
+struct Pending {
+    /// Each with the digest of the content that it sent, if it sent any.
+    callers: SmallVec<[(Caller, Option<u64>); 1]>,
+    bytes: usize,
+    arrived: Moment,
+    /// Its latest attempt.
+    sequence: u64,
+    /// When its outcome was put in the batch. From then on nothing can change it.
+    proposed: Option<Moment>,
+}
+
+impl Driver {
+    pub fn new(group: GroupId, term: Term, shared: &Shared) -> Self {
+        Self {
+            group,
+            term,
+            pending: HashMap::default(),
+            pending_bytes: 0,
+            attempts: BTreeMap::new(),
+            next_sequence: 1,
+            batch: Vec::new(),
+            lookups: VecDeque::new(),
+            timed_undo: None,
+            collector: collect::Collector::new(shared),
+            chores: Every::new(Duration::from_millis(20)),
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn handle_request(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        timeout: Duration,
+        cx: &mut Context,
+    ) -> Result<(), Fault> {
+        let (txn, digest) = match &request {
+            Request::Commit(plan) => (plan.key, Some(plan.digest)),
+            Request::Lookup(txn) | Request::Resolve(txn) => (*txn, None),
+            _ => return Ok(()),
+        };
+        let response = match (known(txn, digest, cx)?, request) {
+            (Some(response), _) => Some(response),
+            (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
+            (None, Request::Resolve(_)) => self.cancel(caller, txn, cx).err(),
+            (None, _) if self.lookups.len() >= cx.shared.tuning.transactions => Some(OVERLOADED),
+            (None, _) => {
+                self.lookups.push_back((cx.replica.confirm(), caller, txn));
+                None
+            }
+        };
+        if let Some(response) = response {
+            cx.shared.respond(caller, response);
+        }
+        Ok(())
+    }
+
+    /// The outcome has come back from the log, or else the id expired on its way there.
+    pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
+        let pending = self.pending.remove(&txn).expect("this driver proposed it");
+        self.pending_bytes -= pending.bytes;
+        self.end_attempt(pending.sequence, decision(decided, self.term, pending.sequence), cx);
+        for (caller, digest) in pending.callers {
+            cx.shared.respond(caller, response(decided, digest));
+        }
+        match decided.map(|decided| decided.outcome) {
+            Some(Outcome::Committed(_)) => cx.stats.committed += 1,
+            Some(Outcome::Aborted { reason, .. }) => {
+                *cx.stats.aborted.entry(reason).or_default() += 1
+            }
+            None => {}
+        }
+        cx.stats.decide.record(cx.now - pending.proposed.expect("it came from the batch"));
+        cx.stats.total.record(cx.now - pending.arrived);
+    }
+
+    /// This leader has applied every entry of earlier terms, so an earlier attempt that has no
+    /// commit record can never get one. It knows its own attempts. Of later terms it says nothing.
+    pub fn answer_inquiry(&self, inquiry: &Inquiry, cx: &Context) -> Result<Vec<Finish>, Fault> {
+        let mut finishes = Vec::new();
+        for &(attempt, txn) in &inquiry.attempts {
+            let AttemptId { group, term, sequence } = attempt;
+            let undecided = term == self.term && self.attempts.contains_key(&sequence);
+            if group == self.group && term <= self.term && !undecided {
+                let decision = decision(outcomes::find(cx.replica.table(), txn)?, term, sequence);
+                finishes.push(Finish { attempt, floor: 0, decision, timed: false });
+            }
+        }
+        Ok(finishes)
+    }
+
+    pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        if self.chores.is_due(cx.now) {
+            self.check_timeouts(cx);
+            self.move_horizons(cx);
+        }
+        let confirmed = cx.replica.confirmed();
+        while let Some((_, caller, txn)) = self.lookups.pop_front_if(|next| next.0 <= confirmed) {
+            let response = known(txn, None, cx)?.unwrap_or(Response::Undecided);
+            cx.shared.respond(caller, response);
+        }
+        if !self.batch.is_empty() && cx.replica.can_propose() {
+            cx.replica.propose(mem::take(&mut self.batch));
+        }
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        caller: Caller,
+        plan: CommitPlan,
+        timeout: Duration,
+        cx: &mut Context,
+    ) -> Result<(), Response> {
+        if self.take_on(plan.key, (caller, Some(plan.digest)), plan.bytes(), cx)? {
+            // Leave time to log an abort, which is a better answer than "unknown".
+            self.begin(Attempt::first(plan, cx.now + timeout * 4 / 5), cx);
+        }
+        Ok(())
+    }
+
+    fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
+        self.take_on(txn, (caller, None), 0, cx)?;
+        let pending = &self.pending[&txn];
+        if pending.proposed.is_none() {
+            self.end_attempt(pending.sequence, Decision::Abort, cx);
+            self.propose(txn, None, Outcome::Aborted { reason: Reason::Cancelled, op: None }, cx);
+        }
+        Ok(())
+    }
+
+    /// Has the caller wait for the id's outcome. Returns whether the id is new.
+    fn take_on(
+        &mut self,
+        txn: TxnKey,
+        caller: (Caller, Option<u64>),
+        bytes: usize,
+        cx: &mut Context,
+    ) -> Result<bool, Response> {
+        if let Some(Pending { callers, .. }) = self.pending.get_mut(&txn) {
+            if !callers.contains(&caller) {
+                callers.drain(..callers.len().saturating_sub(CALLERS - 1));
+                callers.push(caller);
+            }
+            return Ok(false);
+        }
+        if txn.id.unix_ms() > cx.shared.clock.unix_ms + limits::ID_AHEAD.as_millis() as u64 {
+            let invalid = Invalid::new("id", "is dated hours ahead of the coordinator's clock");
+            return Err(Response::Rejected(invalid.into()));
+        }
+        let tuning = &cx.shared.tuning;
+        if self.pending.len() >= tuning.transactions
+            || self.pending_bytes >= tuning.transaction_bytes
+        {
+            cx.stats.shed += 1;
+            return Err(OVERLOADED);
+        }
+        self.pending_bytes += bytes;
+        let callers = [caller].into();
+        let pending = Pending { callers, bytes, arrived: cx.now, sequence: 0, proposed: None };
+        self.pending.insert(txn, pending);
+        Ok(true)
+    }
+
+    fn propose(&mut self, txn: TxnKey, digest: Option<u64>, outcome: Outcome, cx: &Context) {
+        let pending = self.pending.get_mut(&txn).expect("it was taken on");
+        assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
+        let record = Record::Decide { txn, digest, sequence: pending.sequence, outcome };
+        codec::encode_into(&record, &mut self.batch);
+    }
+}
+
+const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
+
+/// The answer, if the applied log has one. It can never change, so any replica could give it.
+fn known(txn: TxnKey, digest: Option<u64>, cx: &Context) -> Result<Option<Response>, Fault> {
+    if cx.horizons.has_expired(txn) {
+        return Ok(Some(response(None, digest)));
+    }
+    Ok(outcomes::find(cx.replica.table(), txn)?.map(|decided| response(Some(decided), digest)))
+}
+
+fn response(decided: Option<Decided>, sent: Option<u64>) -> Response {
+    match (decided, sent) {
+        (None, _) => Response::Rejected(Rejection::IdExpired),
+        (Some(Decided { digest: Some(logged), .. }), Some(sent)) if logged != sent => {
+            Response::Rejected(Rejection::IdReused)
+        }
+        (Some(decided), _) => Response::Decided(decided.outcome),
+    }
+}
+
+/// What the id's outcome means for one of its attempts.
+fn decision(decided: Option<Decided>, term: Term, sequence: u64) -> Decision {
+    match decided {
+        Some(Decided { outcome: Outcome::Committed(at), attempt, .. })
+            if attempt == (term, sequence) =>
+        {
+            Decision::Commit(at)
+        }
+        _ => Decision::Abort,
+    }
+}

@@ -1,0 +1,251 @@
+//! Takes clients' requests, and sees that each gets one response by its timeout.
+//!
+//! Most go on to the leader of a group, and go again when that changes or stays silent. Reads are
+//! carried out here: one timestamp from the catalog, then one question to each shard.
+
+use std::time::Duration;
+
+use ledgerline_model::status::Histogram;
+use ledgerline_model::{
+    Answer, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology, limits,
+};
+use ledgerline_protocol::{
+    Every, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings, Request, RequestId, Response,
+    ToShard, Unavailable,
+};
+
+use crate::{Shared, stamper::Purpose};
+
+const RESEND_AFTER: Duration = Duration::from_millis(400);
+
+pub struct Gateway {
+    calls: HashMap<u64, Call>,
+    next_number: u64,
+    chores: Every,
+    pub responses: Vec<(RequestId, Response)>,
+    pub read_times: Histogram,
+}
+
+struct Call {
+    client: RequestId,
+    began: Moment,
+    deadline: Moment,
+    resend_at: Moment,
+    work: Work,
+}
+
+enum Work {
+    Forward(Request),
+    /// Waiting for a timestamp to read at, or to hold the client's snapshot against.
+    Stamp(ReadPlan),
+    /// The plan has only the parts that are still unanswered.
+    Read {
+        plan: ReadPlan,
+        snapshot: Timestamp,
+        answers: Vec<(u16, Answer)>,
+        stale: bool,
+    },
+}
+
+/// The group whose leader carries the request out.
+pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
+    match request {
+        Request::Commit(plan) => Some(topology.decision_group_of(plan.key.id)),
+        Request::Lookup(txn) | Request::Resolve(txn) => Some(topology.decision_group_of(txn.id)),
+        Request::Registry | Request::Register { .. } => Some(Topology::CATALOG),
+        Request::Read(_) | Request::Leaders | Request::Admin(..) => None,
+    }
+}
+
+impl Gateway {
+    pub fn new(first_number: u64) -> Self {
+        Self {
+            calls: HashMap::default(),
+            next_number: first_number,
+            chores: Every::new(Duration::from_millis(20)),
+            responses: Vec::new(),
+            read_times: Histogram::default(),
+        }
+    }
+
+    pub fn accept(
+        &mut self,
+        client: RequestId,
+        request: Request,
+        timeout: Duration,
+        shared: &mut Shared,
+    ) {
+        let work = match request {
+            Request::Leaders => {
+                let leaders = shared.directory.leaders().map(|leader| Some(leader?.node));
+                return self.responses.push((client, Response::Leaders(leaders.collect())));
+            }
+            _ if self.calls.len() >= shared.tuning.requests => {
+                return self
+                    .responses
+                    .push((client, Response::Unavailable(Unavailable::Overloaded)));
+            }
+            Request::Read(plan) => match plan.snapshot {
+                Some(snapshot) if snapshot <= shared.stamper.issued() && !plan.parts.is_empty() => {
+                    Work::read(plan, snapshot)
+                }
+                _ => Work::Stamp(plan),
+            },
+            request => Work::Forward(request),
+        };
+        let now = shared.clock.now;
+        let deadline = now + timeout.min(limits::TIMEOUT);
+        let mut call = Call { client, began: now, deadline, resend_at: now, work };
+        self.next_number += 1;
+        call.send(self.next_number, shared);
+        self.calls.insert(self.next_number, call);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        from: NodeId,
+        id: RequestId,
+        response: Response,
+        shared: &Shared,
+    ) {
+        let Some(Call { work: Work::Forward(request), .. }) = self.calls.get(&id.0) else { return };
+        let was_asked = match request {
+            Request::Admin(node, _) => *node == from,
+            _ => shared.topology.is_coordinator(from),
+        };
+        if was_asked {
+            self.end(id.0, response, shared);
+        }
+    }
+
+    pub fn handle_stamp(&mut self, number: u64, fresh: Timestamp, shared: &mut Shared) {
+        let Some(call) = self.calls.get_mut(&number) else { return };
+        let Work::Stamp(plan) = &call.work else { return };
+        let snapshot = plan.snapshot.unwrap_or(fresh);
+        if snapshot > fresh {
+            let invalid = Invalid::new("snapshot", "has not been issued yet");
+            self.end(number, Response::Rejected(invalid.into()), shared);
+        } else if plan.parts.is_empty() {
+            let response = ReadResponse { snapshot, results: Vec::new(), stale: false };
+            self.end(number, Response::Read(response), shared);
+        } else {
+            call.work = Work::read(plan.clone(), snapshot);
+            call.send(number, shared);
+        }
+    }
+
+    pub fn handle_readings(
+        &mut self,
+        number: u64,
+        shard: GroupId,
+        result: Result<Readings, ReadFailure>,
+        shared: &Shared,
+    ) {
+        let work = self.calls.get_mut(&number).map(|call| &mut call.work);
+        let Some(Work::Read { plan, snapshot, answers, stale }) = work else { return };
+        let Some(at) = plan.parts.iter().position(|part| part.shard == shard) else { return };
+        let response = match result {
+            Ok(readings) if readings.answers.len() != plan.parts[at].places.len() => return,
+            Ok(readings) => {
+                answers.extend(plan.parts.swap_remove(at).places.into_iter().zip(readings.answers));
+                *stale |= readings.stale;
+                if !plan.parts.is_empty() {
+                    return;
+                }
+                answers.sort_by_key(|(place, _)| *place);
+                let results = answers.drain(..).map(|(_, answer)| answer).collect();
+                Response::Read(ReadResponse { snapshot: *snapshot, results, stale: *stale })
+            }
+            Err(ReadFailure::SnapshotExpired) => Response::Rejected(Rejection::SnapshotExpired),
+            Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Overloaded),
+            Err(ReadFailure::TooLarge) => {
+                let problem = "ask too much of one shard; split them, and use one snapshot for all";
+                Response::Rejected(Invalid::new("reads", problem).into())
+            }
+        };
+        self.end(number, response, shared);
+    }
+
+    pub fn handle_new_leader(&mut self, group: GroupId, shared: &mut Shared) {
+        for (number, call) in &mut self.calls {
+            if call.work.groups(&shared.topology).any(|awaited| awaited == group) {
+                call.send(*number, shared);
+            }
+        }
+    }
+
+    pub fn turn(&mut self, shared: &mut Shared) {
+        let now = shared.clock.now;
+        if !self.chores.is_due(now) {
+            return;
+        }
+        self.calls.retain(|number, call| {
+            if call.deadline <= now {
+                self.responses.push((call.client, Response::Unavailable(Unavailable::TimedOut)));
+            }
+            if call.deadline.min(call.resend_at) <= now {
+                call.work.groups(&shared.topology).for_each(|group| shared.directory.doubt(group));
+            }
+            if call.resend_at <= now && now < call.deadline {
+                call.send(*number, shared);
+            }
+            now < call.deadline
+        });
+    }
+
+    fn end(&mut self, number: u64, response: Response, shared: &Shared) {
+        let call = self.calls.remove(&number).expect("it is under way");
+        if matches!(response, Response::Read(_)) {
+            self.read_times.record(shared.clock.now - call.began);
+        }
+        self.responses.push((call.client, response));
+    }
+}
+
+impl Work {
+    fn read(plan: ReadPlan, snapshot: Timestamp) -> Self {
+        Self::Read { plan, snapshot, answers: Vec::new(), stale: false }
+    }
+
+    /// The groups whose leaders it is waiting for.
+    fn groups<'a>(&'a self, topology: &Topology) -> impl Iterator<Item = GroupId> + use<'a> {
+        let (group, parts) = match self {
+            Self::Forward(request) => (group_for(request, topology), &[][..]),
+            Self::Stamp(_) => (None, &[][..]),
+            Self::Read { plan, .. } => (None, &plan.parts[..]),
+        };
+        group.into_iter().chain(parts.iter().map(|part| part.shard))
+    }
+}
+
+impl Call {
+    fn send(&mut self, number: u64, shared: &mut Shared) {
+        let now = shared.clock.now;
+        self.resend_at = now + RESEND_AFTER;
+        match &self.work {
+            Work::Forward(request) => {
+                let to = match (request, group_for(request, &shared.topology)) {
+                    (Request::Admin(node, _), _) => {
+                        // Some of these must not happen twice.
+                        self.resend_at = self.deadline;
+                        Some(*node)
+                    }
+                    (_, group) => group.and_then(|it| Some(shared.directory.leader_of(it)?.node)),
+                };
+                let message =
+                    Message::Request(RequestId(number), request.clone(), self.deadline - now);
+                shared.out.extend(to.map(|to| (to, message)));
+            }
+            Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
+            Work::Read { plan, snapshot, .. } => {
+                for part in &plan.parts {
+                    let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
+                    let (check_stale, queries) = (plan.snapshot.is_some(), part.queries.clone());
+                    let read =
+                        ToShard::Read { read: number, snapshot: *snapshot, check_stale, queries };
+                    shared.send(leader.node, read);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! A coordinator node. It knows nothing of what the stores hold.
+//!
+//! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
+//! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point,
+//!   and while it leads, its `driver` runs two-phase commit for the ids that hash to the group.
+//! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
+//! - The `directory` remembers who leads each group.
+//!
+//! These parts talk by messages even within a node, so there is one path whoever leads what.
+
+mod catalog;
+mod decider;
+mod directory;
+mod driver;
+mod gateway;
+mod outcomes;
+mod stamper;
+
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_model::status::{Histogram, ReplicaStatus};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::{
+    Clock, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator, Tuning,
+};
+use ledgerline_replica::Replica;
+use ledgerline_storage::Fault;
+
+use self::driver::{Context, Driver};
+use self::stamper::{Purpose, Stamper};
+use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
+
+pub struct Coordinator {
+    shared: Shared,
+    gateway: Gateway,
+    deciders: Vec<Decider>,
+    catalog: Option<Catalog>,
+}
+
+/// What every part of the node uses.
+struct Shared {
+    topology: Arc<Topology>,
+    tuning: Tuning,
+    clock: Clock,
+    directory: Directory,
+    stamper: Stamper,
+    out: Outbox,
+}
+
+/// The gateway, here or on another node, that waits for a response.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Caller(NodeId, RequestId);
+
+impl Shared {
+    fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.out.push((to, message.into()));
+    }
+
+    fn respond(&mut self, Caller(node, id): Caller, response: Response) {
+        self.send(node, Message::Response(id, response));
+    }
+
+    fn announce(&mut self, group: GroupId, term: Term) {
+        let coordinators = self.topology.coordinators().iter();
+        self.out.extend(coordinators.map(|&node| (node, Message::Leads(group, term))));
+    }
+}
+
+impl Coordinator {
+    /// Requests are numbered from `first_number`, which must be random, so that an answer to an
+    /// earlier life of this node cannot be taken for an answer to this one.
+    pub fn new(
+        replicas: Vec<Replica>,
+        topology: Arc<Topology>,
+        tuning: Tuning,
+        first_number: u64,
+    ) -> Self {
+        let (catalog, deciders): (Vec<_>, Vec<_>) =
+            replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
+        Self {
+            shared: Shared {
+                directory: Directory::new(&topology),
+                stamper: Stamper::new(first_number),
+                clock: Clock::default(),
+                out: Outbox::new(),
+                topology,
+                tuning,
+            },
+            gateway: Gateway::new(first_number),
+            deciders: deciders.into_iter().map(Decider::new).collect(),
+            catalog: catalog.into_iter().next().map(Catalog::new),
+        }
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.shared.clock = clock;
+        self.replicas().for_each(|replica| replica.set_time(clock.now));
+    }
+
+    pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
+        let catalog = self.catalog.iter_mut().map(|catalog| &mut catalog.replica);
+        catalog.chain(self.deciders.iter_mut().map(|decider| &mut decider.replica))
+    }
+
+    /// A client's request, from the API layer.
+    pub fn accept(&mut self, id: RequestId, request: Request, timeout: Duration) {
+        self.gateway.accept(id, request, timeout, &mut self.shared);
+    }
+
+    /// A request that a gateway has passed on. If this node does not lead the group that it is for,
+    /// it is dropped, and the gateway sends it again when it hears who does.
+    pub fn handle_request(
+        &mut self,
+        from: NodeId,
+        id: RequestId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<(), Fault> {
+        let (caller, shared) = (Caller(from, id), &mut self.shared);
+        match (gateway::group_for(&request, &shared.topology), &mut self.catalog) {
+            (Some(Topology::CATALOG), Some(catalog)) => catalog.handle(caller, request, shared),
+            (Some(group), _) => {
+                if let Some((driver, mut cx)) = self.driver_of(group) {
+                    driver.handle_request(caller, request, timeout, &mut cx)?;
+                }
+            }
+            (None, _) => {}
+        }
+        Ok(())
+    }
+
+    pub fn handle_response(&mut self, from: NodeId, id: RequestId, response: Response) {
+        self.gateway.handle_response(from, id, response, &self.shared);
+    }
+
+    pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
+        if self.shared.directory.learn(group, leader) {
+            self.gateway.handle_new_leader(group, &mut self.shared);
+            for decider in &mut self.deciders {
+                if let Some((driver, mut cx)) = decider.driver(&mut self.shared) {
+                    driver.handle_new_leader(group, leader, &mut cx);
+                }
+            }
+        }
+    }
+
+    /// `shard` is the one that the sender is a replica of, if it is a store node.
+    pub fn handle(
+        &mut self,
+        from: NodeId,
+        shard: Option<GroupId>,
+        message: ToCoordinator,
+    ) -> Result<(), Fault> {
+        match (message, shard) {
+            (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
+                if let Some((driver, mut cx)) = self.driver_of(attempt.group) {
+                    driver.handle_reply(attempt, shard, reply, &mut cx);
+                }
+            }
+            (ToCoordinator::Inquire(inquiry), _) if shard.is_none() || from == inquiry.asker => {
+                if let Some(decider) = find(&mut self.deciders, inquiry.group) {
+                    decider.handle_inquiry(from, inquiry, &mut self.shared)?;
+                }
+            }
+            (ToCoordinator::Relay { to, finishes }, None) => {
+                decider::deliver(to, finishes, &mut self.shared);
+            }
+            (ToCoordinator::Surveyed { group, survey, oldest_ms }, Some(shard)) => {
+                if let Some((driver, _)) = self.driver_of(group) {
+                    driver.handle_surveyed(shard, survey, oldest_ms);
+                }
+            }
+            (ToCoordinator::Readings { read, result }, Some(shard)) => {
+                self.gateway.handle_readings(read, shard, result, &self.shared);
+            }
+            (ToCoordinator::Stamp { batch, count }, None) => {
+                if let Some(catalog) = &mut self.catalog {
+                    catalog.stamp(from, batch, count, &mut self.shared);
+                }
+            }
+            (ToCoordinator::Stamped { batch, term, first }, None) => {
+                self.handle_stamped(from, batch, term, first);
+            }
+            // The sender has no business sending that.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn turn(&mut self) -> Result<(), Fault> {
+        let shared = &mut self.shared;
+        if let Some(catalog) = &mut self.catalog {
+            catalog.turn(shared);
+        }
+        for decider in &mut self.deciders {
+            decider.turn(shared)?;
+        }
+        self.gateway.turn(shared);
+        shared.stamper.turn(&shared.topology, shared.clock.now, &mut shared.out);
+        shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
+        Ok(())
+    }
+
+    /// Messages to send, some of them to this node, to be drained.
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.shared.out
+    }
+
+    /// Responses to accepted requests, to be drained.
+    pub fn responses(&mut self) -> &mut Vec<(RequestId, Response)> {
+        &mut self.gateway.responses
+    }
+
+    pub fn knows_every_leader(&self) -> bool {
+        self.shared.directory.leaders().all(|leader| leader.is_some())
+    }
+
+    pub fn status(&self) -> (Vec<ReplicaStatus>, Histogram) {
+        let catalog = self.catalog.iter().map(Catalog::status);
+        let replicas = catalog.chain(self.deciders.iter().map(Decider::status));
+        (replicas.collect(), self.gateway.read_times.clone())
+    }
+
+    pub fn digest(&self, group: GroupId) -> Result<u64, Fault> {
+        match self.deciders.iter().find(|decider| decider.replica.group() == group) {
+            Some(decider) => decider.digest(),
+            None => Ok(self.catalog.as_ref().map_or(0, Catalog::digest)),
+        }
+    }
+
+    fn handle_stamped(&mut self, from: NodeId, batch: u64, term: Term, first: Option<Timestamp>) {
+        let Shared { stamper, topology, .. } = &mut self.shared;
+        for (purpose, timestamp) in stamper.handle_answer(topology, from, batch, term, first) {
+            match purpose {
+                Purpose::Read(read) => self.gateway.handle_stamp(read, timestamp, &mut self.shared),
+                Purpose::Commit(attempt) => {
+                    if let Some((driver, mut cx)) = self.driver_of(attempt.group) {
+                        driver.handle_stamp(attempt, timestamp, &mut cx);
+                    }
+                }
+            }
+        }
+    }
+
+    /// `None` unless this node leads that decision group.
+    fn driver_of(&mut self, group: GroupId) -> Option<(&mut Driver, Context<'_>)> {
+        find(&mut self.deciders, group)?.driver(&mut self.shared)
+    }
+}
+
+fn find(deciders: &mut [Decider], group: GroupId) -> Option<&mut Decider> {
+    deciders.iter_mut().find(|decider| decider.replica.group() == group)
+}

@@ -1,0 +1,93 @@
+//! Fetches timestamps from the catalog, a batch at a time.
+//!
+//! The leader's timestamps are valid only if a second replica, asked after the batch was closed,
+//! is still in the leader's term. Then no later leader existed when they were asked for, so each
+//! is above every timestamp that anyone had been given by then. No clock or lease is involved.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_model::{NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::{AttemptId, Moment, Outbox, ToCoordinator};
+
+const RESEND_AFTER: Duration = Duration::from_millis(20);
+/// By now whoever wanted the timestamp has given up or asked again.
+pub const FORGET_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Commit(AttemptId),
+    Read(u64),
+}
+
+pub struct Stamper {
+    waiting: VecDeque<(Moment, Purpose)>,
+    batch: Option<Batch>,
+    next_batch: u64,
+    /// The highest valid timestamp seen.
+    issued: Timestamp,
+}
+
+struct Batch {
+    number: u64,
+    purposes: Vec<Purpose>,
+    resend_at: Moment,
+    /// Each replica's latest answer: its term and, if it led, the first of the timestamps.
+    answers: [Option<(Term, Option<Timestamp>)>; 3],
+}
+
+impl Stamper {
+    pub fn new(first_batch: u64) -> Self {
+        let (waiting, issued) = Default::default();
+        Self { waiting, batch: None, next_batch: first_batch, issued }
+    }
+
+    pub fn request(&mut self, purpose: Purpose, now: Moment) {
+        self.waiting.push_back((now, purpose));
+    }
+
+    pub fn issued(&self) -> Timestamp {
+        self.issued
+    }
+
+    pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+        while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
+        if self.batch.is_none() && !self.waiting.is_empty() {
+            self.next_batch += 1;
+            let purposes = self.waiting.drain(..).map(|(_, purpose)| purpose).collect();
+            let number = self.next_batch;
+            self.batch = Some(Batch { number, purposes, resend_at: now, answers: [None; 3] });
+        }
+        if let Some(batch) = self.batch.as_mut().filter(|batch| batch.resend_at <= now) {
+            batch.resend_at = now + RESEND_AFTER;
+            let ask =
+                ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
+            let replicas = topology.group(Topology::CATALOG).members;
+            out.extend(replicas.map(|replica| (replica, ask.clone().into())));
+        }
+    }
+
+    /// Returns the batch's timestamps once they are valid.
+    pub fn handle_answer(
+        &mut self,
+        topology: &Topology,
+        from: NodeId,
+        number: u64,
+        term: Term,
+        first: Option<Timestamp>,
+    ) -> Vec<(Purpose, Timestamp)> {
+        let seat = topology.group(Topology::CATALOG).members.iter().position(|&node| node == from);
+        let (Some(seat), Some(batch)) = (seat, self.batch.as_mut().filter(|b| b.number == number))
+        else {
+            return Vec::new();
+        };
+        batch.answers[seat] = Some((term, first));
+        let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.0 == term);
+        let (Some(first), 2..) = (agreeing().find_map(|answer| answer.1), agreeing().count())
+        else {
+            return Vec::new();
+        };
+        let purposes = self.batch.take().expect("it was just here").purposes;
+        self.issued = self.issued.max(Timestamp(first.0 + purposes.len() as u64 - 1));
+        purposes.into_iter().zip((first.0..).map(Timestamp)).collect()
+    }
+}

@@ -1,0 +1,25 @@
+//! The two kinds of node.
+
+use ledgerline_coordinator::Coordinator;
+use ledgerline_model::GroupId;
+use ledgerline_participant::Shard;
+use ledgerline_replica::Replica;
+
+pub enum Role {
+    Coordinator(Box<Coordinator>),
+    Store(Box<Shard>),
+}
+
+impl Role {
+    pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
+        let (coordinator, shard) = match self {
+            Self::Coordinator(coordinator) => (Some(coordinator.replicas()), None),
+            Self::Store(shard) => (None, Some(&mut shard.replica)),
+        };
+        coordinator.into_iter().flatten().chain(shard)
+    }
+
+    pub fn replica(&mut self, group: GroupId) -> Option<&mut Replica> {
+        self.replicas().find(|replica| replica.group() == group)
+    }
+}

@@ -1,0 +1,72 @@
+//! Where a partition's keys lie in the table: together, and in order.
+
+use std::ops::{Bound, Deref};
+
+use ledgerline_model::partition_hash;
+use smallvec::SmallVec;
+
+/// The partition's hash, the length of its name, its name, and then the name within it, which
+/// must not begin with `0xff`. UTF-8 never does.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(SmallVec<[u8; 64]>);
+
+impl Key {
+    pub fn new(partition: &str, name: impl AsRef<[u8]>) -> Self {
+        let mut key = SmallVec::from_slice(&partition_hash(partition).to_be_bytes());
+        key.extend_from_slice(&(partition.len() as u16).to_be_bytes());
+        key.extend_from_slice(partition.as_bytes());
+        Self(key).then(name.as_ref())
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+
+    pub fn then(mut self, suffix: &[u8]) -> Self {
+        self.0.extend_from_slice(suffix);
+        self
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// A key's partition, and its name within it.
+pub fn split(key: &[u8]) -> (&[u8], &[u8]) {
+    key[10..].split_at(usize::from(u16::from_be_bytes([key[8], key[9]])))
+}
+
+/// Keys of one partition, from `start` up to but excluding `end`, whether they exist or not.
+#[derive(Clone, Debug)]
+pub struct Span {
+    pub start: Key,
+    pub end: Key,
+}
+
+impl Span {
+    pub fn only(key: Key) -> Self {
+        Self { end: key.clone().then(&[0]), start: key }
+    }
+
+    /// The partition's keys after `name`, or all of them.
+    pub fn after(partition: &str, name: Option<impl AsRef<[u8]>>) -> Self {
+        let start = match name {
+            Some(name) => Key::new(partition, name).then(&[0]),
+            None => Key::new(partition, ""),
+        };
+        Self { start, end: Key::new(partition, [0xff]) }
+    }
+
+    pub(crate) fn single_key(&self) -> Option<&Key> {
+        (self.end.split_last() == Some((&0, &self.start))).then_some(&self.start)
+    }
+}
+
+pub fn between<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Bound::Included(start), Bound::Excluded(end.max(start)))
+}

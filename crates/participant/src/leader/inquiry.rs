@@ -1,0 +1,47 @@
+//! In-doubt attempts. A shard never decides alone and never times out a vote: it asks.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_protocol::{Inquiry, ToCoordinator};
+
+use super::{Context, Leader, Unconfirmed};
+
+pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(500);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const ATTEMPTS_PER_INQUIRY: usize = 4_096;
+
+impl Leader {
+    pub(super) fn inquire(&mut self, cx: &mut Context) {
+        let mut by_group = BTreeMap::<GroupId, Vec<_>>::new();
+        for (attempt, holder) in self.holders.iter_mut().filter(|(_, h)| h.ask_at <= cx.now) {
+            holder.ask_at = cx.now + ASK_AGAIN_AFTER;
+            by_group.entry(attempt.group).or_default().push((*attempt, holder.intent.txn));
+        }
+        for (group, attempts) in by_group {
+            for attempts in attempts.chunks(ATTEMPTS_PER_INQUIRY) {
+                for member in cx.setup.topology.group(group).members {
+                    let inquiry =
+                        Inquiry { group, asker: cx.setup.me, attempts: attempts.to_vec() };
+                    cx.out.push((member, ToCoordinator::Inquire(inquiry).into()));
+                }
+            }
+        }
+    }
+
+    /// Tells a decision group which outcomes this shard may still ask for. Only the applied log
+    /// counts: a finish that just the leader knows of may be lost, and have to be asked for again.
+    pub(super) fn handle_survey(
+        &mut self,
+        from: NodeId,
+        group: GroupId,
+        survey: u64,
+        cx: &mut Context,
+    ) {
+        let intents = cx.state.intents.iter().filter(|(attempt, _)| attempt.group == group);
+        let oldest_ms =
+            intents.map(|(_, intent)| intent.txn.id.unix_ms()).min().unwrap_or(u64::MAX);
+        let answer = ToCoordinator::Surveyed { group, survey, oldest_ms };
+        self.once_confirmed(Unconfirmed::Message(from, answer), cx);
+    }
+}

@@ -1,0 +1,115 @@
+//! Snapshot reads. They take no locks and hold up no writer.
+//!
+//! A commit gets its timestamp only after its last vote. So every commit that belongs in a snapshot
+//! had voted here before the read arrived: the read waits for the decisions on those intents, and
+//! for word that this is still the leader, and then the versions are all there.
+
+use std::time::Duration;
+
+use ledgerline_model::{NodeId, Query, Timestamp};
+use ledgerline_protocol::{Moment, ReadFailure, Readings, ToCoordinator, codec};
+use ledgerline_storage::Fault;
+
+use super::{Context, Leader, Phase, Unconfirmed};
+use crate::{Stop, View, locks::Ticket};
+
+/// By now the coordinator has asked again, if it still cares.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Read {
+    from: NodeId,
+    id: u64,
+    snapshot: Timestamp,
+    check_stale: bool,
+    queries: Vec<Query>,
+    since: Moment,
+    /// Decisions, and one confirmation.
+    awaited: usize,
+}
+
+impl Leader {
+    pub(super) fn handle_read(
+        &mut self,
+        from: NodeId,
+        id: u64,
+        snapshot: Timestamp,
+        check_stale: bool,
+        queries: &[u8],
+        cx: &mut Context,
+    ) {
+        if self.reads.len() >= cx.setup.tuning.shard_reads {
+            let result = Err(ReadFailure::Overloaded);
+            return cx.out.push((from, ToCoordinator::Readings { read: id, result }.into()));
+        }
+        let Ok(queries) = codec::decode::<Vec<Query>>(queries) else { return };
+        let ticket = self.take_ticket();
+        let mut awaited = 1;
+        for span in queries.iter().map(|query| cx.setup.store.span(query)) {
+            let locks = self.locks.between(&span.start, &span.end);
+            for attempt in locks.flat_map(|(_, lock)| lock.changers()) {
+                let holder = self.holders.get_mut(&attempt).expect("a lock has its holder");
+                if matches!(holder.phase, Phase::Voted { above } if above < snapshot)
+                    && holder.readers.last() != Some(&ticket)
+                {
+                    holder.readers.push(ticket);
+                    awaited += 1;
+                }
+            }
+        }
+        self.issued = self.issued.max(snapshot);
+        let read = Read { from, id, snapshot, check_stale, queries, since: cx.now, awaited };
+        self.reads.insert(ticket, read);
+        self.once_confirmed(Unconfirmed::Read(ticket), cx);
+    }
+
+    pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
+        let Some(read) = self.reads.get_mut(&ticket) else { return Ok(()) };
+        read.awaited -= 1;
+        if read.awaited > 0 {
+            return Ok(());
+        }
+        let read = self.reads.remove(&ticket).expect("it was just here");
+        let result = if read.snapshot < cx.state.horizon {
+            Err(ReadFailure::SnapshotExpired)
+        } else {
+            match self.answer(&read, cx) {
+                Ok(readings) => Ok(readings),
+                Err(Stop::Fault(fault)) => return Err(fault),
+                Err(_) => Err(ReadFailure::TooLarge),
+            }
+        };
+        cx.stats.reads += 1;
+        cx.out.push((read.from, ToCoordinator::Readings { read: read.id, result }.into()));
+        Ok(())
+    }
+
+    pub(super) fn expire_reads(&mut self, now: Moment) {
+        let before = self.reads.len();
+        while let Some(oldest) =
+            self.reads.first_entry().filter(|r| now - r.get().since > FORGET_AFTER)
+        {
+            oldest.remove();
+        }
+        if self.reads.len() < before {
+            let oldest = self.reads.keys().next().copied().unwrap_or(Ticket::MAX);
+            for holder in self.holders.values_mut() {
+                holder.readers.retain(|&ticket| ticket >= oldest);
+            }
+        }
+    }
+
+    fn answer(&self, read: &Read, cx: &Context) -> Result<Readings, Stop> {
+        let then = View::new(cx.replica.table(), &self.ahead, read.snapshot);
+        let now = then.at(Timestamp::MAX);
+        let mut readings =
+            Readings { answers: Vec::with_capacity(read.queries.len()), stale: false };
+        for query in &read.queries {
+            let answer = cx.setup.store.read(query, &then)?;
+            if then.take_saw_newer() && read.check_stale && !readings.stale {
+                readings.stale = answer != cx.setup.store.read(query, &now)?;
+            }
+            readings.answers.push(answer);
+        }
+        Ok(readings)
+    }
+}

@@ -1,0 +1,73 @@
+//! Keeps a stage request that is late or repeated from being taken for a new one.
+//!
+//! It could arrive after its abort and hold keys for nobody, or after its commit and add twice.
+//! The leader remembers which attempts it has closed, but only down to the *floor* that comes with
+//! every message, below which all are over. This memory need not be replicated, because a stage
+//! request is valid in only one term of the shard.
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::{GroupId, Term};
+use ledgerline_protocol::{AttemptId, Moment};
+
+use super::Leader;
+
+/// What is known of the latest leader of one decision group.
+#[derive(Default)]
+pub struct Session {
+    term: Term,
+    floor: u64,
+    closed: BTreeSet<u64>,
+}
+
+pub enum Admission {
+    Open,
+    /// Refused or finished here. Its coordinator may not have heard.
+    Closed,
+    /// Its coordinator has moved on, or has been replaced.
+    Over,
+}
+
+impl Leader {
+    pub fn note_term(&mut self, group: GroupId, term: Term) {
+        let session = self.sessions.entry(group).or_default();
+        if term <= session.term {
+            return;
+        }
+        *session = Session { term, ..Session::default() };
+        let is_orphan = |attempt: &AttemptId| attempt.group == group && attempt.term < term;
+        let orphans = self.tickets.iter().filter(|(attempt, _)| is_orphan(attempt));
+        for ticket in orphans.map(|(_, ticket)| *ticket).collect::<Vec<_>>() {
+            self.remove_waiter(ticket);
+        }
+        for (_, holder) in self.holders.iter_mut().filter(|(attempt, _)| is_orphan(attempt)) {
+            holder.ask_at = Moment::default();
+        }
+    }
+
+    pub(super) fn admit(&mut self, attempt: AttemptId, floor: u64) -> Admission {
+        self.note_term(attempt.group, attempt.term);
+        let Some(session) = self.session_of(attempt) else { return Admission::Over };
+        session.floor = session.floor.max(floor);
+        while session.closed.first().is_some_and(|&first| first < session.floor) {
+            session.closed.pop_first();
+        }
+        if attempt.sequence < session.floor {
+            Admission::Over
+        } else if session.closed.contains(&attempt.sequence) {
+            Admission::Closed
+        } else {
+            Admission::Open
+        }
+    }
+
+    pub(super) fn close(&mut self, attempt: AttemptId) {
+        if let Some(session) = self.session_of(attempt) {
+            session.closed.insert(attempt.sequence);
+        }
+    }
+
+    fn session_of(&mut self, attempt: AttemptId) -> Option<&mut Session> {
+        self.sessions.get_mut(&attempt.group).filter(|session| session.term == attempt.term)
+    }
+}

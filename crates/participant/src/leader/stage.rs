@@ -1,0 +1,197 @@
+//! A branch's life at the leader: validated, perhaps queued, claimed, and finished.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_model::{NodeId, Reason, Timestamp};
+use ledgerline_protocol::{
+    BranchBody, Decision, Finish, Message, Moment, Reply, Stage, ToCoordinator, codec,
+};
+use ledgerline_storage::Fault;
+
+use super::inquiry::IN_DOUBT_AFTER;
+use super::session::Admission;
+use super::{Context, Leader, Phase, Unconfirmed, reply};
+use crate::draft::{self, Validation};
+use crate::{View, effect::Intent, locks::Ticket, state::Record};
+
+/// A branch that has queued for this long is refused as busy.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+/// A branch that holds nothing yet.
+pub struct Arrival {
+    pub coordinator: NodeId,
+    pub stage: Stage,
+    pub body: BranchBody,
+    pub since: Moment,
+}
+
+pub struct Waiter {
+    pub arrival: Arrival,
+    pub key: Bytes,
+}
+
+impl Leader {
+    pub(super) fn handle_stage(
+        &mut self,
+        from: NodeId,
+        stage: Stage,
+        cx: &mut Context,
+    ) -> Result<(), Fault> {
+        cx.stats.messages += 1;
+        let attempt = stage.attempt;
+        if stage.shard_term != self.term {
+            cx.out.push((from, Message::Leads(cx.replica.group(), self.term)));
+            return Ok(());
+        }
+        let known = match self.admit(attempt, stage.floor) {
+            Admission::Over => return Ok(()),
+            Admission::Closed => Some(Reply::Blocked),
+            Admission::Open if self.tickets.contains_key(&attempt) => return Ok(()),
+            Admission::Open => self.holders.get(&attempt).map(|holder| match holder.phase {
+                Phase::Claimed { .. } => Reply::Claimed,
+                Phase::Voted { .. } => Reply::Voted,
+            }),
+        };
+        if let Some(known) = known {
+            reply(cx.out, from, attempt, known);
+            return Ok(());
+        }
+
+        let Ok(body) = codec::decode(&stage.body) else { return Ok(()) };
+        let arrival = Arrival { coordinator: from, stage, body, since: cx.now };
+        self.heat.sample(&arrival.body, cx.now);
+        if self.batches.bytes() > cx.setup.tuning.backlog_bytes {
+            self.refuse(&arrival, Reason::Busy, None, cx);
+            return Ok(());
+        }
+        let ticket = self.take_ticket();
+        let validation = self.validate(&arrival, ticket, cx)?;
+        cx.stats.queued += u64::from(matches!(validation, Validation::Blocked(_)));
+        self.act_on(validation, arrival, ticket, cx);
+        Ok(())
+    }
+
+    /// After a sale this refuses a whole queue in one sweep. After an abort the first waiter that
+    /// fits takes over, and the rest stay where they are.
+    pub(super) fn retry_waiters(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        while self.batches.bytes() <= cx.setup.tuning.backlog_bytes
+            && let Some(ticket) = self.locks.next_to_retry()
+        {
+            let waiter = &self.waiters[&ticket];
+            let validation = self.validate(&waiter.arrival, ticket, cx)?;
+            if !matches!(&validation, Validation::Blocked(key) if *key == waiter.key) {
+                let arrival = self.remove_waiter(ticket);
+                if !matches!(validation, Validation::Blocked(_)) {
+                    cx.stats.waited.record(cx.now - arrival.since);
+                }
+                self.act_on(validation, arrival, ticket, cx);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn expire_waiters(&mut self, cx: &mut Context) {
+        while let Some((&ticket, waiter)) = self.waiters.first_key_value()
+            && cx.now - waiter.arrival.since > LONGEST_WAIT
+        {
+            let arrival = self.remove_waiter(ticket);
+            self.refuse(&arrival, Reason::Busy, None, cx);
+        }
+    }
+
+    /// Frees the attempt's keys at once. The log hears of it with the next batch.
+    pub(super) fn handle_finish(
+        &mut self,
+        from: NodeId,
+        finish: Finish,
+        cx: &mut Context,
+    ) -> Result<(), Fault> {
+        let Finish { attempt, floor, decision, timed } = finish;
+        cx.stats.messages += 1;
+        self.admit(attempt, floor);
+        self.close(attempt);
+        if timed {
+            reply(cx.out, from, attempt, Reply::Freed);
+        }
+        let Some(holder) = self.holders.remove(&attempt) else {
+            if let Some(&ticket) = self.tickets.get(&attempt) {
+                self.remove_waiter(ticket);
+            }
+            return Ok(());
+        };
+
+        if let Decision::Commit(at) = decision {
+            assert!(matches!(holder.phase, Phase::Voted { .. }), "a commit needs every vote");
+            self.ahead.add(cx.replica.table(), &holder.intent, at)?;
+            self.issued = self.issued.max(at);
+        } else {
+            cx.stats.undone += 1;
+            cx.stats.undone_bytes += holder.intent.effects.len() as u64;
+        }
+        self.locks.release(attempt, &holder.intent);
+        self.batches.push(&Record::Finish(attempt, decision), cx.now);
+        cx.stats.held.record(cx.now - holder.since);
+        holder.readers.into_iter().try_for_each(|read| self.unblock_read(read, cx))
+    }
+
+    pub(super) fn remove_waiter(&mut self, ticket: Ticket) -> Arrival {
+        let Waiter { arrival, key } = self.waiters.remove(&ticket).expect("it is waiting");
+        self.tickets.remove(&arrival.stage.attempt);
+        self.locks.dequeue(&key, ticket);
+        arrival
+    }
+
+    fn validate(
+        &self,
+        arrival: &Arrival,
+        ticket: Ticket,
+        cx: &Context,
+    ) -> Result<Validation, Fault> {
+        let view = View::new(cx.replica.table(), &self.ahead, Timestamp::MAX);
+        let branch = (arrival.stage.txn.id, &arrival.body);
+        draft::validate(cx.setup.store, branch, (view, cx.state.horizon), (&self.locks, ticket))
+    }
+
+    fn act_on(
+        &mut self,
+        validation: Validation,
+        arrival: Arrival,
+        ticket: Ticket,
+        cx: &mut Context,
+    ) {
+        let Arrival { coordinator, stage: Stage { attempt, txn, .. }, .. } = arrival;
+        match validation {
+            Validation::Valid(effects) => {
+                self.batches.push(&Record::Stage(attempt, txn, &effects), cx.now);
+                let phase = Phase::Claimed { coordinator };
+                self.hold(attempt, Intent { txn, effects }, phase, cx.now, cx.now + IN_DOUBT_AFTER);
+                cx.stats.staged += 1;
+                if arrival.stage.report_claim {
+                    reply(cx.out, coordinator, attempt, Reply::Claimed);
+                }
+            }
+            Validation::Refused(reason, op) => self.refuse(&arrival, reason, op, cx),
+            Validation::Blocked(_) if !arrival.stage.may_wait => {
+                self.close(attempt);
+                reply(cx.out, coordinator, attempt, Reply::Blocked);
+            }
+            Validation::Blocked(_) if self.waiters.len() >= cx.setup.tuning.waiters => {
+                self.refuse(&arrival, Reason::Busy, None, cx);
+            }
+            Validation::Blocked(key) => {
+                self.locks.enqueue(key.clone(), ticket);
+                self.tickets.insert(attempt, ticket);
+                self.waiters.insert(ticket, Waiter { arrival, key });
+            }
+        }
+    }
+
+    /// A refusal is a read, so a deposed leader must not give one.
+    fn refuse(&mut self, arrival: &Arrival, reason: Reason, op: Option<u16>, cx: &mut Context) {
+        cx.stats.refused += 1;
+        self.close(arrival.stage.attempt);
+        let refusal = ToCoordinator::Reply(arrival.stage.attempt, Reply::Refused { reason, op });
+        self.once_confirmed(Unconfirmed::Message(arrival.coordinator, refusal), cx);
+    }
+}

@@ -1,0 +1,198 @@
+//! Which undecided attempts hold which keys, and who is queueing for them.
+//!
+//! A key has one writer, or any number of checkers, or any number of reservations.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
+
+use bytes::Bytes;
+use ledgerline_protocol::{AttemptId, HashMap};
+use ledgerline_storage::table::group_of;
+
+use crate::effect::{Intent, Kind, Reservation};
+use crate::key::between;
+
+/// A branch's place in the order of arrival.
+pub type Ticket = u64;
+
+#[derive(Default)]
+pub struct Locks {
+    keys: BTreeMap<Bytes, Lock>,
+    /// Checked ranges, by the group that they lie in.
+    ranges: HashMap<u64, Vec<(AttemptId, Bytes, Bytes)>>,
+    /// A waiter is in the queue of one key, the first that it found in its way.
+    queues: BTreeMap<Bytes, BTreeSet<Ticket>>,
+    /// Keys whose first waiter may be able to move.
+    stirred: BTreeSet<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Lock {
+    pub writer: Option<AttemptId>,
+    pub checkers: usize,
+    pub escrow: Escrow,
+}
+
+/// The undecided changes to one counter.
+#[derive(Default)]
+pub struct Escrow {
+    /// Oldest first, which is nearly the order in which they end.
+    pending: VecDeque<(AttemptId, Reservation)>,
+    /// The sums of the negative and of the positive deltas.
+    pub debits: i128,
+    pub credits: i128,
+    /// If the counter cannot leave this range, no pending change can break its bounds. Releases
+    /// do not widen it, so it may be narrower than it need be.
+    safe: Option<(i128, i128)>,
+}
+
+impl Escrow {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Whether every pending change keeps its own bounds, however they all end, if `delta` joins.
+    pub fn has_room_for(&self, delta: i128, total: i128) -> bool {
+        let lowest = total + self.debits + delta.min(0);
+        let highest = total + self.credits + delta.max(0);
+        let within = |(floor, ceiling)| floor <= lowest && highest <= ceiling;
+        self.safe.is_none_or(within) || self.pending.iter().all(|(_, r)| within(safe_range(r)))
+    }
+
+    fn add(&mut self, attempt: AttemptId, reservation: Reservation) {
+        self.debits += reservation.delta.min(0);
+        self.credits += reservation.delta.max(0);
+        let (floor, ceiling) = safe_range(&reservation);
+        self.safe =
+            Some(self.safe.map_or((floor, ceiling), |s| (s.0.max(floor), s.1.min(ceiling))));
+        self.pending.push_back((attempt, reservation));
+    }
+
+    fn release(&mut self, attempt: AttemptId) {
+        let at = self.pending.iter().position(|(holder, _)| *holder == attempt);
+        let (_, reservation) = at.and_then(|at| self.pending.remove(at)).expect("it was added");
+        self.debits -= reservation.delta.min(0);
+        self.credits -= reservation.delta.max(0);
+    }
+}
+
+/// A reservation's bounds, restated for extremes that include the reservation itself.
+fn safe_range(reservation: &Reservation) -> (i128, i128) {
+    let Reservation { delta, least, most } = *reservation;
+    (least + delta.min(0), most + delta.max(0))
+}
+
+impl Lock {
+    /// The attempts that would change the key.
+    pub fn changers(&self) -> impl Iterator<Item = AttemptId> {
+        self.writer.into_iter().chain(self.escrow.pending.iter().map(|(attempt, _)| *attempt))
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.writer.is_some() || !self.escrow.is_empty()
+    }
+}
+
+impl Locks {
+    pub fn get(&self, key: &[u8]) -> Option<&Lock> {
+        self.keys.get(key)
+    }
+
+    pub fn between(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = (&Bytes, &Lock)> {
+        self.keys.range::<[u8], _>(between(start, end))
+    }
+
+    pub fn is_in_checked_range(&self, key: &[u8]) -> bool {
+        let mut ranges = self.ranges.get(&group_of(key)).into_iter().flatten();
+        ranges.any(|(_, start, end)| (&start[..]..&end[..]).contains(&key))
+    }
+
+    pub fn claim(&mut self, attempt: AttemptId, intent: &Intent) {
+        let own = |bytes| intent.effects.slice_ref(bytes);
+        for effect in intent.effects() {
+            let key = own(effect.key);
+            match effect.kind {
+                Kind::Check => self.lock(key).checkers += 1,
+                Kind::Write(_) => assert_eq!(self.lock(key).writer.replace(attempt), None),
+                Kind::Add(reservation) => self.lock(key).escrow.add(attempt, reservation),
+                Kind::CheckUntil(end) => {
+                    let ranges = self.ranges.entry(group_of(effect.key)).or_default();
+                    ranges.push((attempt, key, own(end)));
+                }
+                Kind::Append(..) => {}
+            }
+        }
+    }
+
+    fn lock(&mut self, key: Bytes) -> &mut Lock {
+        self.keys.entry(key).or_default()
+    }
+
+    /// The undo of [`claim`](Self::claim). It touches only what carries this attempt's name.
+    pub fn release(&mut self, attempt: AttemptId, intent: &Intent) {
+        for effect in intent.effects() {
+            if let Kind::CheckUntil(end) = effect.kind {
+                self.release_ranges(attempt, effect.key, end);
+                continue;
+            } else if let Kind::Append(..) = effect.kind {
+                continue;
+            }
+            let Entry::Occupied(mut entry) = self.keys.entry(intent.effects.slice_ref(effect.key))
+            else {
+                unreachable!("it was claimed")
+            };
+            let lock = entry.get_mut();
+            match effect.kind {
+                Kind::Write(_) => assert_eq!(lock.writer.take(), Some(attempt)),
+                Kind::Add(_) => lock.escrow.release(attempt),
+                _ => lock.checkers -= 1,
+            }
+            if self.queues.contains_key(effect.key) {
+                self.stirred.insert(entry.key().clone());
+            }
+            if !entry.get().is_changing() && entry.get().checkers == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    fn release_ranges(&mut self, attempt: AttemptId, start: &[u8], end: &[u8]) {
+        if let Some(ranges) = self.ranges.get_mut(&group_of(start)) {
+            ranges.retain(|(holder, ..)| *holder != attempt);
+            if ranges.is_empty() {
+                self.ranges.remove(&group_of(start));
+            }
+        }
+        let queues = self.queues.range::<[u8], _>(between(start, end));
+        self.stirred.extend(queues.map(|(key, _)| key.clone()));
+    }
+
+    pub fn enqueue(&mut self, key: Bytes, ticket: Ticket) {
+        self.queues.entry(key).or_default().insert(ticket);
+    }
+
+    pub fn dequeue(&mut self, key: &Bytes, ticket: Ticket) {
+        let queue = self.queues.get_mut(key).expect("it was queued");
+        queue.remove(&ticket);
+        if queue.is_empty() {
+            self.queues.remove(key);
+        } else {
+            self.stirred.insert(key.clone());
+        }
+    }
+
+    /// The first waiter for a key that has been released since that waiter last tried.
+    pub fn next_to_retry(&mut self) -> Option<Ticket> {
+        let mut keys = std::iter::from_fn(|| self.stirred.pop_first());
+        keys.find_map(|key| self.queues.get(&key)?.first().copied())
+    }
+
+    /// A key in the range that someone has been waiting for since before `ticket`.
+    pub fn earlier_waiter(&self, start: &[u8], end: &[u8], ticket: Ticket) -> Option<&Bytes> {
+        let mut queues = self.queues.range::<[u8], _>(between(start, end));
+        queues.find(|(_, queue)| queue.first() < Some(&ticket)).map(|(key, _)| key)
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.queues.is_empty()
+    }
+}

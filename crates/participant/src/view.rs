@@ -1,0 +1,148 @@
+//! Committed data as of one snapshot, as the leader sees it.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use ledgerline_model::{Timestamp, limits};
+use ledgerline_protocol::codec;
+use ledgerline_storage::{Fault, Table};
+
+use crate::version::{AsOf, Found};
+use crate::{Key, Span, Stop, effect::Intent, key};
+
+/// Versions of commits that the leader knows of, but that have not come back from the log yet.
+/// They let it free keys a log write sooner. Each leaves when the same version enters the table.
+#[derive(Default)]
+pub struct Ahead(BTreeMap<Bytes, VecDeque<Vec<u8>>>);
+
+impl Ahead {
+    pub fn add(&mut self, table: &Table, intent: &Intent, at: Timestamp) -> Result<(), Fault> {
+        for effect in intent.effects() {
+            if let Some(key) = effect.target(at) {
+                let version = effect.into_version(at, || newest(table, Some(self), &key))?;
+                let rows = self.0.entry(Bytes::copy_from_slice(&key)).or_default();
+                rows.push_front(codec::encode(&version));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove(&mut self, intent: &Intent, at: Timestamp) {
+        for key in intent.effects().filter_map(|effect| effect.target(at)) {
+            let rows = self.0.get_mut(&*key).expect("a leader logs only finishes that it has seen");
+            rows.pop_back();
+            if rows.is_empty() {
+                self.0.remove(&*key);
+            }
+        }
+    }
+}
+
+pub fn newest(table: &Table, ahead: Option<&Ahead>, key: &[u8]) -> Result<Option<Found>, Fault> {
+    Ok(look_up(table, ahead, key, Timestamp::MAX)?.finish())
+}
+
+fn look_up(table: &Table, ahead: Option<&Ahead>, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
+    let mut as_of = AsOf::new(at);
+    let mut unlogged = ahead.and_then(|ahead| ahead.0.get(key)).into_iter().flatten();
+    if unlogged.try_for_each(|row| as_of.visit(row)).is_continue() {
+        table.values(key, |row| as_of.visit(row))?;
+    }
+    Ok(as_of)
+}
+
+pub struct View<'a> {
+    table: &'a Table,
+    ahead: &'a Ahead,
+    snapshot: Timestamp,
+    examined_bytes: Cell<usize>,
+    saw_newer: Cell<bool>,
+}
+
+pub struct RawPage<T> {
+    pub items: Vec<T>,
+    /// The name to go on after, if the span has more.
+    pub next: Option<Vec<u8>>,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn new(table: &'a Table, ahead: &'a Ahead, snapshot: Timestamp) -> Self {
+        Self { table, ahead, snapshot, examined_bytes: Cell::new(0), saw_newer: Cell::new(false) }
+    }
+
+    pub(crate) fn at(&self, snapshot: Timestamp) -> Self {
+        Self::new(self.table, self.ahead, snapshot)
+    }
+
+    /// Whether anything looked at since the last call has a version after the snapshot.
+    pub(crate) fn take_saw_newer(&self) -> bool {
+        self.saw_newer.take()
+    }
+
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot
+    }
+
+    pub fn get(&self, key: &Key) -> Result<Option<Found>, Stop> {
+        self.account(key, look_up(self.table, Some(self.ahead), key, self.snapshot)?)
+    }
+
+    /// Up to `limit` of the span's keys, in order, that `select` makes an item of. It is given each
+    /// key's name within the partition.
+    pub fn page<T>(
+        &self,
+        span: &Span,
+        limit: u32,
+        mut select: impl FnMut(&[u8], Found) -> Option<T>,
+    ) -> Result<RawPage<T>, Stop> {
+        let byte_limit = self.examined_bytes.get() + limits::PAGE_BYTES;
+        let mut logged = self.table.seek(&span.start)?;
+        let unlogged = self.ahead.0.range::<[u8], _>(key::between(&span.start, &span.end));
+        let mut unlogged = unlogged.peekable();
+        let (mut items, mut previous) = (Vec::new(), None::<Key>);
+        loop {
+            let next_logged = logged.row().map(|(key, _)| key).filter(|key| *key < &span.end[..]);
+            let next_unlogged = unlogged.peek().map(|(key, _)| &key[..]);
+            let Some(key) = next_logged.into_iter().chain(next_unlogged).min() else {
+                return Ok(RawPage { items, next: None });
+            };
+            let key = Key::from_bytes(key);
+            if self.examined_bytes.get() > byte_limit {
+                break;
+            }
+
+            let mut as_of = AsOf::new(self.snapshot);
+            let rows = unlogged.next_if(|(next, _)| next[..] == key[..]).map(|(_, rows)| rows);
+            if rows.into_iter().flatten().try_for_each(|row| as_of.visit(row)).is_continue() {
+                while let Some((_, row)) = logged.row().filter(|(next, _)| *next == &key[..])
+                    && as_of.visit(row).is_continue()
+                {
+                    logged.advance()?;
+                }
+            }
+            logged.skip(&key)?;
+
+            match self.account(&key, as_of)?.and_then(|found| select(key::split(&key).1, found)) {
+                Some(_) if items.len() == limit as usize => break,
+                Some(item) => items.push(item),
+                // Only what is visible may move the cursor of a full page.
+                None if items.len() == limit as usize => continue,
+                None => {}
+            }
+            previous = Some(key);
+        }
+        Ok(RawPage { items, next: previous.map(|key| key::split(&key).1.to_vec()) })
+    }
+
+    fn account(&self, key: &[u8], as_of: AsOf) -> Result<Option<Found>, Stop> {
+        self.saw_newer.update(|saw| saw || as_of.saw_newer);
+        let found = as_of.finish();
+        let bytes = key.len() + found.as_ref().map_or(0, |found| found.value.bytes());
+        self.examined_bytes.update(|examined| examined + bytes);
+        if self.examined_bytes.get() > limits::EXAMINED_BYTES {
+            return Err(Stop::TooLarge);
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,172 @@
+//! Two-phase commit on the wire. Any message may be lost, repeated or overtaken.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Request, RequestId, Response, TxnKey};
+
+pub type Outbox = Vec<(NodeId, Message)>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Shard(ToShard),
+    Coordinator(ToCoordinator),
+    /// Only the group's serving leader answers.
+    WhoLeads(GroupId),
+    /// The sender serves the group in this term.
+    Leads(GroupId, Term),
+    /// From the coordinator that took a request, to the node that can carry it out.
+    Request(RequestId, Request, Duration),
+    Response(RequestId, Response),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub node: NodeId,
+    pub term: Term,
+}
+
+/// One try at a transaction, by one leader of its decision group. Shards track attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub group: GroupId,
+    pub term: Term,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToShard {
+    Stage(Stage),
+    Finish(Finish),
+    /// Answered with [`ToCoordinator::Readings`]. `queries` is an encoded `Vec<Query>`.
+    Read {
+        read: u64,
+        snapshot: Timestamp,
+        check_stale: bool,
+        queries: Bytes,
+    },
+    /// Answered with [`ToCoordinator::Surveyed`].
+    Survey {
+        group: GroupId,
+        survey: u64,
+    },
+}
+
+/// Validate this branch, claim its keys, log it and vote. Repeating it changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage {
+    pub attempt: AttemptId,
+    /// The sender's attempts below this sequence number are over.
+    pub floor: u64,
+    pub txn: TxnKey,
+    /// Only this term's leader may act on it, because only it remembers what it has closed.
+    pub shard_term: Term,
+    /// The attempt holds nothing that could close a cycle, so the branch may queue for its keys.
+    pub may_wait: bool,
+    /// Other branches are held back until this one is [`Reply::Claimed`].
+    pub report_claim: bool,
+    pub body: Bytes,
+}
+
+/// Never acknowledged: a shard that misses it makes an [`Inquiry`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Finish {
+    pub attempt: AttemptId,
+    /// As in [`Stage`].
+    pub floor: u64,
+    pub decision: Decision,
+    /// Asks for a [`Reply::Freed`], to measure how long undo takes.
+    pub timed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    Commit(Timestamp),
+    Abort,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    Reply(AttemptId, Reply),
+    /// Sent to every replica of the decision group, since the leader may be the one node that the
+    /// shard cannot reach. Followers pass it on...
+    Inquire(Inquiry),
+    /// ...and pass the leader's answers back.
+    Relay {
+        to: NodeId,
+        finishes: Vec<Finish>,
+    },
+    /// The oldest id, in Unix milliseconds, among the group's intents in the shard's applied log.
+    Surveyed {
+        group: GroupId,
+        survey: u64,
+        oldest_ms: u64,
+    },
+    Readings {
+        read: u64,
+        result: Result<Readings, ReadFailure>,
+    },
+    /// To the catalog's replicas. Each answers with its term, and the leader with timestamps too.
+    Stamp {
+        batch: u64,
+        count: u32,
+    },
+    Stamped {
+        batch: u64,
+        term: Term,
+        first: Option<Timestamp>,
+    },
+}
+
+/// A shard's word on one branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Valid, and its keys are held, though only in the leader's memory so far.
+    Claimed,
+    /// A yes vote: the branch is synced on a majority, and only a decision can end it.
+    Voted,
+    /// Nothing is held and nothing was logged.
+    Refused {
+        reason: Reason,
+        op: Option<u16>,
+    },
+    /// It would have to wait and may not, or it was turned away before. Nothing is held.
+    Blocked,
+    Freed,
+}
+
+/// What became of these attempts?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub group: GroupId,
+    pub asker: NodeId,
+    pub attempts: Vec<(AttemptId, TxnKey)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Readings {
+    pub answers: Vec<Answer>,
+    pub stale: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ReadFailure {
+    SnapshotExpired,
+    TooLarge,
+    Overloaded,
+}
+
+impl From<ToShard> for Message {
+    fn from(message: ToShard) -> Self {
+        Self::Shard(message)
+    }
+}
+
+impl From<ToCoordinator> for Message {
+    fn from(message: ToCoordinator) -> Self {
+        Self::Coordinator(message)
+    }
+}

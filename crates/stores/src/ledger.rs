@@ -1,0 +1,107 @@
+//! The ledger: each account is a partition, with its balance and its entries.
+//!
+//! The balance is a counter, so transfers reserve rather than lock, and one account can take
+//! thousands at once. Entries are keyed by commit timestamp, so a history reads the same for
+//! everyone, whatever order the commits reached the shard in.
+
+use ledgerline_model::ledger::{self, Entry, Op};
+use ledgerline_model::{Action, Answer, Page, Query, Reason, Timestamp, TxnId};
+use ledgerline_participant::{Bounds, Draft, Found, Key, Span, Stop, Store, Value, View};
+use ledgerline_protocol::{Step, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::ROUTED;
+
+pub struct Ledger;
+
+/// Names within an account. An entry's goes on with its timestamp and its operation's index.
+const BALANCE: &str = "";
+const ENTRIES: &str = "e";
+/// The balance's tag.
+const MAY_OVERDRAW: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    transaction: TxnId,
+    amount: i64,
+    counterparty: &'a str,
+    memo: Option<&'a str>,
+}
+
+impl Store for Ledger {
+    fn stage(&self, step: &Step, transaction: TxnId, draft: &mut Draft) -> Result<(), Stop> {
+        let Action::Ledger(op) = &step.action else { unreachable!("{ROUTED}") };
+        match op {
+            Op::Open { account, overdraft } => {
+                let key = Key::new(account, BALANCE);
+                if draft.get(&key)?.is_some() {
+                    return Err(Reason::ConditionFailed.into());
+                }
+                let tag = if *overdraft { MAY_OVERDRAW } else { 0 };
+                draft.write(&key, Some(Value::Counter { total: 0, tag }))
+            }
+            Op::Transfer { from, to, amount, memo } => {
+                let (account, counterparty, amount) =
+                    if step.leg == 0 { (from, to, -amount) } else { (to, from, *amount) };
+                draft.add(&Key::new(account, BALANCE), amount, bounds)?;
+                let record = Record { transaction, amount, counterparty, memo: memo.as_deref() };
+                draft.append(&Key::new(account, ENTRIES), step.op, &codec::encode(&record));
+                Ok(())
+            }
+        }
+    }
+
+    /// Every entry comes with a change to the balance.
+    fn span(&self, query: &Query) -> Span {
+        Span::only(Key::new(query.partition(), BALANCE))
+    }
+
+    fn read(&self, query: &Query, view: &View) -> Result<Answer, Stop> {
+        let Query::Ledger(own) = query else { unreachable!("{ROUTED}") };
+        let balance = view.get(&self.span(query).start)?.map(|found| match found.value {
+            Value::Counter { total, .. } => total,
+            Value::Blob(_) => unreachable!("a balance is a counter"),
+        });
+        let ledger::Query::Entries { account, after, limit } = own else {
+            return Ok(Answer::Balance(balance));
+        };
+        let after_entry = |timestamp: Timestamp, op: u16| {
+            let key = Key::new(account, ENTRIES).then(&timestamp.0.to_be_bytes());
+            key.then(&op.to_be_bytes()).then(&[0])
+        };
+        let (timestamp, op) = after.as_deref().and_then(parse_cursor).unwrap_or_default();
+        let span =
+            Span { start: after_entry(timestamp, op), end: after_entry(view.snapshot(), u16::MAX) };
+        let page = view.page(&span, *limit, |_, found| Some(decode(found)))?;
+        let hex =
+            |name: Vec<u8>| name[ENTRIES.len()..].iter().map(|b| format!("{b:02x}")).collect();
+        Ok(Answer::Entries(Page { items: page.items, next: page.next.map(hex) }))
+    }
+}
+
+fn bounds(balance: Option<&Value>) -> Result<Bounds, Reason> {
+    let (min, below) = match balance {
+        Some(Value::Counter { tag: MAY_OVERDRAW, .. }) => (i64::MIN, Reason::OutOfBounds),
+        Some(_) => (0, Reason::InsufficientFunds),
+        None => return Err(Reason::UnknownAccount),
+    };
+    Ok(Bounds { min, max: i64::MAX, below })
+}
+
+/// A timestamp, alone or followed by an operation's index.
+fn parse_cursor(cursor: &str) -> Option<(Timestamp, u16)> {
+    let (timestamp, op) = cursor.split_at_checked(16)?;
+    Some((timestamp.parse().ok()?, u16::from_str_radix(op, 16).unwrap_or(u16::MAX)))
+}
+
+fn decode(Found { value, version }: Found) -> Entry {
+    let Value::Blob(bytes) = value else { unreachable!("an entry is a blob") };
+    let record: Record = codec::decode(&bytes).expect("rows are checksummed");
+    Entry {
+        transaction: record.transaction,
+        timestamp: version,
+        amount: record.amount,
+        counterparty: record.counterparty.into(),
+        memo: record.memo.map(String::from),
+    }
+}

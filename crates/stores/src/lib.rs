@@ -1,0 +1,51 @@
+//! The store types. Each says what its operations and reads mean, and owns its record format.
+//!
+//! Locks, logs, votes and undo are the transaction manager's business, and the same for all.
+
+mod documents;
+mod kv;
+mod ledger;
+
+use ledgerline_model::{Condition, Page, Reason, StoreKind};
+use ledgerline_participant::{Current, Draft, Key, RawPage, Stop, Store, Value};
+
+pub fn store_of(kind: StoreKind) -> &'static dyn Store {
+    match kind {
+        StoreKind::Kv => &kv::Kv,
+        StoreKind::Ledger => &ledger::Ledger,
+        StoreKind::Documents => &documents::Documents,
+    }
+}
+
+/// Planning checks each operation and read against its store's type.
+const ROUTED: &str = "a shard is sent only its own type's operations";
+
+fn require<V>(
+    condition: &Option<Condition<V>>,
+    key: &Key,
+    draft: &mut Draft,
+    equal: impl FnOnce(Value, &V) -> bool,
+) -> Result<(), Stop> {
+    let Some(condition) = condition else { return Ok(()) };
+    let holds = match (condition, draft.get(key)?) {
+        (condition, None) => matches!(condition, Condition::Absent),
+        (Condition::Absent, Some(_)) => false,
+        (Condition::Present, Some(_)) => true,
+        (Condition::Equals(wanted), Some(Current { value, .. })) => equal(value, wanted),
+        (Condition::Version(wanted), Some(Current { version, .. })) => version == Some(*wanted),
+    };
+    if holds { Ok(()) } else { Err(Reason::ConditionFailed.into()) }
+}
+
+fn blob(text: &str) -> Option<Value<'static>> {
+    Some(Value::Blob(text.as_bytes().to_vec().into()))
+}
+
+fn text(bytes: impl Into<Vec<u8>>) -> String {
+    String::from_utf8(bytes.into()).expect("it was text when it was stored")
+}
+
+/// A page whose cursor is a key.
+fn keyed<T>(page: RawPage<T>) -> Page<T> {
+    Page { items: page.items, next: page.next.map(text) }
+}
