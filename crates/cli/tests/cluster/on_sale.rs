@@ -75,7 +75,9 @@ async fn counters_end_at_the_committed_sum_despite_forced_aborts() {
         let (mut rng, mut sum) = (fastrand::Rng::with_seed(writer), 0);
         for _ in 0..60 {
             let (delta, doomed) = (rng.i64(1..1000), rng.usize(..3) == 0);
-            let mut ops: Vec<Op> = counters.map(|name| seats().add(name, "n", delta).into()).into();
+            // With a bound, a counter is staged before the payment is tried, and has to be undone.
+            let add = |name| seats().add(name, "n", delta).min(0).into();
+            let mut ops: Vec<Op> = counters.map(add).into();
             rng.shuffle(&mut ops);
             ops.push(
                 payments().transfer(if doomed { "broke" } else { "bank" }, "gala", delta).into(),
