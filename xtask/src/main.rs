@@ -10,6 +10,8 @@ use clap::Parser;
 enum Task {
     /// Run every test
     Test(Rest),
+    /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
+    Sim(Rest),
     /// Check formatting and lints
     Lint,
 }
@@ -25,6 +27,7 @@ struct Rest {
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Test(rest) => cargo("test --workspace --no-fail-fast", &rest.arguments),
+        Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
         Task::Lint => {
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets -- -D warnings", &[])

@@ -1,0 +1,38 @@
+//! One small checker for each promise.
+//!
+//! Commits carry timestamps, so there is no search for an order: the history claims one, and the
+//! checkers hold it to that claim.
+//!
+//! | checker | promise |
+//! |---|---|
+//! | [`outcomes`] | An id has one outcome, and nobody is told otherwise. |
+//! | [`order`] | Timestamps respect real time. |
+//! | [`commits`] | Run one at a time in timestamp order, every commit's conditions and bounds hold. |
+//! | [`reads`] | A read sees exactly the commits up to its snapshot. The last reads everything. |
+//! | [`refusals`] | A reason for an abort was true at some instant while the client waited. |
+//! | [`rejections`] | Nothing is rejected, or expires, without cause. |
+//! | [`growth`] | Queues and files keep to their bounds. |
+//!
+//! The five-second bound and equal replicas are demanded by [`recovery`](crate::recovery).
+
+pub mod commits;
+pub mod growth;
+mod model;
+pub mod order;
+pub mod outcomes;
+pub mod reads;
+pub mod refusals;
+pub mod rejections;
+
+use anyhow::{Context, Result};
+
+use crate::{History, Setup};
+
+pub fn history(setup: &Setup, history: &History) -> Result<()> {
+    let fates = outcomes::check(history).context("one outcome for each id")?;
+    let order = order::check(history, &fates).context("real-time order")?;
+    let model = commits::check(&order).context("serializable commits")?;
+    reads::check(history, &model).context("exact reads")?;
+    refusals::check(history, &fates, &order, &model).context("true refusals")?;
+    rejections::check(setup, history).context("just rejections")
+}

@@ -1,0 +1,83 @@
+//! An id has one outcome: everyone hears the same, and once anyone has, nobody hears "undecided".
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use ledgerline_model::{Answer, Outcome, Reason, Timestamp, TxnId, kv};
+use ledgerline_protocol::Response;
+
+use crate::history::{Ask, Call, History, RECEIPTS, Stamp};
+
+pub struct Fate {
+    /// `None` if the id expired unheard, and left no receipt.
+    pub outcome: Option<Outcome>,
+    /// Which of the id's contents committed, if one did.
+    pub content: usize,
+    pub first_sent: Stamp,
+    pub first_heard: Option<Stamp>,
+}
+
+pub type Fates = BTreeMap<TxnId, Fate>;
+
+pub fn check(history: &History) -> Result<Fates> {
+    let mut by_id = BTreeMap::<_, Vec<_>>::new();
+    for call in &history.calls {
+        call.ask.id().into_iter().for_each(|id| by_id.entry(id).or_default().push(call));
+    }
+    let receipts = receipts(history);
+    let fate = |(id, calls): (TxnId, Vec<_>)| Ok((id, fate(id, &calls, receipts.get(&id))?));
+    by_id.into_iter().map(fate).collect()
+}
+
+fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Result<Fate> {
+    let mut fate = Fate {
+        outcome: receipt.map(|(version, _)| Outcome::Committed(*version)),
+        content: receipt.map_or(0, |(_, content)| *content),
+        first_sent: calls[0].sent,
+        first_heard: None,
+    };
+    for call in calls {
+        let Some((heard, Response::Decided(outcome))) = &call.answer else { continue };
+        let known = *fate.outcome.get_or_insert(*outcome);
+        ensure!(known == *outcome, "{id} ended as {known:?}, but see {call:?}");
+        fate.first_heard = Some(fate.first_heard.map_or(*heard, |first| first.min(*heard)));
+        if let (Ask::Commit { content, .. }, Outcome::Committed(_)) = (&call.ask, outcome) {
+            ensure!(*content == fate.content, "{id} committed with other content: {call:?}");
+        }
+    }
+    for call in calls {
+        let is_late = fate.first_heard.is_some_and(|heard| heard < call.sent);
+        let is_undecided = matches!(call.answer, Some((_, Response::Undecided)));
+        ensure!(!(is_late && is_undecided), "{id} had been decided before {call:?}");
+    }
+    match fate.outcome {
+        Some(Outcome::Committed(_)) => {
+            let could_commit = |call: &&Call| {
+                matches!(call.ask, Ask::Commit { content, .. } if content == fate.content)
+                    && !matches!(call.answer, Some((_, Response::Rejected(_))))
+            };
+            ensure!(calls.iter().any(could_commit), "{id} committed though it was rejected");
+        }
+        Some(Outcome::Aborted { reason: Reason::Cancelled, .. }) => {
+            let was_resolved = calls.iter().any(|call| matches!(call.ask, Ask::Resolve(_)));
+            ensure!(was_resolved, "{id} was cancelled though nobody resolved it");
+        }
+        _ => {}
+    }
+    Ok(fate)
+}
+
+fn receipts(history: &History) -> BTreeMap<TxnId, (Timestamp, usize)> {
+    let reads = history.calls.iter().filter_map(Call::as_read);
+    let answers =
+        reads.flat_map(|(request, _, response)| request.reads.iter().zip(&response.results));
+    let mut receipts = BTreeMap::new();
+    for (_, answer) in answers.filter(|(read, _)| read.query.partition().starts_with(RECEIPTS)) {
+        let Answer::Values(page) = answer else { continue };
+        receipts.extend(page.items.iter().filter_map(|item| {
+            let kv::Value::Text(content) = &item.value else { return None };
+            Some((item.key.parse::<TxnId>().ok()?, (item.version, content.parse().ok()?)))
+        }));
+    }
+    receipts
+}

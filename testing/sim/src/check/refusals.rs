@@ -1,0 +1,37 @@
+//! "Taken" is never said of a seat that was free: the reason for an abort was true of committed
+//! data at some instant between the first request and the first answer.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::{Outcome, Reason, Transaction};
+
+use super::model::Model;
+use super::order::Order;
+use super::outcomes::Fates;
+use crate::History;
+
+pub fn check(history: &History, fates: &Fates, order: &Order, model: &Model) -> Result<()> {
+    for (id, fate) in fates {
+        let (Some(Outcome::Aborted { reason, op }), Some(heard)) = (fate.outcome, fate.first_heard)
+        else {
+            continue;
+        };
+        let states = || order.states_between(fate.first_sent, heard);
+        let is_true_of = |transaction: &Transaction| match reason {
+            Reason::Busy | Reason::Unavailable | Reason::Cancelled => true,
+            Reason::Conflict => transaction.basis.as_ref().is_some_and(|basis| {
+                let last = states().last().expect("there is always a first state");
+                basis.reads.iter().any(|read| model.was_written(&read.query, basis.snapshot, last))
+            }),
+            _ => op.is_some_and(|op| {
+                states().any(|state| model.failures(transaction, state).contains(&(op, reason)))
+            }),
+        };
+        let contents = history.contents.get(id).map_or(&[][..], Vec::as_slice);
+        ensure!(
+            reason == Reason::Cancelled || contents.iter().any(is_true_of),
+            "{reason} (operation {op:?}) was true in none of the states {:?}: {contents:?}",
+            states().collect::<Vec<_>>()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,241 @@
+//! What clients want: transactions and reads over so few keys that they collide all the time.
+
+use ledgerline_model::{Condition, Json, Op, Query, Read, Timestamp, Topology, doc, kv, ledger};
+use serde_json::json;
+
+use super::ops;
+use crate::{Dice, ORDERS, PAYMENTS};
+
+const BANK: &str = "bank";
+const COUNTER: &str = "left";
+
+pub struct Workload {
+    dice: Dice,
+    kinds: Vec<(Kind, u32)>,
+    has_payments: bool,
+    has_orders: bool,
+    /// How many blocks, keys in each, and accounts there are to fight over.
+    blocks: u32,
+    keys: u32,
+    accounts: u32,
+    /// Makes each written value unlike any other.
+    serial: u32,
+    /// For each checkout, the refund that would reverse it.
+    refunds: Vec<Vec<Op>>,
+    /// Timestamps of commits, as clients heard them.
+    pub versions: Vec<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Checkout,
+    Refund,
+    Counters,
+    Transfers,
+    /// Writes one key on condition of another: what write skew is made of.
+    Guarded,
+    Medley,
+}
+
+impl Workload {
+    pub fn new(topology: &Topology, mut dice: Dice) -> Self {
+        use Kind::*;
+        Self {
+            kinds: dice.swarm(&[Checkout, Checkout, Refund, Counters, Transfers, Guarded, Medley]),
+            has_payments: topology.store_named(PAYMENTS).is_some(),
+            has_orders: topology.store_named(ORDERS).is_some(),
+            blocks: dice.u32(1..=5),
+            keys: dice.scale(1, 24) as u32,
+            accounts: dice.u32(2..=8),
+            serial: 0,
+            refunds: Vec::new(),
+            versions: vec![Timestamp(1)],
+            dice,
+        }
+    }
+
+    /// Opens and funds most accounts. The rest are opened later, or never.
+    pub fn opening(&mut self) -> Vec<Op> {
+        let mut opening = vec![ops::add("block-0", COUNTER, 5, None, None)];
+        if self.has_payments {
+            opening.push(ops::open(BANK, true));
+            for number in (0..self.accounts).filter(|&number| number != 5) {
+                let (account, funds) =
+                    (format!("account-{number}"), self.dice.scale(1, 200) as i64);
+                opening.extend([
+                    ops::open(&account, false),
+                    ops::transfer(BANK, &account, funds, None),
+                ]);
+            }
+        }
+        opening
+    }
+
+    pub fn transaction(&mut self) -> Vec<Op> {
+        let count = self.dice.scale(1, 4);
+        match self.dice.pick_weighted(&self.kinds) {
+            Kind::Refund if !self.refunds.is_empty() => {
+                let age = self.dice.scale(1, self.refunds.len() as u64) as usize;
+                self.refunds[self.refunds.len() - age].clone()
+            }
+            Kind::Checkout | Kind::Refund => self.checkout(),
+            Kind::Transfers if self.has_payments => (0..count).map(|_| self.ledger_op()).collect(),
+            Kind::Counters | Kind::Transfers => (0..count).map(|_| self.addition()).collect(),
+            Kind::Guarded => {
+                let when = self.dice.pick(&[Condition::Absent, Condition::Present]);
+                let check = ops::kv(&self.block(), &self.key(), kv::Change::Check, Some(when));
+                let change = [kv::Change::Put(self.text()), kv::Change::Delete];
+                vec![check, ops::kv(&self.block(), &self.key(), self.dice.pick(&change), None)]
+            }
+            Kind::Medley => (0..count).map(|_| self.any_op()).collect(),
+        }
+    }
+
+    pub fn reads(&mut self) -> Vec<Read> {
+        (0..self.dice.scale(1, 5)).map(|_| ops::read(self.query())).collect()
+    }
+
+    fn checkout(&mut self) -> Vec<Op> {
+        let (order, block, first) = (self.text(), self.block(), self.dice.u32(..self.keys));
+        let (mut checkout, mut refund) = (Vec::new(), Vec::new());
+        for seat in (first..self.keys).take(self.dice.usize(1..=3)).map(|seat| seat.to_string()) {
+            let is_ours = Condition::Equals(kv::Value::Text(order.clone()));
+            checkout.push(ops::take(&block, &seat, &order));
+            refund.push(ops::kv(&block, &seat, kv::Change::Delete, Some(is_ours)));
+        }
+        let (buyer, seller) = self.two_accounts();
+        if self.has_payments {
+            let price = self.dice.scale(1, 40) as i64;
+            checkout.push(ops::transfer(&buyer, &seller, price, None));
+            refund.push(ops::transfer(&seller, &buyer, price, Some("refund".into())));
+        }
+        if self.has_orders {
+            let key = format!("order-{}", self.serial);
+            let put = doc::Change::Put(json!({"block": block, "state": "paid"}).into());
+            let patch = doc::Change::Patch(json!({"state": "refunded"}).into());
+            checkout.push(ops::doc(&buyer, &key, put, Some(Condition::Absent)));
+            refund.push(ops::doc(&buyer, &key, patch, Some(Condition::Present)));
+        }
+        self.refunds.push(refund);
+        checkout
+    }
+
+    fn any_op(&mut self) -> Op {
+        match self.dice.u32(..6) {
+            0 if self.has_payments => self.ledger_op(),
+            1 | 2 if self.has_orders => self.doc_op(),
+            3 => self.addition(),
+            _ => self.kv_op(),
+        }
+    }
+
+    fn addition(&mut self) -> Op {
+        let key = if self.dice.percent(90) { COUNTER.into() } else { self.key() };
+        let delta = match self.dice.percent(98) {
+            true => self.dice.i64(-3..=3),
+            false => self.dice.pick(&[i64::MAX - 4, i64::MIN + 4]),
+        };
+        let min = self.dice.pick(&[None, Some(0), Some(0), Some(3)]);
+        let max = self.dice.pick(&[None, None, Some(5), Some(9)]);
+        ops::add(&self.block(), &key, delta, min, max)
+    }
+
+    fn kv_op(&mut self) -> Op {
+        let key = if self.dice.percent(85) { self.key() } else { COUNTER.into() };
+        let add = kv::Change::Add { delta: 1, min: None, max: None };
+        let changes = [kv::Change::Put(self.text()), kv::Change::Delete, kv::Change::Check, add];
+        let value = kv::Value::Counter(self.dice.i64(..4).max(0));
+        let when = self.condition(value);
+        ops::kv(&self.block(), &key, self.dice.pick(&changes), when)
+    }
+
+    fn doc_op(&mut self) -> Op {
+        use doc::Change::{Check, Delete, Patch, Put};
+        let (body, equal) = (self.body(), self.body());
+        let changes = [Put(body.clone()), Patch(body.clone()), Patch(body), Delete, Check];
+        let when = self.condition(equal);
+        ops::doc(&self.account(), &self.key(), self.dice.pick(&changes), when)
+    }
+
+    fn ledger_op(&mut self) -> Op {
+        let (from, to) = self.two_accounts();
+        match self.dice.u32(..100) {
+            0..4 => ops::open(&from, false),
+            4 => ops::transfer(BANK, &to, i64::MAX - 300, None),
+            5..15 => ops::transfer(BANK, &to, 20, Some(self.text())),
+            _ => ops::transfer(&from, &to, self.dice.scale(1, 100) as i64, None),
+        }
+    }
+
+    fn condition<V>(&mut self, value: V) -> Option<Condition<V>> {
+        match self.dice.u32(..10) {
+            0 | 1 => Some(Condition::Absent),
+            2 | 3 => Some(Condition::Present),
+            4 => Some(Condition::Equals(value)),
+            5 => Some(Condition::Version(self.version())),
+            _ => None,
+        }
+    }
+
+    fn query(&mut self) -> Query {
+        let limit = self.dice.pick(&[1, 3, 100]);
+        let after = self.dice.percent(25).then(|| self.key());
+        let (block, account, key) = (self.block(), self.account(), self.key());
+        match self.dice.u32(..8) {
+            0 if self.has_payments => Query::Ledger(ledger::Query::Balance { account }),
+            1 if self.has_payments => {
+                let after = after.map(|_| self.version().to_string());
+                Query::Ledger(ledger::Query::Entries { account, after, limit })
+            }
+            2 if self.has_orders => Query::Doc(doc::Query::Get { partition: account, key }),
+            3 if self.has_orders => {
+                let filter = self.dice.bool().then(|| json!({"state": "paid"}).into());
+                Query::Doc(doc::Query::Scan { partition: account, after, limit, filter })
+            }
+            0 | 4 => Query::Kv(kv::Query::Get { partition: block, key: COUNTER.into() }),
+            1 | 5 => Query::Kv(kv::Query::Scan { partition: block, after, limit }),
+            _ => Query::Kv(kv::Query::Get { partition: block, key }),
+        }
+    }
+
+    fn body(&mut self) -> Json {
+        match self.dice.u32(..5) {
+            0 => json!({"state": "paid"}),
+            1 => json!({"state": null, "note": {"a": 1, "b": null}}),
+            2 => json!({"note": {"b": self.text()}}),
+            3 => json!({"note": null, "state": "held"}),
+            _ => json!([1, null]),
+        }
+        .into()
+    }
+
+    /// Now and then longer than a page of the log.
+    fn text(&mut self) -> String {
+        self.serial += 1;
+        let padding = if self.dice.percent(3) { self.dice.scale(16, 1_000) as usize } else { 0 };
+        format!("v{}{}", self.serial, ".".repeat(padding))
+    }
+
+    /// Most likely a recent one.
+    fn version(&mut self) -> Timestamp {
+        self.versions[self.versions.len() - self.dice.scale(1, self.versions.len() as u64) as usize]
+    }
+
+    fn block(&mut self) -> String {
+        format!("block-{}", self.dice.u32(..self.blocks))
+    }
+
+    fn key(&mut self) -> String {
+        self.dice.u32(..self.keys).to_string()
+    }
+
+    fn account(&mut self) -> String {
+        self.two_accounts().0
+    }
+
+    fn two_accounts(&mut self) -> (String, String) {
+        let first = self.dice.u32(..self.accounts);
+        let second = (first + self.dice.u32(1..self.accounts)) % self.accounts;
+        (format!("account-{first}"), format!("account-{second}"))
+    }
+}

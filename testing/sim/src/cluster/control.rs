@@ -1,0 +1,189 @@
+//! Starting, stopping and harming hosts.
+
+use std::time::Duration;
+
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_node::Node;
+use ledgerline_protocol::Admin;
+use ledgerline_storage::{Fault, Lane};
+
+use super::host::{Doubt, Process};
+use super::platter::Directory;
+use super::{Cluster, Event, Local};
+use crate::{Time, ms, trace};
+
+pub const PROMPT_RESTART: Duration = ms(50);
+
+impl Cluster {
+    /// Does nothing to a node that is up.
+    pub fn start(&mut self, node: NodeId) {
+        let host = &mut self.hosts[usize::from(node.0)];
+        if host.is_up() {
+            return;
+        }
+        trace!(self.now, "{node} starts");
+        host.life += 1;
+        let uptime_us = self.dice.pick(&[0, 1 << 40]);
+        host.clocks.offset_us = uptime_us - self.now.as_micros() as i64;
+        let (topology, tuning) = (self.topology.clone(), self.tuning.clone());
+        let (seed, clock) = (self.dice.u64(..), host.clocks.read(self.now));
+        match Node::open(topology, node, tuning, seed, clock, |group| host.drive.mount(group.id)) {
+            Ok(opened) => {
+                host.process = Some(Process::new(opened));
+                self.turn(node);
+            }
+            Err(fault) => self.stop(node, Some(fault)),
+        }
+    }
+
+    /// Kills the process, wherever its jobs have got to. It stays down until it is started.
+    pub fn crash(&mut self, node: NodeId) {
+        trace!(self.now, "{node} is down");
+        let host = &mut self.hosts[usize::from(node.0)];
+        host.life += 1;
+        (host.paused, host.is_drained) = (false, false);
+        let mut process = host.process.take();
+        let queues = process.iter_mut().flat_map(|process| process.lanes.values_mut());
+        for queue in queues.filter(|queue| queue.returning.is_none()) {
+            let Some(job) = queue.jobs.pop_front() else { continue };
+            let mut drive = host.drive.state();
+            (drive.fuse, drive.blown) = (Some(self.dice.scale(1, 12) as u32 - 1), false);
+            drop(drive);
+            job.run();
+        }
+        // A killed process runs no destructors.
+        host.drive.state().blown = true;
+        let owed = process.map(|process| process.owed);
+        let mut drive = host.drive.state();
+        (drive.fuse, drive.blown, drive.has_failed) = (None, false, false);
+        drop(drive);
+
+        let Some(owed) = owed else { return };
+        self.replies.extend(owed.into_keys().map(|id| (id, None)));
+        if self.dice.bool() {
+            self.topology.nodes().for_each(|peer| self.hint_gone(node, peer));
+        }
+    }
+
+    /// A crash that also loses what was not synced, and the witnesses.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.crash(node);
+        trace!(self.now, "{node} has lost power");
+        let host = &mut self.hosts[usize::from(node.0)];
+        for group in self.topology.groups_of(node) {
+            host.drive.state().directory(group.id).lose_power(&mut self.dice);
+            host.doubt(group.id, Doubt::Rebooted);
+        }
+        host.drive.state().witnesses.clear();
+    }
+
+    /// Asks the node to lead nothing until it is restarted, which [`heal`](Self::heal) does.
+    pub fn drain(&mut self, node: NodeId) {
+        self.admin(node, Admin::Drain);
+        self.host(node).is_drained = true;
+    }
+
+    /// Tells `to` that its connection to `gone` has closed, whether or not it has.
+    pub fn hint_gone(&mut self, gone: NodeId, to: NodeId) {
+        if gone != to && !self.network.is_cut((gone, to)) {
+            let at = self.now + self.network.latency(&mut self.dice);
+            self.agenda.add(at, Event::PeerGone((gone, to)));
+        }
+    }
+
+    /// Puts other files in the place of a replica's own, and returns those. The node must be down.
+    pub fn swap_files(&mut self, node: NodeId, group: GroupId, files: Directory) -> Directory {
+        trace!(self.now, "{node} gets other files for group {group}");
+        let host = self.host(node);
+        assert!(!host.is_up());
+        host.doubt(group, Doubt::Harmed);
+        std::mem::replace(host.drive.state().directory(group), files)
+    }
+
+    pub fn flip_bit(&mut self, node: NodeId, group: GroupId) {
+        trace!(self.now, "{node} has a bit of group {group} flipped");
+        let host = &mut self.hosts[usize::from(node.0)];
+        host.doubt(group, Doubt::Harmed);
+        host.drive.state().directory(group).rot(&mut self.dice);
+    }
+
+    pub fn pause(&mut self, node: NodeId) {
+        trace!(self.now, "{node} is paused");
+        let host = self.host(node);
+        host.paused = host.is_up();
+    }
+
+    /// The monotonic clock does not count `unnoticed`, as when a virtual machine was suspended.
+    pub fn resume(&mut self, node: NodeId, unnoticed: Duration) {
+        let now = self.now;
+        let host = self.host(node);
+        let Some(process) = host.process.as_mut().filter(|_| host.paused) else { return };
+        trace!(now, "{node} resumes");
+        host.paused = false;
+        let idle = now.saturating_sub(process.busy_until);
+        host.clocks.offset_us -= unnoticed.min(idle).as_micros() as i64;
+        process.owed.values_mut().for_each(|due| *due += idle);
+        process.wake_at = Time::MAX;
+        self.turn(node);
+        self.move_lanes(node);
+    }
+
+    /// From now on, exactly these lanes make no progress.
+    pub fn stall(&mut self, node: NodeId, lanes: &[Lane]) {
+        trace!(self.now, "{node} has stalled lanes {lanes:?}");
+        self.host(node).stalled = lanes.into();
+        self.move_lanes(node);
+    }
+
+    /// Ends every fault but the harm already done to files. Nodes that are down stay down.
+    pub fn heal(&mut self) {
+        trace!(self.now, "everything is healed");
+        self.network.heal();
+        self.restart_within = PROMPT_RESTART;
+        for node in self.topology.nodes() {
+            let host = self.host(node);
+            (host.disk_delay, host.clocks.jump_ms) = (Duration::ZERO, 0);
+            let mut drive = host.drive.state();
+            (drive.fuse, drive.trap, drive.full) = (None, None, false);
+            drop(drive);
+            if host.is_drained {
+                self.crash(node);
+            }
+            self.stall(node, &[]);
+            self.resume(node, Duration::ZERO);
+        }
+    }
+
+    /// The process ends by itself: its fuse has blown, or it has met a fault. A fault that the
+    /// simulator did not cause is a bug, such as a torn write taken for damage.
+    pub(super) fn stop(&mut self, node: NodeId, fault: Option<Fault>) {
+        trace!(self.now, "{node} stops: {fault:?}");
+        let host = self.host(node);
+        let (blown, has_failed) = {
+            let drive = host.drive.state();
+            (drive.blown, drive.has_failed)
+        };
+        let is_harmed = host.doubts.values().any(|doubt| *doubt == Doubt::Harmed);
+        let cuts_power = blown && host.fuse_cuts_power;
+        match fault {
+            _ if blown => {}
+            Some(Fault::Io(_)) if has_failed => {}
+            Some(Fault::Damaged(_)) if is_harmed => self.damage_found += 1,
+            _ => panic!("node {node} stopped for no good reason: {fault:?}"),
+        }
+        if cuts_power {
+            self.cut_power(node);
+        } else {
+            self.crash(node);
+        }
+        let at = self.now + self.dice.span(ms(10), self.restart_within);
+        self.schedule(node, at, Local::Start);
+    }
+
+    fn move_lanes(&mut self, node: NodeId) {
+        let Some(process) = self.process(node) else { return };
+        for (group, lane) in process.lanes.keys().copied().collect::<Vec<_>>() {
+            self.move_lane(node, group, lane);
+        }
+    }
+}

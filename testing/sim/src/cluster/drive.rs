@@ -1,0 +1,210 @@
+//! One host's disk, as its process sees it: [`Disk`] and [`File`], with every way to fail.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ledgerline_model::GroupId;
+use ledgerline_storage::{Access, Disk, File, PAGE_BYTES};
+
+use super::platter::{Directory, Edit, Inode};
+
+#[derive(Clone, Default)]
+pub struct Drive(Arc<Mutex<DriveState>>);
+
+#[derive(Default)]
+pub struct DriveState {
+    pub directories: BTreeMap<GroupId, Directory>,
+    pub witnesses: BTreeMap<GroupId, Vec<u8>>,
+    /// The process dies after this many more changes, even in the middle of a job.
+    pub fuse: Option<u32>,
+    /// The process is dead. Its code may run on to the end of a job, but to no effect.
+    pub blown: bool,
+    /// An operation of this kind fails, once, after so many more have succeeded.
+    pub trap: Option<(Operation, u32)>,
+    /// No file can be made or grow.
+    pub full: bool,
+    /// The process was given an error, so it has a reason to stop.
+    pub has_failed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Read,
+    Write,
+    Sync,
+    /// Making, renaming or removing a file.
+    Edit,
+    Witness,
+}
+
+impl Drive {
+    pub fn state(&self) -> MutexGuard<'_, DriveState> {
+        self.0.lock().expect("a run ends at its first panic")
+    }
+
+    pub fn mount(&self, group: GroupId) -> Arc<dyn Disk> {
+        Arc::new(Mount { drive: self.clone(), group })
+    }
+}
+
+impl DriveState {
+    pub fn directory(&mut self, group: GroupId) -> &mut Directory {
+        self.directories.entry(group).or_default()
+    }
+
+    fn begin(&mut self, operation: Operation) -> io::Result<()> {
+        if let Some(left) = self.fuse.as_mut().filter(|_| operation != Operation::Read) {
+            self.blown |= *left == 0;
+            *left = left.saturating_sub(1);
+        }
+        if self.blown {
+            return Err(io::Error::other("the process is dead"));
+        }
+        match &mut self.trap {
+            Some((kind, 0)) if *kind == operation => {
+                self.trap = None;
+                return self.fail(ErrorKind::Other);
+            }
+            Some((kind, left)) if *kind == operation => *left -= 1,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn make_room(&mut self) -> io::Result<()> {
+        if self.full { self.fail(ErrorKind::StorageFull) } else { Ok(()) }
+    }
+
+    fn fail(&mut self, kind: ErrorKind) -> io::Result<()> {
+        self.has_failed = true;
+        Err(kind.into())
+    }
+}
+
+struct Mount {
+    drive: Drive,
+    group: GroupId,
+}
+
+impl Mount {
+    fn begin(&self, operation: Operation) -> io::Result<MutexGuard<'_, DriveState>> {
+        let mut drive = self.drive.state();
+        drive.begin(operation)?;
+        Ok(drive)
+    }
+
+    fn find(&self, drive: &mut DriveState, name: &str) -> io::Result<Inode> {
+        drive.directory(self.group).files.get(name).cloned().ok_or(ErrorKind::NotFound.into())
+    }
+}
+
+impl Disk for Mount {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.begin(Operation::Read)?.directory(self.group).files.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let mut drive = self.begin(Operation::Edit)?;
+        drive.make_room()?;
+        let inode = Inode::default();
+        let add = Some((name.into(), inode.clone()));
+        drive.directory(self.group).edit(Edit { remove: None, add });
+        Ok(Arc::new(Handle { drive: self.drive.clone(), inode, access }))
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let inode = self.find(&mut *self.begin(Operation::Read)?, name)?;
+        Ok(Arc::new(Handle { drive: self.drive.clone(), inode, access }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut drive = self.begin(Operation::Edit)?;
+        let add = Some((to.into(), self.find(&mut drive, from)?));
+        drive.directory(self.group).edit(Edit { remove: Some(from.into()), add });
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut drive = self.begin(Operation::Edit)?;
+        self.find(&mut drive, name)?;
+        drive.directory(self.group).edit(Edit { remove: Some(name.into()), add: None });
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.begin(Operation::Sync)?.directory(self.group).sync();
+        Ok(())
+    }
+
+    fn witness(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.begin(Operation::Read)?.witnesses.get(&self.group).cloned())
+    }
+
+    fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
+        let mut drive = self.begin(Operation::Witness)?;
+        match witness {
+            Some(witness) => drive.witnesses.insert(self.group, witness.into()),
+            None => drive.witnesses.remove(&self.group),
+        };
+        Ok(())
+    }
+}
+
+struct Handle {
+    drive: Drive,
+    inode: Inode,
+    access: Access,
+}
+
+impl Handle {
+    fn range(&self, offset: u64, len: usize) -> std::ops::Range<usize> {
+        let offset = offset as usize;
+        let is_aligned = (offset | len).is_multiple_of(PAGE_BYTES);
+        assert!(is_aligned || self.access == Access::Bulk, "the log is used in whole pages");
+        offset..offset + len
+    }
+}
+
+impl File for Handle {
+    fn size(&self) -> io::Result<u64> {
+        self.drive.state().begin(Operation::Read)?;
+        Ok(self.inode.content().bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.drive.state().begin(Operation::Read)?;
+        let (range, content) = (self.range(offset, buffer.len()), self.inode.content());
+        buffer.copy_from_slice(content.bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let range = self.range(offset, bytes.len());
+        let (mut drive, mut content) = (self.drive.state(), self.inode.content());
+        let was_alive = !drive.blown;
+        let mut result = drive.begin(Operation::Write);
+        if result.is_ok() && range.end > content.bytes.len() {
+            result = drive.make_room();
+        }
+        // A write that fails or is interrupted may have got some pages in.
+        let partial = bytes.len() / 2 / PAGE_BYTES * PAGE_BYTES;
+        match result {
+            Ok(()) => content.write(range.start, bytes),
+            Err(_) if was_alive && partial > 0 => content.write(range.start, &bytes[..partial]),
+            Err(_) => {}
+        }
+        result
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut drive = self.drive.state();
+        let result = drive.begin(Operation::Sync);
+        match result {
+            Ok(()) => self.inode.content().sync(),
+            Err(_) if drive.blown => {}
+            Err(_) => self.inode.content().fail_sync(),
+        }
+        result
+    }
+}

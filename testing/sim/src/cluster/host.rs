@@ -1,0 +1,130 @@
+//! One machine: its clocks, its drive, and the process that drives its [`Node`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_node::{Done, Message, Node, Output};
+use ledgerline_protocol::{Clock, Moment, Request, RequestId};
+use ledgerline_storage::{Fault, Job, Lane};
+
+use super::drive::Drive;
+use crate::{Time, unix_ms};
+
+#[derive(Default)]
+pub struct Host {
+    pub drive: Drive,
+    pub clocks: Clocks,
+    /// Added to the time that each job takes.
+    pub disk_delay: Duration,
+    /// The replicas whose disks are in question. The simulator knows; the node has to find out.
+    pub doubts: BTreeMap<GroupId, Doubt>,
+    /// Whether the end of the [`fuse`](super::drive::DriveState::fuse) also cuts the power.
+    pub fuse_cuts_power: bool,
+    pub(super) process: Option<Process>,
+    /// Counts starts and stops, so that events meant for an earlier state can be told.
+    pub(super) life: u32,
+    pub(super) paused: bool,
+    pub(super) is_drained: bool,
+    pub(super) was_sound: BTreeSet<GroupId>,
+    /// Jobs in these lanes make no progress.
+    pub(super) stalled: Vec<Lane>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// The disk holds all that was synced, but nobody on the host can know that.
+    Rebooted,
+    /// The disk was rolled back, wiped or corrupted.
+    Harmed,
+}
+
+impl Host {
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn doubt(&mut self, group: GroupId, doubt: Doubt) {
+        let worst = self.doubts.entry(group).or_insert(doubt);
+        *worst = doubt.max(*worst);
+    }
+}
+
+#[derive(Default)]
+pub struct Clocks {
+    /// How far the wall clock is from the truth on a good day...
+    pub skew_ms: i64,
+    /// ...and how much further it has jumped.
+    pub jump_ms: i64,
+    /// What the monotonic clock adds to true time. Each start of the process chooses it anew.
+    pub(super) offset_us: i64,
+}
+
+impl Clocks {
+    pub fn read(&self, now: Time) -> Clock {
+        Clock {
+            now: Moment((now.as_micros() as u64).strict_add_signed(self.offset_us)),
+            unix_ms: unix_ms(now).strict_add_signed(self.skew_ms + self.jump_ms),
+        }
+    }
+
+    pub fn when(&self, moment: Moment) -> Time {
+        Time::from_micros(moment.0.saturating_add_signed(-self.offset_us))
+    }
+}
+
+pub(super) struct Process {
+    node: Node,
+    pub inbox: Vec<Input>,
+    /// When its next turn is on the agenda.
+    pub wake_at: Time,
+    /// A turn takes time, and what arrives meanwhile makes a batch for the next.
+    pub busy_until: Time,
+    pub lanes: BTreeMap<(GroupId, Lane), JobQueue>,
+    /// Requests that it owes a response, and by when.
+    pub owed: BTreeMap<RequestId, Time>,
+}
+
+pub(super) enum Input {
+    Message(NodeId, Message),
+    Request(RequestId, Request, Duration),
+    Done(GroupId, Done),
+    PeerGone(NodeId),
+}
+
+#[derive(Default)]
+pub(super) struct JobQueue {
+    pub jobs: VecDeque<Job<Done>>,
+    /// The result of a job whose effects are already on the disk.
+    pub returning: Option<Done>,
+    /// The lane's next step is on the agenda.
+    pub is_moving: bool,
+}
+
+impl Process {
+    pub fn new(node: Node) -> Self {
+        Self {
+            node,
+            inbox: Vec::new(),
+            wake_at: Time::MAX,
+            busy_until: Time::ZERO,
+            lanes: BTreeMap::new(),
+            owed: BTreeMap::new(),
+        }
+    }
+
+    pub fn turn(&mut self, clock: Clock, output: &mut Output) -> Result<Moment, Fault> {
+        self.node.set_clock(clock);
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Message(from, message) => self.node.handle_message(from, message)?,
+                Input::Request(id, request, timeout) => {
+                    self.node.handle_request(id, request, timeout)?;
+                }
+                Input::Done(group, done) => self.node.handle_done(group, done)?,
+                Input::PeerGone(peer) => self.node.handle_peer_gone(peer),
+            }
+        }
+        self.node.turn(output)
+    }
+}

@@ -1,0 +1,112 @@
+//! An operator's view of each node, and the checks that are made on it all through a run.
+
+use std::time::Duration;
+
+use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing};
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_protocol::{Admin, Request, RequestId, Response};
+
+use super::host::{Doubt, Input};
+use super::{Cluster, Event};
+use crate::{check, ms};
+
+const INSPECT_EVERY: Duration = ms(400);
+/// How long after its timeout a request may be answered: timers are coarse.
+const GRACE: Duration = ms(250);
+
+/// The operator's requests count down from the top, to stay clear of the clients'.
+#[derive(Default)]
+pub(super) struct Inspector {
+    asked: u64,
+    answer: Option<Response>,
+}
+
+impl Inspector {
+    /// Gives the response back unless it is for the operator.
+    pub fn intercept(&mut self, id: RequestId, response: Response) -> Option<Response> {
+        if !id.0 > self.asked {
+            return Some(response);
+        }
+        if !id.0 == self.asked {
+            self.answer = Some(response);
+        }
+        None
+    }
+}
+
+impl Cluster {
+    /// Asks on the host itself, taking no time. A node that is down or paused does not answer.
+    pub fn admin(&mut self, node: NodeId, admin: Admin) -> Option<Response> {
+        self.inspector.asked += 1;
+        let id = RequestId(!self.inspector.asked);
+        let host = self.host(node);
+        let process = host.process.as_mut().filter(|_| !host.paused)?;
+        process.inbox.push(Input::Request(id, Request::Admin(node, admin), ms(1_000)));
+        self.inspector.answer = None;
+        self.turn(node);
+        self.inspector.answer.take()
+    }
+
+    pub fn status(&mut self, node: NodeId) -> Option<NodeStatus> {
+        let Response::Status(status) = self.admin(node, Admin::Status)? else { return None };
+        status.replicas.iter().for_each(|replica| self.review(node, replica));
+        Some(*status)
+    }
+
+    pub fn replica(&mut self, node: NodeId, group: GroupId) -> Option<ReplicaStatus> {
+        self.status(node)?.replicas.into_iter().find(|replica| replica.group == group)
+    }
+
+    /// Whether, and why, the replica's disk is in question now.
+    pub fn doubt(&mut self, node: NodeId, group: GroupId) -> Option<Doubt> {
+        self.host(node).doubts.get(&group)?;
+        self.status(node);
+        self.host(node).doubts.get(&group).copied()
+    }
+
+    /// The replica that serves in the latest term that any running replica has reached.
+    pub fn leader(&mut self, group: GroupId) -> Option<NodeId> {
+        let members = self.topology.group(group).members.into_iter();
+        let replicas = members.filter_map(|node| Some((node, self.replica(node, group)?)));
+        let serving = replicas.filter(|(_, replica)| replica.serving);
+        serving.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
+    }
+
+    pub(super) fn inspect(&mut self) {
+        self.agenda.add(self.now + INSPECT_EVERY, Event::Inspect);
+        for node in self.topology.nodes() {
+            if self.status(node).is_none() {
+                continue;
+            }
+            let now = self.now;
+            let mut owed = self.process(node).into_iter().flat_map(|process| &process.owed);
+            if let Some((id, due)) = owed.find(|(_, due)| **due + GRACE < now) {
+                panic!("node {node} has not answered {id:?}, which timed out at {due:?}");
+            }
+        }
+    }
+
+    fn review(&mut self, node: NodeId, replica: &ReplicaStatus) {
+        if let Err(excess) = check::growth::within_bounds(&self.tuning, replica) {
+            panic!("node {node}, group {}: {excess}", replica.group);
+        }
+        let (host, group) = (self.host(node), replica.group);
+        match replica.standing {
+            Standing::Sound if !host.drive.state().directory(group).is_rotten() => {
+                host.doubts.remove(&group);
+                host.was_sound.insert(group);
+            }
+            Standing::Sound => {}
+            // A new disk looks like a lost one until it is bootstrapped.
+            _ if !host.was_sound.contains(&group) => {}
+            Standing::Suspect { lost: true, .. } => assert!(
+                host.doubts.get(&group) == Some(&Doubt::Harmed),
+                "node {node} thinks that it has lost data of group {group}, and it has not"
+            ),
+            _ => assert!(
+                host.doubts.contains_key(&group),
+                "node {node} doubts its disk for group {group}, though it was merely restarted"
+            ),
+        }
+    }
+}

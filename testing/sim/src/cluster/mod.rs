@@ -1,0 +1,292 @@
+//! The production [`Node`]s, on a simulated network, disks and clocks.
+//!
+//! This module does for all nodes what the server does for one: it feeds them, turns them, and
+//! carries out their output. Time jumps from each event to the next. [`control`] has the levers
+//! that break things, and [`inspect`] looks inside.
+
+mod control;
+pub mod drive;
+mod host;
+mod inspect;
+pub mod network;
+pub mod platter;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_node::{Message, Output};
+use ledgerline_protocol::{Request, RequestId, Response, Tuning, codec};
+use ledgerline_storage::Lane;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::host::{Doubt, Host};
+use self::host::{Input, Process};
+use self::network::{Link, Network};
+use crate::{Agenda, Dice, Pace, Setup, Time, trace, us};
+
+pub struct Cluster {
+    pub topology: Arc<Topology>,
+    pub tuning: Tuning,
+    pub network: Network,
+    /// A node that stops by itself is started again within this time.
+    pub restart_within: Duration,
+    /// How many times a node has stopped because it found damage.
+    pub damage_found: u32,
+    /// Messages that it picks go to [`held`](Self::held) instead of the network.
+    pub hold: Option<Sieve>,
+    pub held: Vec<(Link, Vec<u8>)>,
+    now: Time,
+    pace: Pace,
+    dice: Dice,
+    hosts: Vec<Host>,
+    agenda: Agenda<Event>,
+    replies: VecDeque<Reply>,
+    inspector: inspect::Inspector,
+    output: Output,
+    fingerprint: u64,
+}
+
+pub type Sieve = Box<dyn FnMut(Link, &Message) -> bool>;
+
+/// What a client gets: a response, or `None` for a broken connection.
+pub type Reply = (RequestId, Option<Response>);
+
+enum Event {
+    Message(Link, Vec<u8>),
+    Request(NodeId, RequestId, Box<Request>, Duration),
+    PeerGone(Link),
+    Inspect,
+    /// Only for the host's [`life`](Host::life) of that number.
+    Local(NodeId, u32, Local),
+}
+
+enum Local {
+    Start,
+    Wake,
+    Job(GroupId, Lane),
+}
+
+impl Cluster {
+    /// Starts every node on an empty disk.
+    pub fn new(setup: &Setup, dice: Dice) -> Self {
+        let topology = setup.topology.clone();
+        let mut cluster = Self {
+            tuning: setup.tuning.clone(),
+            network: Network::new(topology.nodes().len(), setup.pace.network),
+            restart_within: control::PROMPT_RESTART,
+            damage_found: 0,
+            hold: None,
+            held: Vec::new(),
+            now: Time::ZERO,
+            pace: setup.pace,
+            dice,
+            hosts: topology.nodes().map(|_| Host::default()).collect(),
+            agenda: Agenda::default(),
+            replies: VecDeque::new(),
+            inspector: inspect::Inspector::default(),
+            output: Output::default(),
+            fingerprint: 0,
+            topology,
+        };
+        for node in cluster.topology.nodes() {
+            let skew_ms = setup.pace.skew.as_millis() as i64;
+            cluster.host(node).clocks.skew_ms = cluster.dice.i64(-skew_ms..=skew_ms);
+            cluster.start(node);
+        }
+        cluster.agenda.add(Time::ZERO, Event::Inspect);
+        cluster
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn host(&mut self, node: NodeId) -> &mut Host {
+        &mut self.hosts[usize::from(node.0)]
+    }
+
+    /// A hash of every message and its time. Two runs of one seed must agree on it.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    /// Sends a client's request, which spends `delay` longer than usual on the way.
+    pub fn submit(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        request: Request,
+        timeout: Duration,
+        delay: Duration,
+    ) {
+        let at = self.now + delay + self.network.latency(&mut self.dice);
+        self.agenda.add(at, Event::Request(node, id, Box::new(request), timeout));
+    }
+
+    /// Puts a message that was held back on its way.
+    pub fn release(&mut self, link: Link, bytes: Vec<u8>) {
+        self.agenda.add(self.now, Event::Message(link, bytes));
+    }
+
+    /// Runs until a client gets a reply, or else until the time given.
+    pub fn run_until(&mut self, until: Time) -> Option<Reply> {
+        while self.replies.is_empty() {
+            let Some((at, event)) = self.agenda.take_due(until) else {
+                self.now = self.now.max(until);
+                break;
+            };
+            self.now = at;
+            self.handle(event);
+        }
+        self.replies.pop_front()
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Message((from, to), bytes) => {
+                let message = codec::decode(&bytes).expect("a message decodes as it was encoded");
+                trace!(self.now, "{from} -> {to} {message:?}");
+                self.deliver(to, Input::Message(from, message));
+            }
+            Event::Request(node, id, request, timeout) => {
+                let due = self.now + timeout;
+                match self.process(node) {
+                    Some(process) => drop(process.owed.insert(id, due)),
+                    None => self.replies.push_back((id, None)),
+                }
+                self.deliver(node, Input::Request(id, *request, timeout));
+            }
+            Event::PeerGone((peer, node)) => self.deliver(node, Input::PeerGone(peer)),
+            Event::Inspect => self.inspect(),
+            Event::Local(node, life, _) if life != self.host(node).life => {}
+            Event::Local(node, _, Local::Start) => self.start(node),
+            Event::Local(node, _, Local::Wake) => {
+                let now = self.now;
+                if let Some(process) = self.process(node).filter(|it| it.wake_at == now) {
+                    process.wake_at = Time::MAX;
+                    self.turn(node);
+                }
+            }
+            Event::Local(node, _, Local::Job(group, lane)) => self.step_lane(node, group, lane),
+        }
+    }
+
+    fn process(&mut self, node: NodeId) -> Option<&mut Process> {
+        self.host(node).process.as_mut()
+    }
+
+    fn schedule(&mut self, node: NodeId, at: Time, local: Local) {
+        let life = self.host(node).life;
+        self.agenda.add(at, Event::Local(node, life, local));
+    }
+
+    fn deliver(&mut self, node: NodeId, input: Input) {
+        let now = self.now;
+        let Some(process) = self.process(node) else { return };
+        process.inbox.push(input);
+        match process.busy_until {
+            free if free <= now => self.turn(node),
+            free => self.wake(node, free),
+        }
+    }
+
+    fn wake(&mut self, node: NodeId, at: Time) {
+        if let Some(process) = self.process(node).filter(|process| at < process.wake_at) {
+            process.wake_at = at;
+            self.schedule(node, at, Local::Wake);
+        }
+    }
+
+    fn turn(&mut self, node: NodeId) {
+        let host = &mut self.hosts[usize::from(node.0)];
+        let Some(process) = host.process.as_mut().filter(|_| !host.paused) else { return };
+        process.busy_until = self.now + us(1) + self.dice.within(self.pace.turn);
+        let mut output = std::mem::take(&mut self.output);
+        let result = process.turn(host.clocks.read(self.now), &mut output);
+        let next = result.map(|next| host.clocks.when(next).max(process.busy_until));
+        match next {
+            Ok(next) if !host.drive.state().blown => {
+                self.wake(node, next);
+                self.carry_out(node, &mut output);
+                self.output = output;
+            }
+            _ => self.stop(node, next.err()),
+        }
+    }
+
+    fn carry_out(&mut self, node: NodeId, output: &mut Output) {
+        for (to, message) in output.messages.drain(..) {
+            assert_ne!(to, node, "a node sends nothing to itself");
+            self.send((node, to), &message);
+        }
+        for (id, response) in output.responses.drain(..) {
+            if let Some(response) = self.inspector.intercept(id, response) {
+                let owed = self.process(node).and_then(|process| process.owed.remove(&id));
+                assert!(owed.is_some(), "node {node} owed no response to {id:?}: {response:?}");
+                self.replies.push_back((id, Some(response)));
+            }
+        }
+        for (group, job) in output.jobs.drain(..) {
+            let lane = job.lane;
+            let process = self.process(node).expect("it has just turned");
+            process.lanes.entry((group, lane)).or_default().jobs.push_back(job);
+            self.move_lane(node, group, lane);
+        }
+    }
+
+    fn send(&mut self, link: Link, message: &Message) {
+        let mut bytes = codec::encode(message);
+        self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
+        if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
+            return self.held.push((link, bytes));
+        }
+        let [first, second] = self.network.arrivals(link, self.now, &mut self.dice);
+        if let Some(at) = second {
+            self.agenda.add(at, Event::Message(link, bytes.clone()));
+        }
+        if let Some(at) = first {
+            self.agenda.add(at, Event::Message(link, std::mem::take(&mut bytes)));
+        }
+    }
+
+    /// Schedules the lane's next step, if it has work and none is scheduled.
+    fn move_lane(&mut self, node: NodeId, group: GroupId, lane: Lane) {
+        let Some(process) = self.process(node) else { return };
+        let queue = process.lanes.entry((group, lane)).or_default();
+        if queue.is_moving || (queue.jobs.is_empty() && queue.returning.is_none()) {
+            return;
+        }
+        queue.is_moving = true;
+        let longest = if lane == Lane::Log { self.pace.log } else { self.pace.background };
+        let takes = self.dice.span(longest / 8, longest) + self.host(node).disk_delay;
+        self.schedule(node, self.now + takes, Local::Job(group, lane));
+    }
+
+    fn step_lane(&mut self, node: NodeId, group: GroupId, lane: Lane) {
+        let host = &mut self.hosts[usize::from(node.0)];
+        let process = host.process.as_mut().expect("the event is of this life");
+        let queue = process.lanes.entry((group, lane)).or_default();
+        queue.is_moving = false;
+        if host.paused || host.stalled.contains(&lane) {
+            return;
+        }
+        let done = match queue.returning.take() {
+            Some(done) => Some(done),
+            None => {
+                trace!(self.now, "{node} runs a job of group {group} in lane {lane:?}");
+                queue.returning = queue.jobs.pop_front().map(|job| job.run());
+                // Sometimes the node hears of a job well after the disk has changed.
+                queue.returning.take_if(|_| self.dice.percent(80))
+            }
+        };
+        if host.drive.state().blown {
+            return self.stop(node, None);
+        }
+        self.move_lane(node, group, lane);
+        if let Some(done) = done {
+            self.deliver(node, Input::Done(group, done));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The fate of each message: when it arrives, how many times, or whether at all.
+
+use std::time::Duration;
+
+use ledgerline_model::NodeId;
+
+use crate::{Dice, Time, ms, us};
+
+/// From one node to another. The way back is a link of its own.
+pub type Link = (NodeId, NodeId);
+
+/// The longest that weather holds a message back.
+const LONGEST_DELAY: Duration = ms(2_500);
+
+/// What befalls messages on every link, in parts per thousand.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost: u32,
+    pub repeated: u32,
+    /// Held back for so long that whole transactions, or elections, overtake them.
+    pub delayed: u32,
+}
+
+impl Weather {
+    pub fn random(dice: &mut Dice) -> Self {
+        let mut rate = |most| if dice.percent(40) { dice.scale(1, most) as u32 } else { 0 };
+        Self { lost: rate(100), repeated: rate(200), delayed: rate(100) }
+    }
+}
+
+pub struct Network {
+    pub weather: Weather,
+    latency: Duration,
+    nodes: usize,
+    links: Vec<LinkState>,
+}
+
+#[derive(Clone, Default)]
+struct LinkState {
+    /// Faults may overlap, so they are counted.
+    cuts: u32,
+    /// Messages queue until then, as in a connection whose packets are being sent again.
+    clogged_until: Time,
+    last_arrival: Time,
+}
+
+impl Network {
+    pub fn new(nodes: usize, latency: Duration) -> Self {
+        let links = vec![LinkState::default(); nodes * nodes];
+        Self { weather: Weather::default(), latency, nodes, links }
+    }
+
+    pub fn cut(&mut self, links: &[Link]) {
+        links.iter().for_each(|&link| self.link(link).cuts += 1);
+    }
+
+    pub fn mend(&mut self, links: &[Link]) {
+        links.iter().for_each(|&link| self.link(link).cuts -= 1);
+    }
+
+    pub fn clog(&mut self, links: &[Link], until: Time) {
+        links.iter().for_each(|&link| self.link(link).clogged_until = until);
+    }
+
+    /// Messages that are already on their way still take their time.
+    pub fn heal(&mut self) {
+        *self = Self::new(self.nodes, self.latency);
+    }
+
+    pub fn is_cut(&mut self, link: Link) -> bool {
+        self.link(link).cuts > 0
+    }
+
+    /// When the copies of a message that is sent now arrive.
+    pub fn arrivals(&mut self, link: Link, now: Time, dice: &mut Dice) -> [Option<Time>; 2] {
+        let weather = self.weather;
+        if self.is_cut(link) || dice.u32(..1000) < weather.lost {
+            return [None, None];
+        }
+        let latency = self.latency(dice);
+        let link = self.link(link);
+        link.last_arrival = link.last_arrival.max(now.max(link.clogged_until) + latency);
+        let in_order = link.last_arrival;
+        let late = |dice: &mut Dice| in_order + dice.span(us(100), LONGEST_DELAY);
+        let first = if dice.u32(..1000) < weather.delayed { late(dice) } else { in_order };
+        [Some(first), (dice.u32(..1000) < weather.repeated).then(|| late(dice))]
+    }
+
+    pub fn latency(&self, dice: &mut Dice) -> Duration {
+        self.latency / 2 + dice.within(self.latency)
+    }
+
+    fn link(&mut self, (from, to): Link) -> &mut LinkState {
+        &mut self.links[usize::from(from.0) * self.nodes + usize::from(to.0)]
+    }
+}
+
+/// Every link from one of `from` to one of `to`.
+pub fn one_way(from: &[NodeId], to: &[NodeId]) -> Vec<Link> {
+    from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b))).filter(|(a, b)| a != b).collect()
+}
+
+pub fn both_ways(these: &[NodeId], those: &[NodeId]) -> Vec<Link> {
+    [one_way(these, those), one_way(those, these)].concat()
+}

@@ -1,0 +1,197 @@
+//! What a simulated disk holds, and what is left of it when the power fails.
+//!
+//! Reads always see the latest write. Beside that, each file and directory remembers enough to go
+//! back to any state that a real disk could be found in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::Dice;
+
+/// The unit that a disk writes whole or not at all.
+const SECTOR_BYTES: usize = 512;
+
+/// A file, which lives for as long as it has a name or is open.
+#[derive(Clone, Default)]
+pub struct Inode(Arc<Mutex<Content>>);
+
+impl Inode {
+    pub fn content(&self) -> MutexGuard<'_, Content> {
+        self.0.lock().expect("a run ends at its first panic")
+    }
+}
+
+/// What the medium holds for sectors that read otherwise. Past its end a sector is zeros.
+type OldSectors = BTreeMap<usize, Box<[u8]>>;
+
+#[derive(Clone, Default)]
+pub struct Content {
+    pub bytes: Vec<u8>,
+    synced_len: usize,
+    unsynced: OldSectors,
+    /// Sectors of a failed sync. Like Linux, we go on serving them from the cache and let later
+    /// syncs succeed, but they never reach the medium unless they are written again.
+    abandoned: OldSectors,
+    /// Offsets of flipped bits.
+    rot: BTreeSet<usize>,
+}
+
+impl Content {
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        let end = offset + bytes.len();
+        for sector in offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
+            let abandoned = self.abandoned.remove(&sector);
+            let old = || abandoned.unwrap_or_else(|| (*sector_of(&mut self.bytes, sector)).into());
+            self.unsynced.entry(sector).or_insert_with(old);
+        }
+        if self.bytes.len() < end {
+            self.bytes.resize(end, 0);
+        }
+        self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
+    pub fn sync(&mut self) {
+        self.rot.retain(|offset| !self.unsynced.contains_key(&(offset / SECTOR_BYTES)));
+        self.unsynced.clear();
+        self.synced_len = self.bytes.len();
+    }
+
+    pub fn fail_sync(&mut self) {
+        self.abandoned.append(&mut self.unsynced);
+    }
+
+    pub fn flip_bit(&mut self, offset: usize, bit: u32) {
+        self.bytes[offset] ^= 1 << bit;
+        self.rot.insert(offset);
+    }
+
+    fn lose_power(&mut self, dice: &mut Dice) {
+        let lost_percent = dice.pick(&[0, 10, 50, 100]);
+        self.unsynced.retain(|_, _| dice.percent(lost_percent));
+        self.fail_sync();
+        for (sector, old) in std::mem::take(&mut self.abandoned) {
+            let sector = sector_of(&mut self.bytes, sector);
+            sector.fill(0);
+            sector[..old.len()].copy_from_slice(&old);
+        }
+        let (shortest, longest) = (self.synced_len, self.bytes.len());
+        let between = (dice.usize(shortest..=longest) / SECTOR_BYTES * SECTOR_BYTES).max(shortest);
+        self.synced_len = dice.pick(&[shortest, between, longest]);
+        self.bytes.truncate(self.synced_len);
+    }
+}
+
+fn sector_of(bytes: &mut [u8], sector: usize) -> &mut [u8] {
+    let start = (sector * SECTOR_BYTES).min(bytes.len());
+    let end = (start + SECTOR_BYTES).min(bytes.len());
+    &mut bytes[start..end]
+}
+
+/// One replica's files.
+#[derive(Default)]
+pub struct Directory {
+    pub files: BTreeMap<String, Inode>,
+    synced: BTreeMap<String, Inode>,
+    unsynced: Vec<Edit>,
+}
+
+/// A creation, a removal or (with both) a renaming. It reaches the medium whole or not at all.
+pub struct Edit {
+    pub remove: Option<String>,
+    pub add: Option<(String, Inode)>,
+}
+
+impl Edit {
+    fn apply(&self, files: &mut BTreeMap<String, Inode>) {
+        if let Some(name) = &self.remove {
+            files.remove(name);
+        }
+        files.extend(self.add.clone());
+    }
+}
+
+impl Directory {
+    pub fn edit(&mut self, edit: Edit) {
+        edit.apply(&mut self.files);
+        self.unsynced.push(edit);
+    }
+
+    pub fn sync(&mut self) {
+        self.unsynced.drain(..).for_each(|edit| edit.apply(&mut self.synced));
+    }
+
+    pub fn lose_power(&mut self, dice: &mut Dice) {
+        let lost_percent = dice.pick(&[0, 50, 100]);
+        self.unsynced.retain(|_| !dice.percent(lost_percent));
+        self.sync();
+        self.files = self.synced.clone();
+        self.files.values().for_each(|file| file.content().lose_power(dice));
+        // Half of a chain of renamings can leave one file under two names.
+        *self = self.copy();
+    }
+
+    /// What a backup taken at this instant would restore.
+    pub fn copy(&self) -> Self {
+        let copy = |(name, file): (&String, &Inode)| {
+            let Content { bytes, rot, .. } = file.content().clone();
+            let content = Content { synced_len: bytes.len(), bytes, rot, ..Content::default() };
+            (name.clone(), Inode(Arc::new(Mutex::new(content))))
+        };
+        let files: BTreeMap<_, _> = self.files.iter().map(copy).collect();
+        Self { synced: files.clone(), files, unsynced: Vec::new() }
+    }
+
+    /// Flips a bit, most likely one that means something: log files are mostly padding.
+    pub fn rot(&self, dice: &mut Dice) {
+        let files: Vec<_> = self.files.values().filter(|f| !f.content().bytes.is_empty()).collect();
+        let Some(file) = dice.choice(files) else { return };
+        let mut content = file.content();
+        let start = dice.usize(..content.bytes.len());
+        let used = content.bytes[..=start].iter().rposition(|&byte| byte != 0).unwrap_or(start);
+        content.flip_bit(used.saturating_sub(dice.usize(..32)), dice.u32(..8));
+    }
+
+    /// Whether a flipped bit could still be read, now or after a power loss.
+    pub fn is_rotten(&self) -> bool {
+        self.files.values().chain(self.synced.values()).any(|file| !file.content().rot.is_empty())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.files.values().map(|file| file.content().bytes.len()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first byte of each sector, over many power losses.
+    fn survivors(content: &Content) -> BTreeSet<Vec<u8>> {
+        let survivor = |seed| {
+            let mut content = content.clone();
+            content.lose_power(&mut Dice::new(seed));
+            content.bytes.into_iter().step_by(SECTOR_BYTES).collect()
+        };
+        (0..200).map(survivor).collect()
+    }
+
+    #[test]
+    fn an_unsynced_write_tears_in_every_way_and_a_synced_one_in_none() {
+        let mut content = Content::default();
+        content.write(0, &[1; 2 * SECTOR_BYTES]);
+        content.sync();
+        assert_eq!(survivors(&content), [vec![1, 1]].into());
+        content.write(0, &[2; 2 * SECTOR_BYTES]);
+        assert_eq!(survivors(&content), [vec![1, 1], vec![1, 2], vec![2, 1], vec![2, 2]].into());
+    }
+
+    #[test]
+    fn only_writing_again_makes_up_for_a_failed_sync() {
+        let mut content = Content::default();
+        content.write(0, &[1; 2 * SECTOR_BYTES]);
+        content.fail_sync();
+        content.write(SECTOR_BYTES, &[1; SECTOR_BYTES]);
+        content.sync();
+        assert_eq!(survivors(&content), [vec![0, 1]].into());
+    }
+}

@@ -1,0 +1,95 @@
+//! What clients sent and got back. The checkers see nothing else.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::{NodeId, ReadRequest, ReadResponse, Transaction, TxnId};
+use ledgerline_protocol::{RequestId, Response};
+
+use crate::Time;
+
+/// A transaction whose outcome may expire before anyone hears it also puts a *receipt*: its id as
+/// the key, in a partition whose name starts like this, with the number of its content as the
+/// value. The last read of the run then shows whether, when and as what it committed.
+pub const RECEIPTS: &str = "receipts-";
+
+#[derive(Clone, Default)]
+pub struct History {
+    /// Everything that was sent under each id: more than one content if the id was reused.
+    pub contents: BTreeMap<TxnId, Vec<Transaction>>,
+    /// In the order sent. A call's index is its [`RequestId`].
+    pub calls: Vec<Call>,
+    stamps: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub ask: Ask,
+    pub node: NodeId,
+    pub sent: Stamp,
+    pub answer: Option<(Stamp, Response)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Ask {
+    Commit { id: TxnId, content: usize },
+    Lookup(TxnId),
+    Resolve(TxnId),
+    Read(ReadRequest),
+}
+
+/// A place in real time. Things that happen in the same microsecond still have an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    pub at: Time,
+    order: u64,
+}
+
+impl Ask {
+    pub fn id(&self) -> Option<TxnId> {
+        match self {
+            Self::Commit { id, .. } | Self::Lookup(id) | Self::Resolve(id) => Some(*id),
+            Self::Read(_) => None,
+        }
+    }
+}
+
+impl Call {
+    /// The request and the response, if this is a read that was answered.
+    pub fn as_read(&self) -> Option<(&ReadRequest, Stamp, &ReadResponse)> {
+        match (&self.ask, &self.answer) {
+            (Ask::Read(request), Some((heard, Response::Read(response)))) => {
+                Some((request, *heard, response))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl History {
+    /// Notes a content for its id, and returns the request that commits it.
+    pub fn add(&mut self, transaction: Transaction) -> Ask {
+        let id = transaction.id;
+        let contents = self.contents.entry(id).or_default();
+        contents.push(transaction);
+        Ask::Commit { id, content: contents.len() - 1 }
+    }
+
+    pub fn sent(&mut self, ask: Ask, node: NodeId, at: Time) -> RequestId {
+        let sent = self.stamp(at);
+        self.calls.push(Call { ask, node, sent, answer: None });
+        RequestId(self.calls.len() as u64 - 1)
+    }
+
+    pub fn answered(&mut self, id: RequestId, response: Response, at: Time) {
+        self.calls[id.0 as usize].answer = Some((self.stamp(at), response));
+    }
+
+    pub fn call(&self, id: RequestId) -> &Call {
+        &self.calls[id.0 as usize]
+    }
+
+    fn stamp(&mut self, at: Time) -> Stamp {
+        self.stamps += 1;
+        Stamp { at, order: self.stamps }
+    }
+}

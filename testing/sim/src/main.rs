@@ -1,0 +1,101 @@
+//! `cargo xtask sim`: runs one seed, or many.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+use std::num::NonZero;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use ledgerline_sim::{TRACING, runner};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Fewer seeds than this cannot be expected to reach every probe.
+const SEEDS_FOR_ALL_PROBES: u64 = 20_000;
+
+/// Runs the whole cluster on a simulated network, disk and clock, and checks every promise.
+#[derive(Parser)]
+#[command(name = "cargo xtask sim")]
+struct Args {
+    /// Run this seed alone. It goes the same way every time.
+    #[arg(long, conflicts_with_all = ["seeds", "first"])]
+    seed: Option<u64>,
+    /// Print every message, job and fault of that seed.
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// How many seeds to run.
+    #[arg(long, value_name = "COUNT", default_value_t = 1_000)]
+    seeds: u64,
+    /// The first of them [default: a fresh one].
+    #[arg(long, value_name = "SEED")]
+    first: Option<u64>,
+    /// How many run at once [default: one on each core].
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Stop after this many have failed.
+    #[arg(long, value_name = "COUNT", default_value_t = 10)]
+    failures: usize,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let Some(seed) = args.seed else { return run_many(&args) };
+    TRACING.set(args.trace);
+    let sim = ledgerline_sim::run(seed)?;
+    let (requests, fingerprint) = (sim.history.calls.len(), sim.cluster.fingerprint());
+    println!(
+        "seed {seed} passed: {requests} requests in {:.1?}, fingerprint {fingerprint:x}",
+        sim.now()
+    );
+    Ok(())
+}
+
+fn run_many(args: &Args) -> Result<()> {
+    let first = args.first.unwrap_or_else(|| RandomState::new().hash_one(()) % 1_000_000_000_000);
+    let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    println!("{} seeds from {first}, on {threads} threads", args.seeds);
+    let started = Instant::now();
+    let report =
+        runner::run_seeds(&Vec::from_iter(first..first + args.seeds), threads, args.failures);
+
+    let mut unreached = BTreeSet::new();
+    find_probes(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates"), &mut unreached)?;
+    unreached.retain(|name| !report.probes.contains_key(&**name));
+    for (name, seeds) in &report.probes {
+        println!("{seeds:>8} seeds: {name}");
+    }
+    for name in &unreached {
+        println!("   NOT REACHED: {name}");
+    }
+    for (seed, failure) in &report.failures {
+        println!("\nseed {seed} FAILED: {failure}");
+    }
+    println!(
+        "\n{} passed and {} failed in {:.0?}: {:.1} simulated hours, {} requests, {} acknowledged commits",
+        report.passed,
+        report.failures.len(),
+        started.elapsed(),
+        report.simulated.as_secs_f64() / 3600.0,
+        report.requests,
+        report.commits,
+    );
+    ensure!(report.failures.is_empty(), "replay one with `cargo xtask sim --seed N --trace`");
+    ensure!(unreached.is_empty() || args.seeds < SEEDS_FOR_ALL_PROBES, "a probe was not reached");
+    Ok(())
+}
+
+/// A probe that never runs cannot announce itself, so their names are taken from the source.
+fn find_probes(path: &Path, names: &mut BTreeSet<String>) -> Result<()> {
+    if path.is_dir() {
+        return path.read_dir()?.try_for_each(|entry| find_probes(&entry?.path(), names));
+    }
+    if path.extension().is_some_and(|extension| extension == "rs") {
+        let source = std::fs::read_to_string(path)?;
+        let uses = source.split("probe!(\"").skip(1);
+        names.extend(uses.filter_map(|rest| Some(rest.split_once('"')?.0.to_owned())));
+    }
+    Ok(())
+}

@@ -1,0 +1,284 @@
+//! Breaks things, within the fault model.
+//!
+//! Anything may happen to any number of hosts at once, with one exception: in each group, only one
+//! disk at a time is rolled back, wiped or corrupted. A disk counts until it has been repaired.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_storage::Lane;
+
+use crate::cluster::drive::Operation;
+use crate::cluster::network::{Link, Weather, both_ways, one_way};
+use crate::cluster::platter::Directory;
+use crate::cluster::{Cluster, Doubt};
+use crate::{Agenda, Dice, Time, ms, trace};
+
+pub struct Nemesis {
+    dice: Dice,
+    kinds: Vec<(Kind, u32)>,
+    /// Faults that keep hitting one group overlap in ways that scattered ones rarely do.
+    favourite: GroupId,
+    agenda: Agenda<Step>,
+    moments: Vec<Time>,
+    backups: BTreeMap<(NodeId, GroupId), Directory>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Crash,
+    PowerLoss,
+    /// Either of those, at an exact point inside some disk job, or during recovery.
+    Fuse,
+    /// A whole group, or the whole cluster, crashes or loses power.
+    Blackout,
+    Pause,
+    Drain,
+    Cut,
+    Split,
+    Clog,
+    FalseAlarm,
+    ClockJump,
+    SlowDisk,
+    StalledDisk,
+    DiskError,
+    FullDisk,
+    RollBack,
+    Wipe,
+    BitFlip,
+}
+
+const KINDS: [Kind; 20] = {
+    use Kind::*;
+    [
+        Crash,
+        PowerLoss,
+        Fuse,
+        Blackout,
+        Pause,
+        Drain,
+        Cut,
+        Cut,
+        Cut,
+        Split,
+        Clog,
+        FalseAlarm,
+        ClockJump,
+        SlowDisk,
+        StalledDisk,
+        DiskError,
+        FullDisk,
+        RollBack,
+        Wipe,
+        BitFlip,
+    ]
+};
+
+enum Step {
+    BackUp,
+    /// A fault that lasts so long.
+    Strike(Duration),
+    Repair(Repair),
+}
+
+type Repair = Box<dyn FnOnce(&mut Cluster)>;
+
+impl Nemesis {
+    pub fn new(cluster: &mut Cluster, end: Time, mut dice: Dice) -> Self {
+        cluster.network.weather = Weather::random(&mut dice);
+        cluster.restart_within = dice.span(ms(20), ms(2_000));
+        let (start, storm) = (cluster.now(), end - cluster.now());
+        let (mut agenda, mut moments) = (Agenda::default(), Vec::new());
+        agenda.add(start, Step::BackUp);
+        agenda.add(start + dice.within(storm), Step::BackUp);
+        for _ in 0..dice.scale(1, 24) {
+            let lasts = dice.span(ms(20), ms(4_000)).max(dice.span(ms(1), ms(4_000)));
+            // A fault often comes just as another begins or ends, or as the storm does.
+            let at = match dice.u32(..10) {
+                0..4 if !moments.is_empty() => dice.pick(&moments) + dice.span(ms(1), ms(1_000)),
+                4 => end - dice.span(ms(1), ms(200)),
+                _ => start + dice.within(storm),
+            };
+            agenda.add(at, Step::Strike(lasts));
+            moments.extend([at, at + lasts].into_iter().filter(|moment| *moment < end));
+        }
+        let favourite = dice.pick(cluster.topology.groups()).id;
+        let kinds = dice.swarm(&KINDS);
+        trace!(start, "until {end:?}: {:?}, {kinds:?}", cluster.network.weather);
+        Self { dice, kinds, favourite, agenda, moments, backups: BTreeMap::new() }
+    }
+
+    /// When faults begin and end.
+    pub fn moments(&self) -> &[Time] {
+        &self.moments
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.agenda.next_due()
+    }
+
+    pub fn act(&mut self, cluster: &mut Cluster) {
+        while let Some((now, step)) = self.agenda.take_due(cluster.now()) {
+            match step {
+                Step::BackUp => self.back_up(cluster),
+                Step::Strike(lasts) => {
+                    let repair = self.strike(cluster, lasts);
+                    self.agenda.add(now + lasts, Step::Repair(repair));
+                }
+                Step::Repair(repair) => repair(cluster),
+            }
+        }
+    }
+
+    fn back_up(&mut self, cluster: &mut Cluster) {
+        if !self.kinds.iter().any(|(kind, _)| matches!(kind, Kind::RollBack)) {
+            return;
+        }
+        for group in cluster.topology.clone().groups() {
+            for node in group.members {
+                let files = cluster.host(node).drive.state().directory(group.id).copy();
+                self.backups.insert((node, group.id), files);
+            }
+        }
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster, lasts: Duration) -> Repair {
+        let (dice, topology) = (&mut self.dice, cluster.topology.clone());
+        let group = if dice.bool() { self.favourite } else { dice.pick(topology.groups()).id };
+        let (members, all) = (topology.group(group).members, Vec::from_iter(topology.nodes()));
+        let leader = cluster.leader(group).filter(|_| dice.percent(60));
+        let node = leader.unwrap_or_else(|| dice.pick(&members));
+        let kind = dice.pick_weighted(&self.kinds);
+        trace!(cluster.now(), "FAULT {kind:?} at node {node} of group {group}, for {lasts:?}");
+
+        let restart: Repair = Box::new(move |cluster| cluster.start(node));
+        match kind {
+            Kind::Crash => cluster.crash(node),
+            Kind::PowerLoss => cluster.cut_power(node),
+            Kind::Fuse => {
+                // The second death, if there is one, strikes while it recovers from the first.
+                if dice.percent(30) {
+                    cluster.crash(node);
+                }
+                cluster.host(node).fuse_cuts_power = dice.bool();
+                cluster.host(node).drive.state().fuse = Some(dice.scale(1, 64) as u32 - 1);
+            }
+            Kind::Blackout => {
+                let nodes = dice.pick(&[&members[..], &all]).to_vec();
+                let down = dice.pick(&[Cluster::crash, Cluster::cut_power, Cluster::cut_power]);
+                nodes.iter().for_each(|&node| down(cluster, node));
+                return Box::new(|cluster| nodes.into_iter().for_each(|node| cluster.start(node)));
+            }
+            Kind::Pause => {
+                cluster.pause(node);
+                let unnoticed = dice.pick(&[Duration::ZERO, lasts]);
+                return Box::new(move |cluster| cluster.resume(node, unnoticed));
+            }
+            Kind::Drain => {
+                cluster.drain(node);
+                return Box::new(move |cluster| {
+                    cluster.crash(node);
+                    cluster.start(node);
+                });
+            }
+            Kind::Cut => return cut(cluster, some_links_of(node, &members, &all, dice)),
+            Kind::Split => {
+                let (these, those): (Vec<_>, Vec<_>) = all.iter().partition(|_| dice.bool());
+                return cut(cluster, dice.pick(&[one_way, both_ways])(&these, &those));
+            }
+            Kind::Clog => {
+                let until = cluster.now() + lasts;
+                cluster.network.clog(&some_links_of(node, &members, &all, dice), until);
+            }
+            Kind::FalseAlarm => all.iter().for_each(|&peer| cluster.hint_gone(node, peer)),
+            Kind::ClockJump => {
+                let jump_ms = dice.scale(100, 400 * 24 * 3_600_000) as i64 * dice.pick(&[1, -1]);
+                cluster.host(node).clocks.jump_ms = jump_ms;
+                if dice.bool() {
+                    return Box::new(move |cluster| cluster.host(node).clocks.jump_ms = 0);
+                }
+            }
+            Kind::SlowDisk => {
+                cluster.host(node).disk_delay = dice.span(ms(20), ms(1_000));
+                return Box::new(move |cluster| cluster.host(node).disk_delay = Duration::ZERO);
+            }
+            Kind::StalledDisk => {
+                let lanes = [Lane::Log, Lane::Checkpoint, Lane::Merge];
+                cluster
+                    .stall(node, dice.pick(&[&lanes[..], &lanes[..1], &lanes[1..], &lanes[2..]]));
+                return Box::new(move |cluster| cluster.stall(node, &[]));
+            }
+            Kind::DiskError => {
+                use Operation::*;
+                let operation = dice.pick(&[Sync, Sync, Sync, Write, Write, Read, Edit, Witness]);
+                let trap = (operation, dice.scale(1, 16) as u32 - 1);
+                cluster.host(node).drive.state().trap = Some(trap);
+            }
+            Kind::FullDisk => {
+                cluster.host(node).drive.state().full = true;
+                return Box::new(move |cluster| cluster.host(node).drive.state().full = false);
+            }
+            Kind::RollBack | Kind::Wipe | Kind::BitFlip => self.harm(cluster, node, group, kind),
+        }
+        match kind {
+            Kind::Fuse => cluster.start(node),
+            Kind::Crash | Kind::PowerLoss | Kind::RollBack | Kind::Wipe | Kind::BitFlip => {
+                return restart;
+            }
+            _ => {}
+        }
+        Box::new(|_| ())
+    }
+
+    /// Harms the node's files for this group, and perhaps for its others.
+    fn harm(&mut self, cluster: &mut Cluster, node: NodeId, target: GroupId, kind: Kind) {
+        match self.dice.u32(..3) {
+            0 => cluster.cut_power(node),
+            1 if matches!(kind, Kind::BitFlip) => {}
+            _ => cluster.crash(node),
+        }
+        let whole_disk = self.dice.bool();
+        for group in cluster.topology.clone().groups_of(node) {
+            let mut others = group.members.into_iter().filter(|&member| member != node);
+            let is_exposed =
+                others.any(|other| cluster.doubt(other, group.id) == Some(Doubt::Harmed));
+            if is_exposed || !(whole_disk || group.id == target) {
+                continue;
+            }
+            match kind {
+                Kind::BitFlip => cluster.flip_bit(node, group.id),
+                Kind::RollBack => {
+                    // What was there becomes the next backup: old disks come back too.
+                    let backup = self.backups.remove(&(node, group.id)).unwrap_or_default();
+                    let files = cluster.swap_files(node, group.id, backup);
+                    self.backups.insert((node, group.id), files.copy());
+                }
+                _ => drop(cluster.swap_files(node, group.id, Directory::default())),
+            }
+        }
+    }
+}
+
+fn cut(cluster: &mut Cluster, links: Vec<Link>) -> Repair {
+    trace!(cluster.now(), "cut {:?}", Vec::from_iter(links.iter().map(|(a, b)| (a.0, b.0))));
+    cluster.network.cut(&links);
+    Box::new(move |cluster| cluster.network.mend(&links))
+}
+
+/// The node's links to everyone, to its own group, to all but that, or to nodes taken at random;
+/// outward, inward or both.
+pub fn some_links_of(node: NodeId, group: &[NodeId], all: &[NodeId], dice: &mut Dice) -> Vec<Link> {
+    let mut peers = all.to_vec();
+    match dice.u32(..5) {
+        0 => {}
+        1 | 2 => peers.retain(|peer| group.contains(peer)),
+        3 => peers.retain(|peer| !group.contains(peer)),
+        _ => peers.retain(|_| dice.bool()),
+    }
+    match dice.u32(..4) {
+        0 => one_way(&[node], &peers),
+        1 => one_way(&peers, &[node]),
+        _ => both_ways(&[node], &peers),
+    }
+}

@@ -1,0 +1,273 @@
+//! What the cluster owes its clients after the faults.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_model::status::{Standing, Work};
+use ledgerline_model::{Condition, Group, NodeId, Op, Outcome, StoreKind, doc, kv};
+use ledgerline_protocol::{Admin, RequestId, Response};
+use ledgerline_storage::Lane;
+
+use crate::clients::{Clients, ops};
+use crate::cluster::network::both_ways;
+use crate::cluster::platter::Directory;
+use crate::cluster::{Cluster, Doubt};
+use crate::history::Ask;
+use crate::nemesis::some_links_of;
+use crate::{Dice, Sim, Time, ms, trace};
+
+const BOUND: Duration = ms(5_000);
+/// For things that are promised, but not by any time.
+pub const PATIENCE: Duration = ms(60_000);
+/// How long a client of these phases waits for an answer before it asks again.
+const RETRY: Duration = ms(400);
+
+/// Heals a majority of each group and leaves the rest broken. Within five seconds every id must
+/// have its outcome, no key may be held, and a new transaction must have committed in every shard.
+///
+/// A replica whose disk is in question does not count towards a majority. A group with two of those
+/// is healed whole.
+pub fn within_five_seconds(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
+    let topology = sim.setup.topology.clone();
+    let minority = choose_minority(&mut sim.cluster, dice);
+    sim.cluster.heal();
+    topology
+        .nodes()
+        .filter(|node| !minority.contains(node))
+        .for_each(|node| sim.cluster.start(node));
+    let mut is_plainly_out = true;
+    for &node in &minority {
+        is_plainly_out &= keep_broken(&mut sim.cluster, node, dice);
+    }
+    let mut demand = Demand::new(sim, &minority);
+    demand.has_served = !is_plainly_out;
+    demand.meet(sim, BOUND)
+}
+
+/// Heals everything. Every id must settle, and every group's replicas become sound and equal.
+pub fn converges(sim: &mut Sim) -> Result<()> {
+    let topology = sim.setup.topology.clone();
+    sim.cluster.heal();
+    topology.nodes().for_each(|node| sim.cluster.start(node));
+    Demand::new(sim, &[]).meet(sim, BOUND)?;
+    for group in topology.groups() {
+        let [a, b, c] = sim.wait(PATIENCE, |sim| {
+            vouch_if_stuck(&mut sim.cluster, group);
+            digests(&mut sim.cluster, group)
+        })?;
+        ensure!(a == b && b == c, "the replicas of {} differ: {a:x}, {b:x}, {c:x}", group.name);
+    }
+    Ok(())
+}
+
+/// Takes away the disks of two replicas of a group. Nobody can know what the third is missing, so
+/// the two must not come back, whatever clients ask. Then the disks are found and put back.
+pub fn waits_with_two_disks_lost(
+    sim: &mut Sim,
+    clients: &mut Clients,
+    dice: &mut Dice,
+) -> Result<()> {
+    let mut group = dice.pick(sim.setup.topology.groups());
+    dice.shuffle(&mut group.members);
+    let mut taken = Vec::new();
+    for &node in &group.members[..2] {
+        dice.pick(&[Cluster::crash, Cluster::cut_power])(&mut sim.cluster, node);
+        let doubt = sim.cluster.doubt(node, group.id);
+        taken.push((node, doubt, sim.cluster.swap_files(node, group.id, Directory::default())));
+    }
+    sim.cluster.heal();
+    sim.setup.topology.nodes().for_each(|node| sim.cluster.start(node));
+    let end = sim.now() + ms(3_000);
+    clients.plan(sim.now(), end, &[]);
+    clients.run_until(sim, end);
+    for (node, doubt, files) in taken {
+        let standing = sim.cluster.replica(node, group.id).map(|replica| replica.standing);
+        let is_waiting = matches!(standing, None | Some(Standing::Suspect { lost: true, .. }));
+        ensure!(is_waiting, "node {node} of {} is {standing:?}", group.name);
+        sim.cluster.cut_power(node);
+        sim.cluster.swap_files(node, group.id, files);
+        sim.cluster.host(node).doubts.insert(group.id, doubt.unwrap_or(Doubt::Rebooted));
+    }
+    Ok(())
+}
+
+/// Leaders are the likeliest to stay broken.
+fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
+    let topology = cluster.topology.clone();
+    let mut minority = Vec::new();
+    for group in topology.groups() {
+        let leader = cluster.leader(group.id).filter(|_| dice.bool());
+        let node = leader.unwrap_or_else(|| dice.pick(&group.members));
+        let can_be_spared = topology.groups_of(node).all(|group| {
+            let mut others = group.members.into_iter().filter(|&other| other != node);
+            others
+                .all(|other| !minority.contains(&other) && cluster.doubt(other, group.id).is_none())
+        });
+        if can_be_spared && !minority.contains(&node) && dice.percent(75) {
+            minority.push(node);
+        }
+    }
+    minority
+}
+
+/// Returns whether the node is plainly out of action. If instead some of its links still work it
+/// may go on leading, and then only outcomes and free keys are promised, not new commits.
+fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) -> bool {
+    let all = Vec::from_iter(cluster.topology.nodes());
+    let way = dice.u32(..20);
+    trace!(cluster.now(), "{node} stays broken, in way {way}");
+    match way {
+        0..8 => cluster.crash(node),
+        8..11 => cluster.pause(node),
+        11..14 => cluster.network.cut(&both_ways(&[node], &all)),
+        14..17 => cluster.stall(node, &[Lane::Log, Lane::Checkpoint, Lane::Merge]),
+        _ => {
+            let group = cluster.topology.groups_of(node).last().expect("every node has a group");
+            let links = some_links_of(node, &group.members, &all, dice);
+            trace!(cluster.now(), "cut {links:?}");
+            cluster.network.cut(&links);
+            return false;
+        }
+    }
+    true
+}
+
+/// Clients that want every outcome, and then to see the cluster serve.
+struct Demand {
+    coordinators: Vec<NodeId>,
+    asked_at: Option<Time>,
+    canaries: Vec<RequestId>,
+    has_served: bool,
+}
+
+impl Demand {
+    fn new(sim: &Sim, minority: &[NodeId]) -> Self {
+        let mut coordinators = sim.setup.topology.coordinators().to_vec();
+        coordinators.retain(|node| !minority.contains(node));
+        Self { coordinators, asked_at: None, canaries: Vec::new(), has_served: false }
+    }
+
+    /// The time starts again if a node finds old damage, which stops it, or needs an operator.
+    fn meet(&mut self, sim: &mut Sim, bound: Duration) -> Result<()> {
+        let topology = sim.setup.topology.clone();
+        for _ in 0..2 * topology.groups().len() {
+            let damage_found = sim.cluster.damage_found;
+            let is_met = sim.wait(bound, |sim| match self.pursue(sim) {
+                Err(_) if sim.cluster.damage_found > damage_found => Ok(false),
+                pursued => pursued.map(|()| true),
+            });
+            let mut groups = topology.groups().iter();
+            match is_met {
+                Ok(true) => return Ok(()),
+                Err(error)
+                    if groups
+                        .by_ref()
+                        .filter(|it| vouch_if_stuck(&mut sim.cluster, it))
+                        .count()
+                        == 0 =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        bail!("nodes keep finding damage, or needing an operator")
+    }
+
+    fn pursue(&mut self, sim: &mut Sim) -> Result<()> {
+        let committed =
+            |&call| matches!(sim.response(call), Some(Response::Decided(Outcome::Committed(_))));
+        self.has_served |= self.canaries.iter().any(committed);
+        if self.asked_at.is_none_or(|asked_at| asked_at + RETRY <= sim.now()) {
+            self.ask(sim);
+        }
+        ensure!(sim.unsettled.is_empty(), "no outcome for {:?}", sim.unsettled);
+        ensure!(self.has_served, "no new transaction has committed");
+        for shard in sim.setup.topology.clone().shards() {
+            let Some(leader) = sim.cluster.leader(shard.id) else {
+                bail!("{} has no leader", shard.name)
+            };
+            match sim.cluster.admin(leader, Admin::Locks { limit: 3 }) {
+                Some(Response::Locks(locks)) if locks.is_empty() => {}
+                held => bail!("node {leader} of {} has {held:?}", shard.name),
+            }
+        }
+        Ok(())
+    }
+
+    /// Like the real client, it goes to another coordinator each time.
+    fn ask(&mut self, sim: &mut Sim) {
+        self.asked_at = Some(sim.now());
+        self.coordinators.rotate_left(1);
+        let node = self.coordinators[0];
+        for id in sim.unsettled.clone() {
+            sim.send(node, Ask::Resolve(id), RETRY);
+            // Their queues may be tiny.
+            sim.run_for(Duration::from_micros(300));
+        }
+        if !self.has_served {
+            let canary = sim.transaction(canary(sim));
+            let id = canary.id().expect("it is a commit");
+            self.canaries.push(sim.send(node, canary, RETRY));
+            // It changes nothing, so nobody needs to know how it ended.
+            sim.unsettled.remove(&id);
+        }
+    }
+}
+
+/// A transaction that every shard must log and vote on, and that leaves no trace.
+fn canary(sim: &Sim) -> Vec<Op> {
+    let mut checks = Vec::new();
+    for store in sim.setup.topology.stores() {
+        for shard in 0..store.shards.len() {
+            let name = ops::partition_in(store, shard);
+            checks.extend(match store.kind {
+                StoreKind::Kv => {
+                    Some(ops::kv(&name, "-", kv::Change::Check, Some(Condition::Absent)))
+                }
+                StoreKind::Documents => {
+                    Some(ops::doc(&name, "-", doc::Change::Check, Some(Condition::Absent)))
+                }
+                StoreKind::Ledger => None,
+            });
+        }
+    }
+    checks
+}
+
+/// With one disk lost and another rebooted, nobody on the hosts can know the truth, and the group
+/// waits. The simulator does know: as the operator, it vouches for the disks that are whole.
+fn vouch_if_stuck(cluster: &mut Cluster, group: &Group) -> bool {
+    let doubts = group.members.map(|node| cluster.doubt(node, group.id));
+    if !doubts.contains(&Some(Doubt::Harmed)) {
+        return false;
+    }
+    let rebooted = group.members.into_iter().zip(doubts).filter(|it| it.1 == Some(Doubt::Rebooted));
+    rebooted.map(|(node, _)| cluster.admin(node, Admin::Vouch(group.id))).count() > 0
+}
+
+/// Fails unless all three replicas are sound, idle and at the same index.
+fn digests(cluster: &mut Cluster, group: &Group) -> Result<[u64; 3]> {
+    let mut indexes = Vec::new();
+    for node in group.members {
+        let Some(replica) = cluster.replica(node, group.id) else { bail!("node {node} is down") };
+        let is_idle = match &replica.work {
+            Work::Catalog { .. } => true,
+            Work::Decision(stats) => stats.in_flight == 0,
+            Work::Shard(stats) => stats.holders + stats.waiters == 0,
+        };
+        ensure!(replica.standing == Standing::Sound && is_idle, "node {node} has {replica:?}");
+        indexes.push(replica.applied_index);
+    }
+    ensure!(indexes == [indexes[0]; 3], "{} has applied {indexes:?}", group.name);
+    let mut digests = [0; 3];
+    for (node, slot) in group.members.into_iter().zip(&mut digests) {
+        match cluster.admin(node, Admin::Digest(group.id)) {
+            Some(Response::Digest { applied_index, digest }) if applied_index == indexes[0] => {
+                *slot = digest;
+            }
+            other => bail!("node {node} gave {other:?}"),
+        }
+    }
+    Ok(digests)
+}

@@ -1,0 +1,91 @@
+//! Runs seeds side by side, and turns a panic into that seed's failure.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::panic;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, Once};
+
+use anyhow::{Result, anyhow, ensure};
+use ledgerline_model::Outcome;
+use ledgerline_protocol::{Response, probe};
+
+use crate::{Sim, Time};
+
+/// One seed in this many is run twice, to show that nothing but the seed decides a run.
+const REPLAYED: u64 = 50;
+
+#[derive(Default)]
+pub struct Report {
+    pub passed: u64,
+    pub failures: BTreeMap<u64, String>,
+    /// In how many seeds each probe was reached.
+    pub probes: BTreeMap<&'static str, u64>,
+    pub simulated: Time,
+    pub requests: u64,
+    pub commits: u64,
+}
+
+/// Stops early once `most_failures` seeds have failed.
+pub fn run_seeds(seeds: &[u64], threads: NonZero<usize>, most_failures: usize) -> Report {
+    let (next, report) = (AtomicUsize::new(0), Mutex::new(Report::default()));
+    let work = || {
+        while let Some(&seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let result = run_caught(seed);
+            let mut report = report.lock().expect("panics are caught");
+            report.add(seed, result);
+            if report.failures.len() >= most_failures {
+                return;
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads.get()).for_each(|_| drop(scope.spawn(work))));
+    report.into_inner().expect("panics are caught")
+}
+
+impl Report {
+    fn add(&mut self, seed: u64, result: Result<Sim>) {
+        probe::take().into_iter().for_each(|name| *self.probes.entry(name).or_default() += 1);
+        let sim = match result {
+            Ok(sim) => sim,
+            Err(error) => return drop(self.failures.insert(seed, format!("{error:#}"))),
+        };
+        let answers = sim.history.calls.iter().filter_map(|call| call.answer.as_ref());
+        let commits = answers.filter(|it| matches!(it.1, Response::Decided(Outcome::Committed(_))));
+        self.passed += 1;
+        self.simulated += sim.now();
+        self.requests += sim.history.calls.len() as u64;
+        self.commits += commits.count() as u64;
+    }
+}
+
+thread_local! {
+    /// `Some` while this thread runs a seed: where a panic leaves its message.
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+fn run_caught(seed: u64) -> Result<Sim> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            let is_ours =
+                PANIC.with_borrow_mut(|slot| slot.as_mut().map(|it| *it = info.to_string()));
+            if is_ours.is_none() {
+                usual(info);
+            }
+        }));
+    });
+    PANIC.set(Some(String::new()));
+    let result = panic::catch_unwind(|| {
+        let sim = crate::run(seed)?;
+        if seed.is_multiple_of(REPLAYED) {
+            let again = crate::run(seed)?.cluster.fingerprint();
+            ensure!(again == sim.cluster.fingerprint(), "a second run went differently");
+        }
+        Ok(sim)
+    });
+    let message = PANIC.take().unwrap_or_default();
+    result.unwrap_or_else(|_| Err(anyhow!(message)))
+}

@@ -1,0 +1,187 @@
+//! A cluster, and the record of all that clients say to it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_model::{
+    AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Transaction, TxnId, doc, kv,
+    ledger, limits,
+};
+use ledgerline_protocol::{Admin, CommitPlan, ReadPlan, Request, RequestId, Response, TxnKey};
+
+use crate::cluster::Cluster;
+use crate::history::Ask;
+use crate::{Dice, History, Setup, Time, check, ms, recovery, trace, unix_ms};
+
+/// How often [`Sim::wait`] looks.
+const POLL: Duration = ms(100);
+
+pub struct Sim {
+    pub setup: Setup,
+    pub cluster: Cluster,
+    pub history: History,
+    /// Ids that were sent to commit, and whose end nobody has heard.
+    pub unsettled: BTreeSet<TxnId>,
+    dice: Dice,
+}
+
+impl Sim {
+    /// Starts a cluster, bootstraps it, and waits until every node is ready.
+    pub fn formed(setup: Setup, mut dice: Dice) -> Result<Self> {
+        let cluster = Cluster::new(&setup, dice.fork());
+        let (history, unsettled) = Default::default();
+        let mut sim = Self { setup, cluster, history, unsettled, dice };
+        let topology = sim.setup.topology.clone();
+        for group in topology.groups() {
+            for node in group.members {
+                sim.cluster.admin(node, Admin::Bootstrap(group.id));
+                let gap = sim.dice.within(ms(5));
+                sim.run_for(gap);
+            }
+        }
+        sim.wait(ms(5_000), |sim| {
+            let mut nodes = topology.nodes();
+            match nodes.find(|&node| !sim.cluster.status(node).is_some_and(|it| it.ready)) {
+                Some(node) => bail!("node {node} is not ready"),
+                None => Ok(()),
+            }
+        })?;
+        Ok(sim)
+    }
+
+    pub fn now(&self) -> Time {
+        self.cluster.now()
+    }
+
+    /// An id dated `ahead_ms` from the true time.
+    pub fn new_id(&mut self, ahead_ms: i64) -> TxnId {
+        TxnId::from_parts(unix_ms(self.now()).strict_add_signed(ahead_ms), self.dice.u128(..))
+    }
+
+    /// The request that commits these operations under a new id.
+    pub fn transaction(&mut self, ops: Vec<Op>) -> Ask {
+        let id = self.new_id(0);
+        self.history.add(Transaction { id, ops, basis: None })
+    }
+
+    pub fn send(&mut self, node: NodeId, ask: Ask, timeout: Duration) -> RequestId {
+        self.send_slowly(node, ask, timeout, Duration::ZERO)
+    }
+
+    pub fn send_slowly(
+        &mut self,
+        node: NodeId,
+        ask: Ask,
+        timeout: Duration,
+        delay: Duration,
+    ) -> RequestId {
+        let (topology, app) = (&self.setup.topology, AppId::default());
+        let request = match &ask {
+            Ask::Commit { id, content } => {
+                self.unsettled.insert(*id);
+                let transaction = &self.history.contents[id][*content];
+                trace!(self.now(), "{transaction:?}");
+                Request::Commit(CommitPlan::new(topology, app, transaction).expect("it is valid"))
+            }
+            Ask::Lookup(id) => Request::Lookup(TxnKey { id: *id, app }),
+            Ask::Resolve(id) => Request::Resolve(TxnKey { id: *id, app }),
+            Ask::Read(read) => Request::Read(ReadPlan::new(topology, read).expect("it is valid")),
+        };
+        let id = self.history.sent(ask, node, self.now());
+        trace!(self.now(), "client -> {node} {id:?} {:?}", self.history.call(id).ask);
+        self.cluster.submit(node, id, request, timeout, delay);
+        id
+    }
+
+    /// Runs until a call ends, with or without an answer, or else until the time given.
+    pub fn run_until(&mut self, until: Time) -> Option<RequestId> {
+        let (call, response) = self.cluster.run_until(until)?;
+        trace!(self.now(), "client <- {call:?} {response:?}");
+        let Some(response) = response else { return Some(call) };
+        if let Some(id) = self.history.call(call).ask.id() {
+            let is_far_ahead = id.unix_ms() > unix_ms(self.now() + limits::ID_AHEAD);
+            match response {
+                Response::Decided(_) | Response::Rejected(Rejection::IdExpired) => {
+                    self.unsettled.remove(&id);
+                }
+                Response::Rejected(_) if is_far_ahead => drop(self.unsettled.remove(&id)),
+                _ => {}
+            }
+        }
+        self.history.answered(call, response, self.now());
+        Some(call)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let until = self.now() + duration;
+        while self.run_until(until).is_some() {}
+    }
+
+    pub fn response(&self, call: RequestId) -> Option<&Response> {
+        self.history.call(call).answer.as_ref().map(|(_, response)| response)
+    }
+
+    /// Sends a request and waits for its response.
+    pub fn call(&mut self, node: NodeId, ask: Ask, timeout: Duration) -> Option<Response> {
+        let (call, until) = (self.send(node, ask, timeout), self.now() + timeout + POLL);
+        while self.run_until(until).is_some_and(|ended| ended != call) {}
+        self.response(call).cloned()
+    }
+
+    /// Runs until `attempt` succeeds, and fails with its last error if that takes too long.
+    pub fn wait<T>(
+        &mut self,
+        patience: Duration,
+        mut attempt: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let deadline = self.now() + patience;
+        loop {
+            let result = attempt(self);
+            if result.is_ok() || self.now() >= deadline {
+                return result.with_context(|| format!("at {:?}, after {patience:?}", self.now()));
+            }
+            self.run_for(POLL.min(deadline - self.now()));
+        }
+    }
+
+    /// Heals everything, settles every id, reads all the data, and checks the whole history.
+    pub fn finish(&mut self) -> Result<()> {
+        recovery::converges(self).context("converging")?;
+        let everything = self.everything();
+        let coordinator = self.setup.topology.coordinators()[0];
+        let read = |sim: &mut Self| match sim.call(coordinator, everything.clone(), ms(1_000)) {
+            Some(Response::Read(_)) => Ok(()),
+            other => bail!("{other:?}"),
+        };
+        self.wait(recovery::PATIENCE, read).context("reading everything")?;
+        check::history(&self.setup, &self.history)
+    }
+
+    /// A read of every partition that any transaction named.
+    fn everything(&self) -> Ask {
+        let ops = self.history.contents.values().flatten().flat_map(|it| &it.ops);
+        let places = ops.flat_map(|op| op.action.partitions().map(|name| (&op.store, name)));
+        let mut reads = Vec::new();
+        for (store, name) in places.collect::<BTreeSet<_>>() {
+            let (name, after, limit) = (name.to_owned(), None, limits::PAGE_ITEMS);
+            let queries = match self.setup.topology.store_named(store).map(|store| store.kind) {
+                Some(StoreKind::Ledger) => vec![
+                    Query::Ledger(ledger::Query::Balance { account: name.clone() }),
+                    Query::Ledger(ledger::Query::Entries { account: name, after, limit }),
+                ],
+                Some(StoreKind::Documents) => {
+                    vec![Query::Doc(doc::Query::Scan {
+                        partition: name,
+                        after,
+                        limit,
+                        filter: None,
+                    })]
+                }
+                _ => vec![Query::Kv(kv::Query::Scan { partition: name, after, limit })],
+            };
+            reads.extend(queries.into_iter().map(|query| Read { store: store.clone(), query }));
+        }
+        Ask::Read(ReadRequest { snapshot: None, reads })
+    }
+}
