@@ -1,6 +1,8 @@
 //! The project's own chores, as `cargo xtask NAME`.
 
-use std::{path::Path, process::Command};
+mod plant;
+
+use std::{ffi::OsString, path::Path, process::Command};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -12,6 +14,11 @@ enum Task {
     Test(Rest),
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
     Sim(Rest),
+    /// Plant known mistakes in a scratch copy, and show that a test catches each
+    Plant {
+        /// Files in testing/planted, without their ending [default: all]
+        names: Vec<String>,
+    },
     /// Check formatting and lints
     Lint,
 }
@@ -28,6 +35,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test(rest) => cargo("test --workspace --no-fail-fast", &rest.arguments),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
+        Task::Plant { names } => plant::run(root(), &names),
         Task::Lint => {
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets -- -D warnings", &[])
@@ -36,9 +44,17 @@ fn main() -> Result<()> {
 }
 
 fn cargo(words: &str, rest: &[String]) -> Result<()> {
-    let mut command = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
-    command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    let mut command = Command::new(cargo_program());
+    command.current_dir(root());
     let status = command.args(words.split(' ')).args(rest).status().context("starting cargo")?;
     ensure!(status.success(), "`cargo {words}` failed");
     Ok(())
+}
+
+fn cargo_program() -> OsString {
+    std::env::var_os("CARGO").unwrap_or("cargo".into())
+}
+
+fn root() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))
 }

@@ -49,7 +49,9 @@ pub fn take<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, 
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use proptest::{collection::vec, prelude::*, sample::Index};
+
+    use super::{super::hello::Hello, *};
 
     #[test]
     fn a_frame_is_taken_only_when_whole_and_undamaged() {
@@ -64,6 +66,30 @@ mod tests {
             let mut damaged = frame.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(!matches!(take(&mut &damaged[..], 100), Ok(Some(_))));
+        }
+    }
+
+    proptest! {
+        /// However a stream is damaged, what is taken from it is what was sent, up to some point.
+        #[test]
+        fn a_damaged_stream_yields_only_frames_that_were_sent(
+            sent in vec(vec(any::<u8>(), 0..300), 1..8),
+            damage in vec((any::<Index>(), 1..=u8::MAX), 1..6),
+            cut: Index,
+        ) {
+            let mut stream = Vec::new();
+            sent.iter().for_each(|value| append(value, &mut stream).unwrap());
+            damage.iter().for_each(|(at, bits)| *at.get_mut(&mut stream) ^= bits);
+            let mut rest = &stream[..cut.index(stream.len() + 1)];
+            let taken = std::iter::from_fn(|| take(&mut rest, PAYLOAD_BYTES).ok()?);
+            for (at, payload) in taken.enumerate() {
+                prop_assert_eq!(payload, codec::encode(&sent[at]));
+            }
+        }
+
+        #[test]
+        fn a_stranger_may_say_anything_in_place_of_hello(version in 0..3u8, rest: Vec<u8>) {
+            let _ = Hello::decode(&[vec![version], rest].concat());
         }
     }
 }

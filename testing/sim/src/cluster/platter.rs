@@ -65,6 +65,13 @@ impl Content {
         self.rot.insert(offset);
     }
 
+    /// Changes a file with nothing unsynced in any way at all. It counts as rotten from then on.
+    pub fn spoil(&mut self, change: impl FnOnce(&mut Vec<u8>)) {
+        change(&mut self.bytes);
+        self.synced_len = self.bytes.len();
+        self.rot.insert(usize::MAX);
+    }
+
     fn lose_power(&mut self, dice: &mut Dice) {
         let lost_percent = dice.pick(&[0, 10, 50, 100]);
         self.unsynced.retain(|_, _| dice.percent(lost_percent));
