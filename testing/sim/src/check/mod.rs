@@ -33,6 +33,7 @@ pub fn history(setup: &Setup, history: &History) -> Result<()> {
     let order = order::check(history, &fates).context("real-time order")?;
     let model = commits::check(&order).context("serializable commits")?;
     reads::check(history, &model).context("exact reads")?;
-    refusals::check(history, &fates, &order, &model).context("true refusals")?;
-    rejections::check(setup, history).context("just rejections")
+    let snapshots = rejections::Snapshots::new(setup, history);
+    refusals::check(history, &fates, &order, &model, &snapshots).context("true refusals")?;
+    rejections::check(setup, history, &snapshots).context("just rejections")
 }

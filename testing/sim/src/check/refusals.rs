@@ -7,9 +7,16 @@ use ledgerline_model::{Outcome, Reason, Transaction};
 use super::model::Model;
 use super::order::Order;
 use super::outcomes::Fates;
+use super::rejections::Snapshots;
 use crate::History;
 
-pub fn check(history: &History, fates: &Fates, order: &Order, model: &Model) -> Result<()> {
+pub fn check(
+    history: &History,
+    fates: &Fates,
+    order: &Order,
+    model: &Model,
+    snapshots: &Snapshots,
+) -> Result<()> {
     for (id, fate) in fates {
         let (Some(Outcome::Aborted { reason, op }), Some(heard)) = (fate.outcome, fate.first_heard)
         else {
@@ -20,7 +27,11 @@ pub fn check(history: &History, fates: &Fates, order: &Order, model: &Model) -> 
             Reason::Busy | Reason::Unavailable | Reason::Cancelled => true,
             Reason::Conflict => transaction.basis.as_ref().is_some_and(|basis| {
                 let last = states().last().expect("there is always a first state");
-                basis.reads.iter().any(|read| model.was_written(&read.query, basis.snapshot, last))
+                snapshots.may_have_expired(basis.snapshot, heard.at)
+                    || basis
+                        .reads
+                        .iter()
+                        .any(|read| model.was_written(&read.query, basis.snapshot, last))
             }),
             _ => op.is_some_and(|op| {
                 states().any(|state| model.failures(transaction, state).contains(&(op, reason)))

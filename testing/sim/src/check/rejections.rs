@@ -10,15 +10,31 @@ use ledgerline_protocol::Response;
 use crate::history::{Ask, History};
 use crate::{Setup, Time, unix_ms};
 
-pub fn check(setup: &Setup, history: &History) -> Result<()> {
-    let retention = setup.topology.file().retention;
-    // When the first read that was given each snapshot began.
-    let mut taken = BTreeMap::<Timestamp, Time>::new();
-    for call in &history.calls {
-        if let Some((_, _, response)) = call.as_read().filter(|it| it.0.snapshot.is_none()) {
-            taken.entry(response.snapshot).or_insert(call.sent.at);
-        }
+/// How old each snapshot is.
+pub struct Snapshots {
+    /// When the read that was given it began.
+    taken: BTreeMap<Timestamp, Time>,
+    kept: Duration,
+}
+
+impl Snapshots {
+    pub fn new(setup: &Setup, history: &History) -> Self {
+        let taken = history.calls.iter().filter_map(|call| {
+            let (request, _, response) = call.as_read()?;
+            request.snapshot.is_none().then_some((response.snapshot, call.sent.at))
+        });
+        let kept = Duration::from_secs(setup.topology.file().retention.versions_s);
+        Self { taken: taken.collect(), kept }
     }
+
+    /// Nothing is promised of one that a client made up.
+    pub fn may_have_expired(&self, snapshot: Timestamp, by: Time) -> bool {
+        self.taken.get(&snapshot).is_none_or(|taken| *taken + self.kept <= by)
+    }
+}
+
+pub fn check(setup: &Setup, history: &History, snapshots: &Snapshots) -> Result<()> {
+    let retention = setup.topology.file().retention;
     for call in &history.calls {
         let Some((heard, Response::Rejected(rejection))) = &call.answer else { continue };
         let id = call.ask.id();
@@ -34,15 +50,14 @@ pub fn check(setup: &Setup, history: &History) -> Result<()> {
             Rejection::IdExpired => id.is_some_and(|id| {
                 id.unix_ms() + retention.outcomes_s * 1000 <= unix_ms(heard.at + setup.pace.skew)
             }),
-            Rejection::SnapshotExpired => {
-                let kept = Duration::from_secs(retention.versions_s);
-                // A read without a snapshot can be so slow that its own expires.
-                let since = snapshot.map_or(Some(&call.sent.at), |snapshot| taken.get(&snapshot));
-                since.is_none_or(|since| *since + kept <= heard.at)
-            }
+            Rejection::SnapshotExpired => match snapshot {
+                Some(snapshot) => snapshots.may_have_expired(snapshot, heard.at),
+                // A read can be so slow that the snapshot taken for it expires.
+                None => call.sent.at + snapshots.kept <= heard.at,
+            },
             // To a coordinator whose clock has jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
-            Rejection::Invalid(_) => snapshot.is_some_and(|it| !taken.contains_key(&it)),
+            Rejection::Invalid(_) => snapshot.is_some_and(|it| !snapshots.taken.contains_key(&it)),
         };
         ensure!(has_cause, "rejected without cause: {call:?}");
     }

@@ -43,9 +43,9 @@ impl Cluster {
         host.life += 1;
         (host.paused, host.is_drained) = (false, false);
         let mut process = host.process.take();
-        let queues = process.iter_mut().flat_map(|process| process.lanes.values_mut());
-        for queue in queues.filter(|queue| queue.returning.is_none()) {
-            let Some(job) = queue.jobs.pop_front() else { continue };
+        for ((_, lane), queue) in process.iter_mut().flat_map(|process| &mut process.lanes) {
+            let is_running = queue.returning.is_none() && !host.stalled.contains(lane);
+            let Some(job) = queue.jobs.pop_front().filter(|_| is_running) else { continue };
             let mut drive = host.drive.state();
             (drive.fuse, drive.blown) = (Some(self.dice.scale(1, 12) as u32 - 1), false);
             drop(drive);
