@@ -138,7 +138,10 @@ impl Sim {
         let deadline = self.now() + patience;
         loop {
             let result = attempt(self);
-            if result.is_ok() || self.now() >= deadline {
+            if result.is_ok() {
+                return result;
+            } else if self.now() >= deadline {
+                self.cluster.trace_replicas();
                 return result.with_context(|| format!("at {:?}, after {patience:?}", self.now()));
             }
             self.run_for(POLL.min(deadline - self.now()));

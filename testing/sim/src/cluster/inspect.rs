@@ -8,7 +8,7 @@ use ledgerline_protocol::{Admin, Request, RequestId, Response};
 
 use super::host::{Doubt, Input};
 use super::{Cluster, Event};
-use crate::{check, ms};
+use crate::{TRACING, check, ms, trace};
 
 const INSPECT_EVERY: Duration = ms(400);
 /// How long after its timeout a request may be answered: timers are coarse.
@@ -70,6 +70,21 @@ impl Cluster {
         let replicas = members.filter_map(|node| Some((node, self.replica(node, group)?)));
         let serving = replicas.filter(|(_, replica)| replica.serving);
         serving.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
+    }
+
+    /// Adds a line for each replica to the trace.
+    pub fn trace_replicas(&mut self) {
+        for group in self.topology.clone().groups().iter().filter(|_| TRACING.get()) {
+            for node in group.members {
+                let doubt = self.doubt(node, group.id);
+                let state = self.replica(node, group.id).map(|it| {
+                    let ReplicaStatus { standing, term, leader, serving, .. } = it;
+                    let log = format!("applied {} of {}", it.applied_index, it.last_index);
+                    format!("{standing:?}, term {term}, leader {leader:?}, serving {serving}, {log}")
+                });
+                trace!(self.now, "STATE {} on {node}: {state:?}, doubt {doubt:?}", group.name);
+            }
+        }
     }
 
     pub(super) fn inspect(&mut self) {
