@@ -208,12 +208,14 @@ impl Node {
         };
         match (message, &mut self.role) {
             (Shard(message), Role::Store(shard)) => {
+                let is_peer = sender_shard == Some(shard.replica.group());
                 let authorised = match &message {
                     ToShard::Stage(stage) => sender_is_in(stage.attempt.group),
-                    ToShard::Finish(finish) => sender_is_in(finish.attempt.group),
-                    ToShard::Read { .. } | ToShard::Survey { .. } => true,
+                    ToShard::Finish(finish) => sender_is_in(finish.attempt.group) || is_peer,
+                    ToShard::Inquire(_) => is_peer,
+                    ToShard::Read { .. } | ToShard::Survey { .. } => sender_shard.is_none(),
                 };
-                if authorised && sender_shard.is_none() {
+                if authorised {
                     shard.handle(from, message, &mut self.outbox)?;
                 }
             }

@@ -27,7 +27,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ledgerline_model::status::{LockHolder, ReplicaStatus, ShardStats, Work};
 use ledgerline_model::{Answer, GroupId, NodeId, Query, Reason, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Every, Message, Moment, Outbox, Step, ToShard, Tuning, codec};
+use ledgerline_protocol::{Every, Finish, Message, Moment, Outbox, Step, ToShard, Tuning, codec};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
@@ -120,14 +120,22 @@ impl Shard {
         self.replica.set_time(now);
     }
 
-    /// A follower stays silent: the coordinator will hear from whoever leads.
+    /// A follower only passes things on: the coordinator will hear from whoever leads.
     pub fn handle(
         &mut self,
         from: NodeId,
         message: ToShard,
         out: &mut Outbox,
     ) -> Result<(), Fault> {
-        self.as_leader(out, |leader, cx| leader.handle(from, message, cx))
+        let leader = self.replica.leader().filter(|&leader| leader != self.setup.me);
+        match (message, leader) {
+            (ToShard::Inquire(inquiry), _) => leader::ask(inquiry, &self.setup, out),
+            (ToShard::Finish(finish), Some(leader)) if self.setup.topology.is_coordinator(from) => {
+                out.push((leader, ToShard::Finish(Finish { timed: false, ..finish }).into()));
+            }
+            (message, _) => self.as_leader(out, |leader, cx| leader.handle(from, message, cx))?,
+        }
+        Ok(())
     }
 
     /// A decision group has a new leader, so its older attempts will hear nothing more unasked.

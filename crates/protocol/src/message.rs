@@ -48,6 +48,9 @@ pub enum ToShard {
         check_stale: bool,
         queries: Bytes,
     },
+    /// From the shard's leader to its followers, in case it is the one that cannot reach the
+    /// coordinators. They ask in their own name, and pass each [`Finish`] on.
+    Inquire(Inquiry),
     /// Answered with [`ToCoordinator::Surveyed`].
     Survey {
         group: GroupId,

@@ -109,6 +109,8 @@ impl Replica {
         (self.checkpoints.taking, self.checkpoints.retention) = (None, None);
         *self.raft.mut_store() = Entries::after(manifest.position);
         self.applied = manifest.position;
+        // Raft would learn this only with the next entry, and look for the old ones if it stood first.
+        self.raft.raft.raft_log.applied = manifest.position.index;
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         self.log.append(&Record::Reset);

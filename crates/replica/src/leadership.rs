@@ -20,6 +20,8 @@ const HASTE_TICKS: u32 = 30;
 const RETURN_TICKS: u32 = 80;
 /// A replica that handed over because of its disk does not ask to lead for this long.
 const SLOW_DISK_TICKS: u32 = 1_200;
+/// A disk has stalled once it has held up the log for this long.
+const STALL_TICKS: u32 = 20;
 
 #[derive(Default)]
 pub struct Leadership {
@@ -30,6 +32,9 @@ pub struct Leadership {
     /// Rises while the followers' disks are ahead of this one, and falls otherwise.
     disk_lag: u32,
     slow_disk_ticks: u32,
+    /// For how long one write, or a checkpoint that leaves no room in the table, has been under way.
+    stalled_ticks: u32,
+    synced_frame: u64,
     draining: bool,
     /// The latest round that the owner waits for, that was sent, and that a follower confirmed.
     wanted: Round,
@@ -107,6 +112,7 @@ impl Replica {
         self.standing.is_sound()
             && !self.leadership.draining
             && self.leadership.slow_disk_ticks == 0
+            && self.leadership.stalled_ticks < STALL_TICKS
     }
 
     pub(crate) fn poll_leadership(&mut self) -> Option<Event> {
@@ -134,7 +140,13 @@ impl Replica {
             let heard = link.silent_ticks as usize <= 3 * HEARTBEAT_TICKS;
             link.fit_for_ticks = link.fit_for_ticks.filter(|_| heard).map(|n| n.saturating_add(1));
         }
+        let synced_frame = self.log.synced_frame();
+        let is_stuck = self.log.is_writing() && synced_frame == self.leadership.synced_frame;
+        let is_stalled = is_stuck || self.is_table_overfull();
         let leadership = &mut self.leadership;
+        leadership.synced_frame = synced_frame;
+        leadership.stalled_ticks =
+            if is_stalled { leadership.stalled_ticks.saturating_add(1) } else { 0 };
         leadership.haste_ticks = leadership.haste_ticks.saturating_sub(1);
         leadership.slow_disk_ticks = leadership.slow_disk_ticks.saturating_sub(1);
         if self.is_raft_leader() {

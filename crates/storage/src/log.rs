@@ -82,8 +82,6 @@ impl Log {
         let mut found = Vec::new();
         for name in &names {
             let file = disk.open(&format!("log-{name}"), Access::Log)?;
-            // A crash may have left a frame that can be read but is not yet safe.
-            file.sync()?;
             let mut bytes = vec![0; file.size()? as usize / PAGE_BYTES * PAGE_BYTES];
             file.read_at(0, &mut bytes)?;
             let mut segment = Segment { file, bytes: bytes.len() as u64, last_frame: 0 };
@@ -97,6 +95,9 @@ impl Log {
         found.sort_by_key(|(id, ..)| id.number);
         let last_gap = found.windows(2).rposition(|pair| pair[0].0.number + 1 != pair[1].0.number);
         found.drain(..last_gap.map_or(0, |gap| gap + 1));
+        if let Some((_, records, segment, end)) = found.last() {
+            segments[*segment].secure(records.len(), *end)?;
+        }
 
         let provenance = match disk.witness()?.map(|bytes| codec::decode::<FrameId>(&bytes)) {
             None => Provenance::Unknown,
@@ -239,6 +240,16 @@ impl Segment {
         file.sync()?;
         disk.sync()?;
         Ok(Self { file, bytes, last_frame: 0 })
+    }
+
+    /// The newest frame can be read, but the last life may not have synced it. Syncing is not
+    /// enough: after a failed sync the system still shows the pages, and no longer means to save them.
+    fn secure(&self, records_bytes: usize, end: u64) -> io::Result<()> {
+        let mut frame = vec![0; (HEADER_BYTES + records_bytes).next_multiple_of(PAGE_BYTES)];
+        let offset = end - frame.len() as u64;
+        self.file.read_at(offset, &mut frame)?;
+        self.file.write_at(offset, &frame)?;
+        self.file.sync()
     }
 }
 

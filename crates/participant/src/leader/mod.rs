@@ -17,6 +17,7 @@ use ledgerline_protocol::{
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 
+pub use self::inquiry::ask;
 use crate::locks::{Locks, Ticket};
 use crate::view::Ahead;
 use crate::{Setup, effect::Intent, state::State};
@@ -116,6 +117,7 @@ impl Leader {
                 self.handle_read(from, read, snapshot, check_stale, &queries, cx);
             }
             ToShard::Survey { group, survey } => self.handle_survey(from, group, survey, cx),
+            ToShard::Inquire(_) => {}
         }
         Ok(())
     }

@@ -80,7 +80,9 @@ impl Cluster {
                 let state = self.replica(node, group.id).map(|it| {
                     let ReplicaStatus { standing, term, leader, serving, .. } = it;
                     let log = format!("applied {} of {}", it.applied_index, it.last_index);
-                    format!("{standing:?}, term {term}, leader {leader:?}, serving {serving}, {log}")
+                    format!(
+                        "{standing:?}, term {term}, leader {leader:?}, serving {serving}, {log}"
+                    )
                 });
                 trace!(self.now, "STATE {} on {node}: {state:?}, doubt {doubt:?}", group.name);
             }
