@@ -7,21 +7,21 @@ use anyhow::{Result, ensure};
 use ledgerline_model::{Rejection, Timestamp};
 use ledgerline_protocol::Response;
 
-use crate::history::{Ask, History};
+use crate::history::{Ask, History, Stamp};
 use crate::{Setup, Time, unix_ms};
 
 /// How old each snapshot is.
 pub struct Snapshots {
-    /// When the read that was given it began.
-    taken: BTreeMap<Timestamp, Time>,
+    /// When the read that was given it began, and when it ended.
+    taken: BTreeMap<Timestamp, (Time, Stamp)>,
     kept: Duration,
 }
 
 impl Snapshots {
     pub fn new(setup: &Setup, history: &History) -> Self {
         let taken = history.calls.iter().filter_map(|call| {
-            let (request, _, response) = call.as_read()?;
-            request.snapshot.is_none().then_some((response.snapshot, call.sent.at))
+            let (request, heard, response) = call.as_read()?;
+            request.snapshot.is_none().then_some((response.snapshot, (call.sent.at, heard)))
         });
         let kept = Duration::from_secs(setup.topology.file().retention.versions_s);
         Self { taken: taken.collect(), kept }
@@ -29,7 +29,12 @@ impl Snapshots {
 
     /// Nothing is promised of one that a client made up.
     pub fn may_have_expired(&self, snapshot: Timestamp, by: Time) -> bool {
-        self.taken.get(&snapshot).is_none_or(|taken| *taken + self.kept <= by)
+        self.taken.get(&snapshot).is_none_or(|(taken, _)| *taken + self.kept <= by)
+    }
+
+    /// One that a client made up may well be issued later.
+    fn was_issued(&self, snapshot: Timestamp, by: Stamp) -> bool {
+        self.taken.get(&snapshot).is_some_and(|(_, heard)| *heard < by)
     }
 }
 
@@ -57,7 +62,7 @@ pub fn check(setup: &Setup, history: &History, snapshots: &Snapshots) -> Result<
             },
             // To a coordinator whose clock has jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
-            Rejection::Invalid(_) => snapshot.is_some_and(|it| !snapshots.taken.contains_key(&it)),
+            Rejection::Invalid(_) => snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent)),
         };
         ensure!(has_cause, "rejected without cause: {call:?}");
     }
