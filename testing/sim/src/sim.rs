@@ -151,7 +151,7 @@ impl Sim {
     /// Heals everything, settles every id, reads all the data, and checks the whole history.
     pub fn finish(&mut self) -> Result<()> {
         recovery::converges(self).context("converging")?;
-        let everything = self.everything();
+        let everything = Ask::Read(ReadRequest { snapshot: None, reads: self.everything() });
         let coordinator = self.setup.topology.coordinators()[0];
         let read = |sim: &mut Self| match sim.call(coordinator, everything.clone(), ms(1_000)) {
             Some(Response::Read(_)) => Ok(()),
@@ -162,7 +162,7 @@ impl Sim {
     }
 
     /// A read of every partition that any transaction named.
-    fn everything(&self) -> Ask {
+    fn everything(&self) -> Vec<Read> {
         let ops = self.history.contents.values().flatten().flat_map(|it| &it.ops);
         let places = ops.flat_map(|op| op.action.partitions().map(|name| (&op.store, name)));
         let mut reads = Vec::new();
@@ -185,6 +185,6 @@ impl Sim {
             };
             reads.extend(queries.into_iter().map(|query| Read { store: store.clone(), query }));
         }
-        Ask::Read(ReadRequest { snapshot: None, reads })
+        reads
     }
 }

@@ -62,7 +62,9 @@ pub fn check(setup: &Setup, history: &History, snapshots: &Snapshots) -> Result<
             },
             // To a coordinator whose clock has jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
-            Rejection::Invalid(_) => snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent)),
+            Rejection::Invalid(_) => {
+                snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent))
+            }
         };
         ensure!(has_cause, "rejected without cause: {call:?}");
     }

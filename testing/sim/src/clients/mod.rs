@@ -231,7 +231,7 @@ fn recent<T: Copy>(all: &[T], dice: &mut Dice) -> Option<T> {
 }
 
 /// For the id's next content. See [`RECEIPTS`].
-fn receipt(sim: &Sim, id: TxnId) -> Op {
+pub fn receipt(sim: &Sim, id: TxnId) -> Op {
     let content = sim.history.contents.get(&id).map_or(0, Vec::len);
     let partition = format!("{RECEIPTS}{}", id.to_bytes()[15] % 4);
     ops::put(&partition, &id.to_string(), &content.to_string())

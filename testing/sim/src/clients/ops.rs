@@ -56,7 +56,7 @@ pub fn get(partition: &str, key: &str) -> Read {
 }
 
 /// The name of some partition of the store's shard of that number.
-pub fn partition_in(store: &Store, shard: usize) -> String {
-    let mut names = (0..).map(|number| format!("p{number}"));
+pub fn partition_in(store: &Store, shard: usize, prefix: &str) -> String {
+    let mut names = (0..).map(|number| format!("{prefix}-{number}"));
     names.find(|name| store.shard_of(name) == store.shards[shard]).expect("names never run out")
 }

@@ -1,26 +1,25 @@
 //! What the cluster owes its clients after the faults.
 
+mod demand;
+
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::status::{Standing, Work};
-use ledgerline_model::{Condition, Group, NodeId, Op, Outcome, StoreKind, doc, kv};
-use ledgerline_protocol::{Admin, RequestId, Response};
+use ledgerline_model::{Group, NodeId};
+use ledgerline_protocol::{Admin, Response};
 use ledgerline_storage::Lane;
 
-use crate::clients::{Clients, ops};
+use self::demand::Demand;
+use crate::clients::Clients;
 use crate::cluster::network::both_ways;
 use crate::cluster::platter::Directory;
 use crate::cluster::{Cluster, Doubt};
-use crate::history::Ask;
 use crate::nemesis::some_links_of;
-use crate::{Dice, Sim, Time, ms, trace};
+use crate::{Dice, Sim, ms, trace};
 
-const BOUND: Duration = ms(5_000);
 /// For things that are promised, but not by any time.
 pub const PATIENCE: Duration = ms(60_000);
-/// How long a client of these phases waits for an answer before it asks again.
-const RETRY: Duration = ms(400);
 
 /// Heals a majority of each group and leaves the rest broken. Within five seconds every id must
 /// have its outcome, no key may be held, and a new transaction must have committed in every shard.
@@ -39,9 +38,7 @@ pub fn within_five_seconds(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
     for &node in &minority {
         is_plainly_out &= keep_broken(&mut sim.cluster, node, dice);
     }
-    let mut demand = Demand::new(sim, &minority);
-    demand.has_served = !is_plainly_out;
-    demand.meet(sim, BOUND)
+    demand_progress(sim, &minority, is_plainly_out)
 }
 
 /// Heals everything. Every id must settle, and every group's replicas become sound and equal.
@@ -49,7 +46,7 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     let topology = sim.setup.topology.clone();
     sim.cluster.heal();
     topology.nodes().for_each(|node| sim.cluster.start(node));
-    Demand::new(sim, &[]).meet(sim, BOUND)?;
+    demand_progress(sim, &[], true)?;
     for group in topology.groups() {
         let [a, b, c] = sim.wait(PATIENCE, |sim| {
             vouch_if_stuck(&mut sim.cluster, group);
@@ -132,107 +129,19 @@ fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) -> bool {
     true
 }
 
-/// Clients that want every outcome, and then to see the cluster serve.
-struct Demand {
-    coordinators: Vec<NodeId>,
-    asked_at: Option<Time>,
-    canaries: Vec<RequestId>,
-    has_served: bool,
-}
-
-impl Demand {
-    fn new(sim: &Sim, minority: &[NodeId]) -> Self {
-        let mut coordinators = sim.setup.topology.coordinators().to_vec();
-        coordinators.retain(|node| !minority.contains(node));
-        Self { coordinators, asked_at: None, canaries: Vec::new(), has_served: false }
-    }
-
-    /// The time starts again if a node finds old damage, which stops it, or needs an operator.
-    fn meet(&mut self, sim: &mut Sim, bound: Duration) -> Result<()> {
-        let topology = sim.setup.topology.clone();
-        for _ in 0..2 * topology.groups().len() {
-            let damage_found = sim.cluster.damage_found;
-            let is_met = sim.wait(bound, |sim| match self.pursue(sim) {
-                Err(_) if sim.cluster.damage_found > damage_found => Ok(false),
-                pursued => pursued.map(|()| true),
-            });
-            let mut groups = topology.groups().iter();
-            match is_met {
-                Ok(true) => return Ok(()),
-                Err(error)
-                    if groups
-                        .by_ref()
-                        .filter(|it| vouch_if_stuck(&mut sim.cluster, it))
-                        .count()
-                        == 0 =>
-                {
-                    return Err(error);
-                }
-                _ => {}
-            }
-        }
-        bail!("nodes keep finding damage, or needing an operator")
-    }
-
-    fn pursue(&mut self, sim: &mut Sim) -> Result<()> {
-        let committed =
-            |&call| matches!(sim.response(call), Some(Response::Decided(Outcome::Committed(_))));
-        self.has_served |= self.canaries.iter().any(committed);
-        if self.asked_at.is_none_or(|asked_at| asked_at + RETRY <= sim.now()) {
-            self.ask(sim);
-        }
-        ensure!(sim.unsettled.is_empty(), "no outcome for {:?}", sim.unsettled);
-        ensure!(self.has_served, "no new transaction has committed");
-        for shard in sim.setup.topology.clone().shards() {
-            let Some(leader) = sim.cluster.leader(shard.id) else {
-                bail!("{} has no leader", shard.name)
-            };
-            match sim.cluster.admin(leader, Admin::Locks { limit: 3 }) {
-                Some(Response::Locks(locks)) if locks.is_empty() => {}
-                held => bail!("node {leader} of {} has {held:?}", shard.name),
-            }
-        }
-        Ok(())
-    }
-
-    /// Like the real client, it goes to another coordinator each time.
-    fn ask(&mut self, sim: &mut Sim) {
-        self.asked_at = Some(sim.now());
-        self.coordinators.rotate_left(1);
-        let node = self.coordinators[0];
-        for id in sim.unsettled.clone() {
-            sim.send(node, Ask::Resolve(id), RETRY);
-            // Their queues may be tiny.
-            sim.run_for(Duration::from_micros(300));
-        }
-        if !self.has_served {
-            let canary = sim.transaction(canary(sim));
-            let id = canary.id().expect("it is a commit");
-            self.canaries.push(sim.send(node, canary, RETRY));
-            // It changes nothing, so nobody needs to know how it ended.
-            sim.unsettled.remove(&id);
+/// The five seconds start again if a node finds old damage, which stops it, or needs an operator.
+fn demand_progress(sim: &mut Sim, minority: &[NodeId], must_serve: bool) -> Result<()> {
+    let topology = sim.setup.topology.clone();
+    for _ in 0..2 * topology.groups().len() {
+        let damage_found = sim.cluster.damage_found;
+        let Err(error) = Demand::new(sim, minority, must_serve).meet(sim) else { return Ok(()) };
+        sim.cluster.trace_replicas();
+        let stuck = topology.groups().iter().filter(|it| vouch_if_stuck(&mut sim.cluster, it));
+        if stuck.count() == 0 && sim.cluster.damage_found == damage_found {
+            return Err(error);
         }
     }
-}
-
-/// A transaction that every shard must log and vote on, and that leaves no trace.
-fn canary(sim: &Sim) -> Vec<Op> {
-    let mut checks = Vec::new();
-    for store in sim.setup.topology.stores() {
-        for shard in 0..store.shards.len() {
-            let name = ops::partition_in(store, shard);
-            checks.extend(match store.kind {
-                StoreKind::Kv => {
-                    Some(ops::kv(&name, "-", kv::Change::Check, Some(Condition::Absent)))
-                }
-                StoreKind::Documents => {
-                    Some(ops::doc(&name, "-", doc::Change::Check, Some(Condition::Absent)))
-                }
-                StoreKind::Ledger => None,
-            });
-        }
-    }
-    checks
+    bail!("nodes keep finding damage, or needing an operator")
 }
 
 /// With one disk lost and another rebooted, nobody on the hosts can know the truth, and the group
