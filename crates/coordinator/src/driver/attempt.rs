@@ -104,10 +104,7 @@ impl Attempt {
                     *progress = Progress::Sent(leader.term);
                     leader.term
                 }
-                Progress::Sent(term) | Progress::Claimed(term) if again => {
-                    cx.shared.directory.doubt(branch.shard);
-                    term
-                }
+                Progress::Sent(term) | Progress::Claimed(term) if again => term,
                 _ => continue,
             };
             let stage = Stage {
@@ -210,6 +207,11 @@ impl Driver {
         });
         for sequence in overdue.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
             let attempt = self.attempts.get_mut(&sequence).expect("it was just here");
+            for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
+                if matches!(progress, Progress::Sent(_) | Progress::Claimed(_)) {
+                    cx.shared.directory.doubt(branch.shard);
+                }
+            }
             if attempt.deadline <= cx.now {
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else if cx.now - attempt.began >= RESTART_AFTER {
