@@ -31,6 +31,8 @@ struct Call {
     began: Moment,
     deadline: Moment,
     resend_at: Moment,
+    /// How many times it has been passed on to a leader.
+    forwards: u32,
     work: Work,
 }
 
@@ -95,7 +97,7 @@ impl Gateway {
         };
         let now = shared.clock.now;
         let deadline = now + timeout.min(limits::TIMEOUT);
-        let mut call = Call { client, began: now, deadline, resend_at: now, work };
+        let mut call = Call { client, began: now, deadline, resend_at: now, forwards: 0, work };
         self.next_number += 1;
         call.send(self.next_number, shared);
         self.calls.insert(self.next_number, call);
@@ -108,10 +110,23 @@ impl Gateway {
         response: Response,
         shared: &Shared,
     ) {
-        let Some(Call { work: Work::Forward(request), .. }) = self.calls.get(&id.0) else { return };
+        let Some(Call { work: Work::Forward(request), forwards, .. }) = self.calls.get(&id.0)
+        else {
+            return;
+        };
         let was_asked = match request {
             Request::Admin(node, _) => *node == from,
             _ => shared.topology.is_coordinator(from),
+        };
+        // A rejection says that the request changed nothing. If time was the reason, that may not
+        // be so of an earlier copy.
+        let response = match response {
+            Response::Rejected(Rejection::IdExpired | Rejection::Invalid(_))
+                if *forwards > 1 && matches!(request, Request::Commit(_)) =>
+            {
+                Response::Unavailable(Unavailable::TimedOut)
+            }
+            response => response,
         };
         if was_asked {
             self.end(id.0, response, shared);
@@ -235,6 +250,7 @@ impl Call {
                 let message =
                     Message::Request(RequestId(number), request.clone(), self.deadline - now);
                 shared.out.extend(to.map(|to| (to, message)));
+                self.forwards += u32::from(to.is_some());
             }
             Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
             Work::Read { plan, snapshot, .. } => {
