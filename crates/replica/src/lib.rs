@@ -157,7 +157,7 @@ impl Replica {
         let config = leadership::raft_config(me, applied.index);
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut replica = Self {
-            persistence: persist::Persistence::new(found.entries.end()),
+            persistence: persist::Persistence::new(found.entries.end(), found.provenance),
             raft: RawNode::new(&config, found.entries, &silence).expect("a valid configuration"),
             log: found.log,
             applied,

@@ -42,12 +42,22 @@ pub struct Persistence {
     /// Where the log ends in the frame being written, and in the last one synced.
     written_end: Position,
     synced_end: Position,
+    /// The first frame after which a restart finds the witness in order.
+    witnessed_from: Option<u64>,
 }
 
 impl Persistence {
-    pub fn new(end: Position) -> Self {
+    pub fn new(end: Position, provenance: Provenance) -> Self {
+        let witnessed_from = (provenance == Provenance::Current).then_some(0);
         let (waiting, write_began) = Default::default();
-        Self { waiting, needed_frame: 0, write_began, written_end: end, synced_end: end }
+        Self {
+            waiting,
+            needed_frame: 0,
+            write_began,
+            written_end: end,
+            synced_end: end,
+            witnessed_from,
+        }
     }
 }
 
@@ -113,6 +123,9 @@ impl Replica {
             replicated_index: self.applied.index,
             lost: self.standing.is_lost(),
         }));
+        if self.standing.is_sound() {
+            self.persistence.witnessed_from.get_or_insert(self.log.open_frame());
+        }
         let (bytes, job) = self.log.write(self.standing.is_sound());
         self.spawn(job, |()| Finished::Frame);
         self.persistence.write_began = self.now;
@@ -131,6 +144,11 @@ impl Replica {
         self.release_waiting();
         self.release_checkpointed();
         self.check_floor();
+    }
+
+    /// Whether this replica would be sound at once if it were restarted now.
+    pub(crate) fn is_witnessed(&self) -> bool {
+        self.persistence.witnessed_from.is_some_and(|frame| frame <= self.log.synced_frame())
     }
 
     /// Where the log on the disk ends.

@@ -168,7 +168,9 @@ impl Replica {
             Standing::CatchingUp { floor, .. } => {
                 status::Standing::CatchingUp { floor_index: floor.index }
             }
-            Standing::Sound => status::Standing::Sound,
+            Standing::Sound if self.is_witnessed() => status::Standing::Sound,
+            // An operator takes "sound" to mean that the node can be restarted without help.
+            Standing::Sound => status::Standing::CatchingUp { floor_index: self.applied.index },
         }
     }
 }
