@@ -42,7 +42,7 @@ use ledgerline_proto as proto;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
 use prost::Message;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::{task::coop::unconstrained, time::Instant};
 
 pub use admin::NodeClient;
 pub use builders::{Add, Change, Documents, Kv, Ledger, Open, Scan, Text, Transfer};
@@ -248,8 +248,13 @@ impl Client {
         let (caller, ending) = oneshot::channel();
         let call = Call { request, route, deadline: Instant::now() + self.timeout, caller };
         // The driver is gone only if its runtime is. Then the call is dropped, and has no response.
-        let _ = self.shared.calls.send(call).await;
-        ending.await.unwrap_or_default()
+        let exchange = async {
+            let _ = self.shared.calls.send(call).await;
+            ending.await.unwrap_or_default()
+        };
+        // Every call waits for the network, so none can hog a thread. Under Tokio's budget, a task
+        // with thousands of calls would poll each many times for nothing.
+        unconstrained(exchange).await
     }
 }
 

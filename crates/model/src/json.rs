@@ -38,7 +38,10 @@ impl Json {
     }
 
     fn nests_too_deeply(&self) -> bool {
-        let brackets = self.0.bytes().filter(|byte| matches!(byte, b'[' | b'{')).count();
+        // Counted in bytes and without overflow checks, so that the loop is vectorised.
+        let count = |count: u8, byte: &u8| count.wrapping_add(matches!(byte, b'[' | b'{').into());
+        let chunks = self.0.as_bytes().chunks(128);
+        let brackets: usize = chunks.map(|chunk| usize::from(chunk.iter().fold(0, count))).sum();
         if brackets <= limits::JSON_DEPTH {
             return false;
         }

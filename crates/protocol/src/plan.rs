@@ -9,6 +9,7 @@ use ledgerline_model::{
     TxnId, doc, kv, ledger, limits,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{check, codec};
@@ -87,9 +88,7 @@ impl CommitPlan {
             consider(shard, Risk::Stale);
         }
 
-        let branches: Vec<_> = (bodies.0.iter())
-            .map(|(shard, body)| Branch { shard: *shard, body: codec::encode(body).into() })
-            .collect();
+        let branches = encode_together(&bodies.0);
         let digest = branches.iter().fold(0, |digest, branch| {
             xxh3_64_with_seed(&branch.body, digest ^ u64::from(branch.shard.0))
         });
@@ -103,6 +102,19 @@ impl CommitPlan {
     pub fn bytes(&self) -> usize {
         self.branches.iter().map(|branch| branch.body.len()).sum()
     }
+}
+
+/// The bodies share one allocation. It is freed on another thread, which is dear.
+fn encode_together(bodies: &[(GroupId, impl Serialize)]) -> Vec<Branch> {
+    let (mut all, mut lengths) = (Vec::with_capacity(1_024), SmallVec::<[usize; 8]>::new());
+    for (_, body) in bodies {
+        let start = all.len();
+        codec::encode_into(body, &mut all);
+        lengths.push(all.len() - start);
+    }
+    let mut all = Bytes::from(all);
+    let branch = |(&(shard, _), length)| Branch { shard, body: all.split_to(length) };
+    bodies.iter().zip(lengths).map(branch).collect()
 }
 
 /// How likely a branch is to lose a race, judged by its form alone. Ties go to the earlier
