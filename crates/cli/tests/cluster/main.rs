@@ -3,6 +3,8 @@
 mod anomalies;
 mod commands;
 mod faults;
+mod grpc;
 mod harness;
+mod http;
 mod on_sale;
 mod sales;

@@ -1,0 +1,144 @@
+//! gRPC as generated code sees it, and the Rust client's own logic.
+
+use futures_util::{StreamExt, future::join_all, stream};
+use ledgerline_client::{Client, Error, Verdict};
+use ledgerline_model::{
+    Answer, NodeId, Outcome, ReadRequest, ReadResponse, Reason, Rejection, Transaction, TxnId,
+};
+use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply};
+use ledgerline_proto::{Call, Encoded};
+use prost::Message;
+use tonic::{Code, transport::Channel};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_request::MessageRequest,
+};
+
+use crate::harness::{Cluster, PATIENCE, committed, number, payments, seats, text, until};
+
+async fn dial(cluster: &Cluster, node: NodeId) -> Channel {
+    let url = format!("http://{}", cluster.topology().node(node).api);
+    Channel::from_shared(url).unwrap().connect().await.unwrap()
+}
+
+fn claim(owner: &str) -> pb::CommitRequest {
+    Transaction::new(vec![seats().put("p", "seat", owner).if_absent().into()]).into()
+}
+
+#[tokio::test]
+async fn unary_calls() {
+    let cluster = Cluster::small().await;
+    let channel = dial(&cluster, cluster.topology().coordinators()[1]).await;
+    let mut grpc = LedgerlineClient::new(channel.clone());
+
+    let won = grpc.commit(pb::CommitRequest { id: Vec::new(), ..claim("ann") }).await.unwrap();
+    let (won, about) = (won.into_inner(), |id| pb::IdRequest { id, timeout_ms: 0 });
+    assert!(matches!(won.clone().decided(), Ok(Some(Outcome::Committed(_)))));
+    assert_eq!(grpc.lookup(about(won.id.clone())).await.unwrap().into_inner(), won);
+    let lost = grpc.commit(claim("bob")).await.unwrap().into_inner().decided();
+    assert_eq!(lost, Ok(Some(Outcome::Aborted { reason: Reason::ConditionFailed, op: Some(0) })));
+
+    let unused = about(TxnId::generate().to_bytes().into());
+    assert_eq!(grpc.lookup(unused.clone()).await.unwrap().into_inner().decided(), Ok(None));
+    let resolved = grpc.resolve(unused).await.unwrap().into_inner().decided();
+    assert_eq!(resolved, Ok(Some(Outcome::Aborted { reason: Reason::Cancelled, op: None })));
+
+    let read = ReadRequest { snapshot: None, reads: vec![seats().get("p", "seat")] };
+    let read = grpc.read(pb::ReadRequest::from(read)).await.unwrap().into_inner();
+    assert_eq!(text(&ReadResponse::try_from(read).unwrap().results[0]), Some("ann"));
+
+    let expired = TxnId::from_parts(1, 1).to_bytes().into();
+    for (request, code, field) in [
+        (pb::CommitRequest { id: won.id, ..claim("bob") }, Code::AlreadyExists, "id:"),
+        (pb::CommitRequest { id: expired, ..claim("bob") }, Code::OutOfRange, "id:"),
+        (
+            pb::CommitRequest { ops: vec![Default::default()], ..claim("") },
+            Code::InvalidArgument,
+            "ops[0].op:",
+        ),
+    ] {
+        let status = grpc.commit(request).await.unwrap_err();
+        assert!(status.code() == code && status.message().starts_with(field), "{status}");
+    }
+    let mut store_node =
+        LedgerlineClient::new(dial(&cluster, cluster.group("seats-0").members[0]).await);
+    assert_eq!(store_node.commit(claim("bob")).await.unwrap_err().code(), Code::Unimplemented);
+
+    let health = HealthClient::new(channel.clone()).check(HealthCheckRequest::default()).await;
+    assert_eq!(health.unwrap().into_inner().status(), ServingStatus::Serving);
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let list = stream::iter([ServerReflectionRequest { host: String::new(), message_request }]);
+    let listed = ServerReflectionClient::new(channel).server_reflection_info(list).await.unwrap();
+    let listed = listed.into_inner().message().await.unwrap();
+    assert!(format!("{listed:?}").contains("ledgerline.v1.Ledgerline"));
+}
+
+#[tokio::test]
+async fn a_malformed_call_does_not_fail_its_neighbours() {
+    let cluster = Cluster::small().await;
+    let mut grpc =
+        LedgerlineClient::new(dial(&cluster, cluster.topology().coordinators()[0]).await);
+    let call = |tag, bytes: Vec<u8>| Call {
+        tag,
+        timeout_ms: 0,
+        request: Some(Encoded::Commit(bytes.into())),
+    };
+    let calls = vec![call(1, vec![0xff; 3]), call(2, claim("ann").encode_to_vec())];
+    let replies = grpc.stream(stream::iter([pb::Calls { calls }])).await.unwrap().into_inner();
+    let replies: Vec<_> =
+        replies.flat_map(|batch| stream::iter(batch.unwrap().replies)).collect().await;
+    let replies: Vec<_> = replies.into_iter().map(|it| (it.tag, it.response.unwrap())).collect();
+    assert!(matches!(
+        replies[..],
+        [(1, reply::Response::Rejected(_)), (2, reply::Response::Outcome(_))]
+    ));
+}
+
+#[tokio::test]
+async fn the_client_finds_the_cluster_and_goes_round_a_paused_leader() {
+    let cluster = Cluster::small().await;
+    let seeds = ["127.0.0.1:1", &cluster.topology().node(cluster.group("seats-0").members[0]).api];
+    let client = Client::connect(&seeds).await.unwrap().with_timeout(PATIENCE);
+    let group = cluster.group("decision-0");
+    let add = || vec![seats().add("p", "n", 1).into()];
+    committed(client.commit(add()).await.unwrap());
+
+    let [leader, ..] = cluster.roles(group).await;
+    cluster.pause(leader);
+    let verdicts = join_all((0..200).map(|_| client.commit(add()))).await;
+    let verdicts: Vec<_> = verdicts.into_iter().map(Result::unwrap).collect();
+    assert!(!verdicts.iter().any(|verdict| matches!(verdict, Verdict::Unknown(_))));
+    until("the new leader to be known", async || {
+        client.lookup(TxnId::generate()).await.unwrap();
+        client.leader_of(group.id).is_some_and(|node| node != leader)
+    })
+    .await;
+
+    // The paused node now reads the first sends. None may count a second time.
+    cluster.resume(leader);
+    let read = client.via(leader).read(vec![seats().get("p", "n")]).await.unwrap();
+    let added = verdicts.iter().filter(|verdict| matches!(verdict, Verdict::Committed(_))).count();
+    assert_eq!(number(&read.results[0]), 1 + added as i64);
+}
+
+#[tokio::test]
+async fn transact_repeats_its_body_until_no_conflict_remains() {
+    let cluster = Cluster::small().await;
+    let append = || {
+        cluster.client.transact(async |txn| {
+            let answers = txn.read(vec![seats().get("p", "list")]).await?;
+            txn.push(seats().put("p", "list", text(&answers[0]).unwrap_or("").to_owned() + "x"));
+            Ok::<_, Error>(())
+        })
+    };
+    for result in join_all((0..8).map(|_| append())).await {
+        committed(result.unwrap().0);
+    }
+    assert_eq!(text(&cluster.get(seats().get("p", "list")).await), Some("xxxxxxxx"));
+
+    let rejected = cluster.client.commit(vec![payments().transfer("a", "b", 0).into()]).await;
+    assert!(matches!(rejected, Err(Rejection::Invalid(bad)) if bad.field == "ops[0].amount"));
+    assert_eq!(cluster.get(payments().balance("a")).await, Answer::Balance(None));
+}
