@@ -194,7 +194,7 @@ impl Sample {
 
 /// Each bucket's bound in seconds and its own count. The last has no bound.
 fn buckets(histogram: &Histogram) -> Vec<(f64, u64)> {
-    let bounds = BUCKET_POWERS.map(|power| f64::from(1 << power) / 1e6).chain([f64::MAX]);
+    let bounds = BUCKET_POWERS.map(|power| f64::from(1 << power) / 1e6).chain([f64::INFINITY]);
     let mut buckets: Vec<_> = bounds.map(|bound| (bound, 0)).collect();
     for (bound, count) in histogram.buckets() {
         let at = buckets.partition_point(|(end, _)| *end < bound.as_micros() as f64 / 1e6);
