@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{
-    Answer, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology, limits,
+    Answer, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology, TxnId, limits,
 };
 use ledgerline_protocol::{
-    Every, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings, Request, RequestId, Response,
-    ToShard, Unavailable,
+    CommitPlan, Every, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
+    RequestId, Response, ToShard, Unavailable,
 };
 
 use crate::{Shared, stamper::Purpose};
@@ -31,13 +31,14 @@ struct Call {
     began: Moment,
     deadline: Moment,
     resend_at: Moment,
-    /// How many times it has been passed on to a leader.
-    forwards: u32,
     work: Work,
 }
 
 enum Work {
     Forward(Request),
+    /// A commit whose id is dated oddly. A rejection promises that the request changed nothing,
+    /// which nobody can know once a copy of it is on its way. So a lookup goes first.
+    Vet(CommitPlan),
     /// Waiting for a timestamp to read at, or to hold the client's snapshot against.
     Stamp(ReadPlan),
     /// The plan has only the parts that are still unanswered.
@@ -57,6 +58,21 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         Request::Registry | Request::Register { .. } => Some(Topology::CATALOG),
         Request::Read(_) | Request::Leaders | Request::Admin(..) => None,
     }
+}
+
+fn is_oddly_dated(id: TxnId, shared: &Shared) -> bool {
+    let half_retention_ms = shared.topology.file().retention.outcomes_s.saturating_mul(500);
+    shared.clock.unix_ms.saturating_sub(id.unix_ms()) > half_retention_ms
+        || is_from_the_future(id, shared)
+}
+
+/// The outcome of such an id would be kept for too long.
+pub fn is_from_the_future(id: TxnId, shared: &Shared) -> bool {
+    id.unix_ms() > shared.clock.unix_ms + limits::ID_AHEAD.as_millis() as u64
+}
+
+pub fn from_the_future() -> Response {
+    Response::Rejected(Invalid::new("id", "is dated hours ahead of the coordinator's clock").into())
 }
 
 impl Gateway {
@@ -93,14 +109,12 @@ impl Gateway {
                 }
                 _ => Work::Stamp(plan),
             },
+            Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
         let now = shared.clock.now;
         let deadline = now + timeout.min(limits::TIMEOUT);
-        let mut call = Call { client, began: now, deadline, resend_at: now, forwards: 0, work };
-        self.next_number += 1;
-        call.send(self.next_number, shared);
-        self.calls.insert(self.next_number, call);
+        self.begin(Call { client, began: now, deadline, resend_at: now, work }, shared);
     }
 
     pub fn handle_response(
@@ -108,29 +122,29 @@ impl Gateway {
         from: NodeId,
         id: RequestId,
         response: Response,
-        shared: &Shared,
+        shared: &mut Shared,
     ) {
-        let Some(Call { work: Work::Forward(request), forwards, .. }) = self.calls.get(&id.0)
-        else {
-            return;
-        };
-        let was_asked = match request {
-            Request::Admin(node, _) => *node == from,
-            _ => shared.topology.is_coordinator(from),
-        };
-        // A rejection says that the request changed nothing. If time was the reason, that may not
-        // be so of an earlier copy.
-        let response = match response {
-            Response::Rejected(Rejection::IdExpired | Rejection::Invalid(_))
-                if *forwards > 1 && matches!(request, Request::Commit(_)) =>
-            {
+        let Some(call) = self.calls.get(&id.0) else { return };
+        let response = match (&call.work, response) {
+            (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
+            (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _) => return,
+            _ if !shared.topology.is_coordinator(from) => return,
+            (Work::Vet(plan), Response::Undecided) if is_from_the_future(plan.key.id, shared) => {
+                from_the_future()
+            }
+            (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {
+                // Under a new number, so that no answer to the lookup is taken for its own.
+                let work = Work::Forward(Request::Commit(plan.clone()));
+                let call = self.calls.remove(&id.0).expect("it was just here");
+                return self.begin(Call { work, ..call }, shared);
+            }
+            // It has expired since it was taken on, perhaps after another copy had committed.
+            (Work::Forward(Request::Commit(_)), Response::Rejected(Rejection::IdExpired)) => {
                 Response::Unavailable(Unavailable::TimedOut)
             }
-            response => response,
+            (Work::Forward(_) | Work::Vet(_), response) => response,
         };
-        if was_asked {
-            self.end(id.0, response, shared);
-        }
+        self.end(id.0, response, shared);
     }
 
     pub fn handle_stamp(&mut self, number: u64, fresh: Timestamp, shared: &mut Shared) {
@@ -208,6 +222,12 @@ impl Gateway {
         });
     }
 
+    fn begin(&mut self, mut call: Call, shared: &mut Shared) {
+        self.next_number += 1;
+        call.send(self.next_number, shared);
+        self.calls.insert(self.next_number, call);
+    }
+
     fn end(&mut self, number: u64, response: Response, shared: &Shared) {
         let call = self.calls.remove(&number).expect("it is under way");
         if matches!(response, Response::Read(_)) {
@@ -226,6 +246,7 @@ impl Work {
     fn groups<'a>(&'a self, topology: &Topology) -> impl Iterator<Item = GroupId> + use<'a> {
         let (group, parts) = match self {
             Self::Forward(request) => (group_for(request, topology), &[][..]),
+            Self::Vet(plan) => (Some(topology.decision_group_of(plan.key.id)), &[][..]),
             Self::Stamp(_) => (None, &[][..]),
             Self::Read { plan, .. } => (None, &plan.parts[..]),
         };
@@ -250,7 +271,16 @@ impl Call {
                 let message =
                     Message::Request(RequestId(number), request.clone(), self.deadline - now);
                 shared.out.extend(to.map(|to| (to, message)));
-                self.forwards += u32::from(to.is_some());
+            }
+            Work::Vet(plan) => {
+                let leader =
+                    shared.directory.leader_of(shared.topology.decision_group_of(plan.key.id));
+                let message = Message::Request(
+                    RequestId(number),
+                    Request::Lookup(plan.key),
+                    self.deadline - now,
+                );
+                shared.out.extend(leader.map(|leader| (leader.node, message)));
             }
             Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
             Work::Read { plan, snapshot, .. } => {

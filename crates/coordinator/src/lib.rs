@@ -130,7 +130,7 @@ impl Coordinator {
     }
 
     pub fn handle_response(&mut self, from: NodeId, id: RequestId, response: Response) {
-        self.gateway.handle_response(from, id, response, &self.shared);
+        self.gateway.handle_response(from, id, response, &mut self.shared);
     }
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
 
 use ledgerline_model::status::DecisionStats;
-use ledgerline_model::{GroupId, Invalid, Outcome, Reason, Rejection, Term, limits};
+use ledgerline_model::{GroupId, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::{
     AttemptId, CommitPlan, Decision, Every, Finish, HashMap, Inquiry, Moment, Request, Response,
     TxnKey, Unavailable, codec,
@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 use self::attempt::Attempt;
 use crate::outcomes::{self, Decided, Horizons, Record};
-use crate::{Caller, Shared};
+use crate::{Caller, Shared, gateway};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
 const CALLERS: usize = 16;
@@ -181,6 +181,9 @@ impl Driver {
     }
 
     fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
+        if gateway::is_from_the_future(txn.id, cx.shared) && !self.pending.contains_key(&txn) {
+            return Err(gateway::from_the_future());
+        }
         self.take_on(txn, (caller, None), 0, cx)?;
         let pending = &self.pending[&txn];
         if pending.proposed.is_none() {
@@ -204,10 +207,6 @@ impl Driver {
                 callers.push(caller);
             }
             return Ok(false);
-        }
-        if txn.id.unix_ms() > cx.shared.clock.unix_ms + limits::ID_AHEAD.as_millis() as u64 {
-            let invalid = Invalid::new("id", "is dated hours ahead of the coordinator's clock");
-            return Err(Response::Rejected(invalid.into()));
         }
         let tuning = &cx.shared.tuning;
         if self.pending.len() >= tuning.transactions
