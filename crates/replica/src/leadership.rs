@@ -42,6 +42,16 @@ pub struct Leadership {
     confirmed: Round,
 }
 
+/// How good a leader a replica would make now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fitness {
+    /// It is not sound, is draining, has a stalled disk, or has not been heard from.
+    Unfit,
+    /// Its disk was slow not long ago, which is still better than one that has stalled.
+    Doubtful,
+    Fit,
+}
+
 /// One check that the leader still leads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Round(u64);
@@ -88,7 +98,7 @@ impl Replica {
     /// A hint, which may be wrong. Unless the other follower has it too, nothing comes of it.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         let Some(seat) = self.seat_of(peer).filter(|&seat| seat != self.me) else { return };
-        self.links[seat.0].fit_for_ticks = None;
+        self.links[seat.0].note_fitness(Fitness::Unfit);
         if self.leader() == Some(peer) {
             self.raft.raft.leader_id = raft::INVALID_ID;
             self.raft.raft.election_elapsed = 0;
@@ -99,20 +109,28 @@ impl Replica {
 
     /// Ends this term early.
     pub fn hand_over(&mut self) {
+        self.hand_over_to_better_than(Fitness::Unfit);
+    }
+
+    fn hand_over_to_better_than(&mut self, fitness: Fitness) {
         let progress = |peer: &Seat| self.raft.raft.prs().get(peer.raft_id()).map(|p| p.matched);
-        let fit = self.me.others().into_iter().filter(|p| self.links[p.0].fit_for_ticks.is_some());
-        if let Some(heir) = fit.max_by_key(progress)
+        let better = self.me.others().into_iter().filter(|p| self.links[p.0].fitness > fitness);
+        if let Some(heir) = better.max_by_key(progress)
             && self.raft.raft.lead_transferee.is_none()
         {
             self.raft.transfer_leader(heir.raft_id());
         }
     }
 
-    pub(crate) fn is_fit_to_lead(&self) -> bool {
-        self.standing.is_sound()
-            && !self.leadership.draining
-            && self.leadership.slow_disk_ticks == 0
-            && self.leadership.stalled_ticks < STALL_TICKS
+    pub(crate) fn fitness(&self) -> Fitness {
+        let Leadership { draining, stalled_ticks, slow_disk_ticks, .. } = self.leadership;
+        if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
+            Fitness::Unfit
+        } else if slow_disk_ticks > 0 {
+            Fitness::Doubtful
+        } else {
+            Fitness::Fit
+        }
     }
 
     pub(crate) fn poll_leadership(&mut self) -> Option<Event> {
@@ -137,8 +155,9 @@ impl Replica {
     pub(crate) fn tick_leadership(&mut self) {
         for link in &mut self.links {
             link.silent_ticks = link.silent_ticks.saturating_add(1);
-            let heard = link.silent_ticks as usize <= 3 * HEARTBEAT_TICKS;
-            link.fit_for_ticks = link.fit_for_ticks.filter(|_| heard).map(|n| n.saturating_add(1));
+            link.fit_for_ticks = link.fit_for_ticks.saturating_add(1);
+            let is_heard = link.silent_ticks as usize <= 3 * HEARTBEAT_TICKS;
+            link.note_fitness(if is_heard { link.fitness } else { Fitness::Unfit });
         }
         let synced_frame = self.log.synced_frame();
         let is_stuck = self.log.is_writing() && synced_frame == self.leadership.synced_frame;
@@ -209,10 +228,10 @@ impl Replica {
         let preferred = self.raft.raft.prs().get(Seat(0).raft_id()).expect("membership is fixed");
         let keeps_up = preferred.state == raft::ProgressState::Replicate
             && preferred.matched + 64 >= log.committed;
-        if !self.is_fit_to_lead() {
-            self.hand_over();
-        } else if keeps_up && self.links[0].fit_for_ticks > Some(RETURN_TICKS) {
-            self.links[0].fit_for_ticks = None;
+        if self.fitness() < Fitness::Fit {
+            self.hand_over_to_better_than(self.fitness());
+        } else if keeps_up && self.links[0].fit_for_ticks > RETURN_TICKS {
+            self.links[0].fit_for_ticks = 0;
             self.raft.transfer_leader(Seat(0).raft_id());
         }
     }

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Replica, Seat, message::Message};
+use crate::{Envelope, Replica, Seat, leadership::Fitness, message::Message};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -22,15 +22,29 @@ pub struct End {
 pub struct Link {
     mine: End,
     theirs: End,
-    /// For how many ticks the peer has been saying that it is fit to lead.
-    pub fit_for_ticks: Option<u32>,
+    /// What the peer says of itself, and for how many ticks it has been saying that it is fit.
+    pub fitness: Fitness,
+    pub fit_for_ticks: u32,
     pub silent_ticks: u32,
 }
 
 impl Link {
     pub fn new(incarnation: u64) -> Self {
         let mine = End { incarnation, epoch: 0 };
-        Self { mine, theirs: End::default(), fit_for_ticks: None, silent_ticks: 0 }
+        Self {
+            mine,
+            theirs: End::default(),
+            fitness: Fitness::Unfit,
+            fit_for_ticks: 0,
+            silent_ticks: 0,
+        }
+    }
+
+    pub fn note_fitness(&mut self, fitness: Fitness) {
+        self.fitness = fitness;
+        if fitness < Fitness::Fit {
+            self.fit_for_ticks = 0;
+        }
     }
 }
 
@@ -48,7 +62,7 @@ impl Replica {
 
     pub(crate) fn envelope(&self, to: Seat, message: Message) -> Envelope {
         let link = &self.links[to.0];
-        Envelope { from: link.mine, to: link.theirs, fit_to_lead: self.is_fit_to_lead(), message }
+        Envelope { from: link.mine, to: link.theirs, fitness: self.fitness(), message }
     }
 
     pub(crate) fn unwrap_envelope(&mut self, from: Seat, envelope: Envelope) -> Option<Message> {
@@ -58,7 +72,7 @@ impl Replica {
         } else {
             link.theirs = envelope.from;
             link.mine.epoch += 1;
-            link.fit_for_ticks = None;
+            link.note_fitness(Fitness::Unfit);
             self.forget_acknowledgments(from);
         }
         let link = &mut self.links[from.0];
@@ -67,7 +81,7 @@ impl Replica {
             return None;
         }
         link.silent_ticks = 0;
-        link.fit_for_ticks = envelope.fit_to_lead.then_some(link.fit_for_ticks.unwrap_or(0));
+        link.note_fitness(envelope.fitness);
         Some(envelope.message)
     }
 

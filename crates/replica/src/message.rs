@@ -4,14 +4,13 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Round, Seat, checkpoint::Manifest, link::End};
+use crate::{Position, Round, Seat, checkpoint::Manifest, leadership::Fitness, link::End};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub(crate) from: End,
     pub(crate) to: End,
-    /// The sender would make a good leader now.
-    pub(crate) fit_to_lead: bool,
+    pub(crate) fitness: Fitness,
     pub(crate) message: Message,
 }
 
