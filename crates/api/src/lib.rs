@@ -2,7 +2,7 @@
 //!
 //! Each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
 //! it by shard, still on the API's threads, and the `channel` carries the plan to the node's own
-//! thread and the response back. Nothing here keeps state or decides anything.
+//! thread and the response back. Nothing here decides anything.
 
 mod caller;
 mod channel;
@@ -24,6 +24,12 @@ use tokio::{net::TcpListener, sync::Semaphore};
 
 pub use channel::{Inbox, NodeHandle, channel};
 
+/// The HTTP API's JSON, for tools that take it and print it.
+pub mod json {
+    pub use crate::http::requests::{commit, reads};
+    pub use crate::http::responses::{Outcome, ReadResults};
+}
+
 /// How long a node has to report on itself before it counts as silent.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const CONNECTIONS: usize = 16_384;
@@ -38,7 +44,8 @@ pub async fn serve(
     me: NodeId,
     node: NodeHandle,
 ) -> io::Result<()> {
-    let service = TowerToHyperService::new(router(Api { topology, me, node }));
+    let service =
+        TowerToHyperService::new(router(Api { topology, me, node, console: Arc::default() }));
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder
         .http2()
@@ -75,6 +82,7 @@ struct Api {
     topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
+    console: Arc<http::Console>,
 }
 
 impl Api {

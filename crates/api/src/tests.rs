@@ -62,7 +62,12 @@ fn everything() -> Transaction {
 
 /// Asks a coordinator whose node never takes a turn.
 async fn post(path: &str, body: impl Into<Body>) -> (u16, String, Value) {
-    let api = Api { topology: TOPOLOGY.clone(), me: NodeId(0), node: channel(|| ()).0 };
+    let api = Api {
+        topology: TOPOLOGY.clone(),
+        me: NodeId(0),
+        node: channel(|| ()).0,
+        console: Default::default(),
+    };
     let response = router(api).oneshot(Request::post(path).body(body.into()).unwrap());
     let (head, body) = response.await.unwrap().into_parts();
     let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();

@@ -45,7 +45,7 @@ enum Plan {
 pub fn run(args: Args) -> Result<()> {
     let topology = args.cluster.load()?;
     crate::block_on(async {
-        let client = Client::new(topology.clone()).with_timeout(Duration::from_secs(30));
+        let client = args.cluster.client()?.with_timeout(Duration::from_secs(30));
         let groups = topology.groups();
         let unformed: Vec<_> = match plan(&disks(&client).await?) {
             Plan::Form(indexes) => indexes.into_iter().map(|index| &groups[index]).collect(),

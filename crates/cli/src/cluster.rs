@@ -19,6 +19,11 @@ impl ClusterArg {
     pub fn load(&self) -> Result<Arc<Topology>> {
         load(&self.cluster)
     }
+
+    /// Every command that speaks to a cluster does so through this. Call it within the runtime.
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new(self.load()?))
+    }
 }
 
 pub fn load(file: &Path) -> Result<Arc<Topology>> {

@@ -1,6 +1,7 @@
 //! `ledgerline dev`: a whole cluster on this machine.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::{Path, PathBuf};
+use std::{fs, time::Duration};
 
 use anyhow::Result;
 use ledgerline_local::{LocalCluster, Shape};
@@ -19,16 +20,19 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     // A signal before this returns ends the process, and the nodes with it.
-    let cluster = LocalCluster::start(&std::env::current_exe()?, Some(&args.dir), &args.shape)?;
+    let binary = std::env::current_exe()?;
+    let cluster = LocalCluster::start(&binary, Some(&args.dir), &args.shape)?;
+    let (env, urls) = (args.dir.join("env"), urls(&cluster));
+    fs::write(&env, environment(&cluster, &binary, &urls))?;
     crate::block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let topology = cluster.topology();
         println!(
-            "ready: {} nodes, API at http://{}, cluster file {}",
+            "ready: {} nodes, API and console at {}, and in another shell: source {}",
             topology.nodes().len(),
-            topology.node(topology.coordinators()[0]).api,
-            cluster.cluster_file().display()
+            urls[0],
+            env.display()
         );
         let mut running: Vec<_> = topology.nodes().collect();
         loop {
@@ -45,4 +49,22 @@ pub fn run(args: Args) -> Result<()> {
             running = still;
         }
     })
+}
+
+fn urls(cluster: &LocalCluster) -> Vec<String> {
+    let topology = cluster.topology();
+    let url = |&node| format!("http://{}", topology.node(node).api);
+    topology.coordinators().iter().map(url).collect()
+}
+
+/// A shell script that points curl, the Python client and this command at the cluster.
+fn environment(cluster: &LocalCluster, binary: &Path, urls: &[String]) -> String {
+    let quoted = |path: &Path| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
+    let variables = [
+        ("LEDGERLINE_URL", urls[0].clone()),
+        ("LEDGERLINE_URLS", urls.join(",")),
+        ("LEDGERLINE_CLUSTER", quoted(&cluster.cluster_file())),
+        ("PATH", format!("{}:\"$PATH\"", quoted(binary.parent().unwrap_or(binary)))),
+    ];
+    variables.map(|(name, value)| format!("export {name}={value}\n")).concat()
 }

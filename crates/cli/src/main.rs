@@ -6,13 +6,19 @@ mod cluster;
 mod demo;
 mod dev;
 mod init;
+mod locks;
 mod node;
+mod read;
+mod send;
 mod status;
+mod table;
 mod vouch;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::Parser;
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,15 +30,38 @@ enum Command {
     Demo(demo::Args),
     Bench(bench::Args),
     Dev(dev::Args),
+    Send(send::Args),
+    Read(read::Args),
+    /// Show an id's outcome, changing nothing
+    Lookup(send::IdArgs),
+    /// Give an id's final outcome, cancelling it if it has none
+    Resolve(send::IdArgs),
+    Locks(locks::Args),
     Init(init::Args),
     Node(node::Args),
     Bootstrap(bootstrap::Args),
     Status(status::Args),
     Vouch(vouch::Args),
+    /// Print a shell's completion script. For bash: source <(ledgerline completions bash)
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    let result = match command {
+        Command::Send(args) => return send::run(args),
+        Command::Lookup(args) => return send::lookup(args),
+        Command::Resolve(args) => return send::resolve(args),
+        Command::Read(args) => read::run(args),
+        Command::Locks(args) => locks::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Dev(args) => dev::run(args),
@@ -41,17 +70,18 @@ fn main() -> ExitCode {
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Status(args) => status::run(args),
         Command::Vouch(args) => vouch::run(args),
+        Command::Completions { shell } => completions(shell),
     };
-    result.map_or_else(
-        |error| {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        },
-        |()| ExitCode::SUCCESS,
-    )
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+fn completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "ledgerline", &mut script);
+    Ok(io::stdout().write_all(&script)?)
 }
 
 /// Runs a command that mostly waits for the network.
-fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }

@@ -28,16 +28,27 @@ pub struct Args {
     /// Where to listen for clients [default: likewise]
     #[arg(long, value_name = "HOST:PORT")]
     listen_api: Option<String>,
+    /// How to write the log, which goes to standard error
+    #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
 pub fn run(args: Args) -> Result<()> {
-    let Args { cluster, name, data_dir, listen_peer, listen_api, exit_with_stdin } = args;
+    let Args { cluster, name, data_dir, listen_peer, listen_api, log_format, exit_with_stdin } =
+        args;
     let topology = cluster.load()?;
     let me = node_named(&topology, &name)?;
-    start_logging();
+    start_logging(log_format);
     abort_on_panic();
     if exit_with_stdin {
         thread::spawn(|| {
@@ -55,16 +66,16 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-fn start_logging() {
+fn start_logging(format: LogFormat) {
     let filter = EnvFilter::builder().with_env_var("LEDGERLINE_LOG");
     let filter = filter.with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
     // A full disk under the log must not be what stops the node.
-    logger
-        .log_internal_errors(false)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    let logger = logger.log_internal_errors(false).with_writer(io::stderr);
+    match format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
 }
 
 /// A broken invariant on any thread stops the node, in every kind of build.

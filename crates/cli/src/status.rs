@@ -3,12 +3,12 @@
 use std::{io::Write, time::Duration};
 
 use anyhow::{Result, bail};
-use ledgerline_client::Client;
 use ledgerline_model::overview::{ClusterStatus, GroupStatus};
 use ledgerline_model::status::{ReplicaStatus, Standing};
 use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
+use crate::table::table;
 
 /// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down
 #[derive(clap::Args)]
@@ -26,9 +26,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let topology = args.cluster.load()?;
     let timeout = Duration::from_millis(args.timeout_ms);
-    let mut answers = crate::block_on(async {
-        Ok(survey(&Client::new(topology.clone()).with_timeout(timeout)).await)
-    })?;
+    let mut answers =
+        crate::block_on(async { Ok(survey(&args.cluster.client()?.with_timeout(timeout)).await) })?;
     if answers.iter().all(Result::is_err) {
         let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
         bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
@@ -57,9 +56,7 @@ impl View<'_> {
     }
 
     fn table(&self) -> String {
-        let mut rows =
-            vec![["GROUP", "LEADER", "TERM", "LAG", "IN DOUBT", "REPLICAS"].map(String::from)];
-        rows.extend(self.groups().map(|(group, status)| {
+        let rows = self.groups().map(|(group, status)| {
             let troubles: Vec<_> =
                 group.members.iter().flat_map(|&m| self.trouble(group, m)).collect();
             [
@@ -70,14 +67,9 @@ impl View<'_> {
                 status.in_doubt.to_string(),
                 if troubles.is_empty() { "all sound".into() } else { troubles.join("; ") },
             ]
-        }));
-        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-        let widths = [0, 1, 2, 3, 4].map(width);
-        let mut lines = Vec::new();
-        for [cells @ .., last] in &rows {
-            let cells = cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-            lines.push(cells.collect::<String>() + last);
-        }
+        });
+        let mut lines =
+            vec![table(["GROUP", "LEADER", "TERM", "LAG", "IN DOUBT", "REPLICAS"], rows)];
 
         let ClusterStatus { nodes, in_doubt, .. } = self.status;
         let up = nodes.iter().filter(|node| node.status.is_some()).count();

@@ -1,7 +1,6 @@
 //! `ledgerline vouch`: an operator's word where no replica can know the truth.
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_client::Client;
 use ledgerline_model::status::Standing;
 
 use crate::cluster::{ClusterArg, node_named};
@@ -33,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(topology.groups_of(id).any(|g| g.name == *only), "{name} has no replica of {only}");
     }
     crate::block_on(async {
-        let node = Client::new(topology.clone()).node(id);
+        let node = cluster.client()?.node(id);
         let status = node.status().await.with_context(|| format!("asking {name}"))?;
         ensure!(status.node == id, "another node listens at {name}'s address");
         let (mut vouched, mut behind) = (false, false);

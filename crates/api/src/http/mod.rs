@@ -1,12 +1,13 @@
 //! The HTTP front. This file has the routes and the calls for data; `operate` has the rest.
 
+mod console;
 mod decode;
 mod metrics;
 mod openapi;
 mod operate;
 mod problem;
 pub(crate) mod requests;
-mod responses;
+pub(crate) mod responses;
 
 use axum::extract::{Extension, State};
 use axum::routing::{get, post};
@@ -16,6 +17,7 @@ use ledgerline_protocol::{Request, Response, TxnKey};
 
 use crate::caller::Caller;
 use crate::{Api, grpc::UNDECIDED};
+pub use console::Console;
 use decode::{Body, Segment, Timeout};
 use problem::Problem;
 use responses::{Outcome, ReadResults};
@@ -37,6 +39,7 @@ pub fn routes(api: &Api) -> Router<Api> {
         .route("/v1/reads", post(read))
         .route("/v1/status", get(operate::status))
         .route("/v1/locks", get(operate::locks))
+        .route("/v1/overview", get(console::overview))
 }
 
 /// These tell nothing about anyone's data, and need no caller.
@@ -48,7 +51,9 @@ pub fn open_routes(api: &Api) -> Router<Api> {
     if !api.is_coordinator() {
         return on_every_node;
     }
-    on_every_node.route("/openapi.json", get(async || Json(openapi::document())))
+    on_every_node
+        .route("/openapi.json", get(async || Json(openapi::document())))
+        .merge(console::page())
 }
 
 pub fn with_fallbacks(router: Router<Api>) -> Router<Api> {

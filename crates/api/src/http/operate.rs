@@ -6,7 +6,7 @@ use axum::http::{StatusCode, Uri};
 use axum::{Json, extract::State};
 use futures_util::future::join_all;
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks, ShardLock};
-use ledgerline_model::{Group, GroupId, Invalid, limits, status::NodeStatus};
+use ledgerline_model::{Group, GroupId, Invalid, NodeId, limits, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -50,8 +50,7 @@ pub async fn readyz(State(api): State<Api>) -> (StatusCode, &'static str) {
     (status = 200, description = "`in_doubt`, `groups` and `nodes`.", body = Object),
 ))]
 pub async fn status(State(api): State<Api>) -> Json<ClusterStatus> {
-    let statuses = join_all(api.topology.nodes().map(|node| api.status_of(node))).await;
-    Json(ClusterStatus::new(&api.topology, statuses))
+    Json(api.cluster_status().await)
 }
 
 /// Who holds keys, and who waits for them
@@ -68,22 +67,8 @@ pub async fn locks(State(api): State<Api>, uri: Uri) -> Result<Json<Locks>, Prob
         Response::Leaders(leaders) => leaders,
         other => return Err(other.into()),
     };
-    let ask = async |shard: &Group| {
-        let request = Request::Admin(leaders[usize::from(shard.id.0)]?, Admin::Locks { limit });
-        Some(api.node.call(request, STATUS_TIMEOUT).await)
-    };
-    let (shards, mut all) = (api.topology.shards(), Locks::default());
-    let questions: Vec<_> = shards.iter().map(ask).collect();
-    for (shard, response) in shards.iter().zip(join_all(questions).await) {
-        let named = |holder| ShardLock { shard: shard.name.clone(), holder };
-        match response {
-            Some(Response::Locks(holders)) => all.locks.extend(holders.into_iter().map(named)),
-            _ => all.silent.push(shard.name.clone()),
-        }
-    }
-    all.locks.sort_by_key(|lock| Reverse(lock.holder.age_ms));
-    all.locks.truncate(limit as usize);
-    Ok(Json(all))
+    let shards = api.topology.shards().iter().map(|it| (it, leaders[usize::from(it.id.0)]));
+    Ok(Json(api.locks_of(shards.collect(), limit).await))
 }
 
 /// This node
@@ -147,6 +132,35 @@ pub async fn digest(State(api): State<Api>, group: Segment) -> Result<Json<Diges
 }
 
 impl Api {
+    pub(super) async fn cluster_status(&self) -> ClusterStatus {
+        let statuses = join_all(self.topology.nodes().map(|node| self.status_of(node))).await;
+        ClusterStatus::new(&self.topology, statuses)
+    }
+
+    /// Each shard comes with its leader, if one is known.
+    pub(super) async fn locks_of(
+        &self,
+        shards: Vec<(&Group, Option<NodeId>)>,
+        limit: u32,
+    ) -> Locks {
+        let ask = async |leader: Option<NodeId>| {
+            let request = Request::Admin(leader?, Admin::Locks { limit });
+            Some(self.node.call(request, STATUS_TIMEOUT).await)
+        };
+        let questions: Vec<_> = shards.iter().map(|(_, leader)| ask(*leader)).collect();
+        let (responses, mut all) = (join_all(questions).await, Locks::default());
+        for ((shard, _), response) in shards.iter().zip(responses) {
+            let named = |holder| ShardLock { shard: shard.name.clone(), holder };
+            match response {
+                Some(Response::Locks(holders)) => all.locks.extend(holders.into_iter().map(named)),
+                _ => all.silent.push(shard.name.clone()),
+            }
+        }
+        all.locks.sort_by_key(|lock| Reverse(lock.holder.age_ms));
+        all.locks.truncate(limit as usize);
+        all
+    }
+
     async fn ask_me(&self, admin: Admin) -> Response {
         self.node.call(Request::Admin(self.me, admin), limits::TIMEOUT_DEFAULT).await
     }

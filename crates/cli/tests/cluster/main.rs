@@ -1,6 +1,7 @@
 //! The promises, on clusters of real processes, through the public client and commands.
 
 mod anomalies;
+mod client_commands;
 mod commands;
 mod faults;
 mod grpc;

@@ -1,0 +1,276 @@
+// Polls /v1/overview and draws it. Keys are other people's input, so the page is built from
+// elements and text nodes, never from markup.
+
+const PERIOD_MS = 1000;
+const PATIENCE_MS = 5000;
+const CHART_SECONDS = 60;
+/** A group's disks are called slow from this p99 of a forced write. */
+const SLOW_SYNC_MS = 100;
+
+const PHASES = [
+  ["validate", "Validate", "Until the most contended store claims or refuses, queueing included"],
+  ["vote", "Vote", "Until every store has its part on a majority of its disks"],
+  ["timestamp", "Timestamp", "Fetching the commit's place in the order"],
+  ["decide", "Decide", "Until the outcome is on a majority of coordinators' disks"],
+  ["waited", "Queued for a key", "Of those that had to queue"],
+  ["held", "Keys held", "From claim to finish"],
+  ["sync", "Disk sync", "One forced write of a log, on any node"],
+  ["read", "Snapshot read", "From arrival to answer"],
+];
+const STANDINGS = { silent: "bad", suspect: "warn", catching_up: "warn", sound: "sound" };
+
+const $ = (selector) => document.querySelector(selector);
+const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+const words = (name) => name.replaceAll("_", " ");
+const count = (n) => (n == null ? "–" : Math.round(n).toLocaleString("en"));
+const ms = (n) => (n == null ? "–" : n < 100 ? n.toFixed(1) : count(n));
+const some = (names) =>
+  names.slice(0, 5).join(", ") + (names.length > 5 ? ` and ${names.length - 5} more` : "");
+
+function element(tag, properties, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children);
+  return node;
+}
+const span = (className, ...children) => element("span", { className }, ...children);
+const code = (text) => element("code", { title: text }, text);
+
+// Talking to the coordinator
+
+class SignInNeeded extends Error {}
+
+async function get(path) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(path, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  const body = await response.json();
+  if (response.status === 401 || response.status === 403) throw new SignInNeeded(body.detail);
+  if (!response.ok) throw new Error(body.detail);
+  return body;
+}
+
+async function poll() {
+  if (!document.hidden && $("#sign-in").hidden) {
+    const began = performance.now();
+    await get("v1/overview").then(draw).catch(drawFailure);
+    setTimeout(poll, began + PERIOD_MS - performance.now());
+  } else {
+    setTimeout(poll, PERIOD_MS / 10);
+  }
+}
+
+function drawFailure(error) {
+  if (!(error instanceof SignInNeeded)) {
+    $("main").classList.add("stale");
+    return drawHealth("bad", "This coordinator does not answer");
+  }
+  $("#sign-in-problem").textContent = sessionStorage.getItem("token") ? error.message : "";
+  sessionStorage.removeItem("token");
+  $("main").hidden = true;
+  $("#sign-in").hidden = false;
+  $("#sign-in").token.focus();
+  drawHealth("warn", "Not signed in");
+}
+
+async function lookUp(id) {
+  $("#lookup").txn.value = id;
+  const path = `v1/transactions/${encodeURIComponent(id)}?timeout_ms=${PATIENCE_MS / 2}`;
+  const failed = (error) => [span("bad", "could not be looked up"), `: ${error.message}`];
+  const story = await get(path).then(describeOutcome, failed);
+  $("#outcome").replaceChildren(code(id), " ", ...story);
+  $("#outcome").hidden = false;
+  $("#outcome").scrollIntoView({ block: "nearest" });
+}
+
+function describeOutcome({ outcome, timestamp, reason, op }) {
+  if (outcome === "committed") return [span("good", "committed"), " at ", code(timestamp)];
+  if (outcome === "aborted") {
+    return [span("bad", "aborted"), `: ${words(reason)}`, op == null ? "" : `, in ops[${op}]`];
+  }
+  return [span("warn", "unknown"), ": it is in flight, or was never seen. It may still commit."];
+}
+
+// Drawing
+
+const samples = [];
+let drawnSurvey;
+
+function draw(overview) {
+  const { seconds, timings, groups } = overview;
+  const rate = (n) => (seconds ? n / seconds : null);
+  const committed = rate(overview.committed);
+  const aborted = rate(sum(Object.values(overview.aborted)));
+  if (seconds && overview.survey !== drawnSurvey) {
+    samples.push({ at: Date.now(), committed, aborted, ...timings.total });
+    if (samples.length > 2 * CHART_SECONDS) samples.shift();
+  }
+  drawnSurvey = overview.survey;
+  $("main").hidden = false;
+  $("main").classList.remove("stale");
+
+  drawFindings(overview);
+  const inDoubt = sum(groups.map((group) => group.in_doubt));
+  const tile = (name, value, className = "") =>
+    element("div", { className: "card" },
+      element("dt", {}, name), element("dd", { className }, value));
+  $("#tiles").replaceChildren(
+    tile("Committed / s", count(committed)),
+    tile("Aborted / s", count(aborted)),
+    tile("p99, ms", ms(timings.total?.p99_ms)),
+    tile("Reads / s", count(rate(timings.read?.count ?? 0))),
+    tile("Waiting for keys", count(sum(groups.map((group) => group.waiters)))),
+    tile("In doubt", count(inDoubt), inDoubt ? "bad" : ""),
+  );
+  drawChart($("#throughput"), "committed", "aborted");
+  drawChart($("#latency"), "p50_ms", "p99_ms");
+
+  drawTable($("#phases"), PHASES.map(([key, name, title]) => ({ name, title, ...timings[key] })), [
+    { name: "", show: ({ name, title }) => element("span", { title }, name) },
+    { name: "p50 ms", number: (phase) => ms(phase.p50_ms) },
+    { name: "p99 ms", number: (phase) => ms(phase.p99_ms) },
+    { name: "", bar: (phase) => phase.p99_ms ?? 0 },
+  ]);
+  drawTable($("#hottest"), overview.hottest, [
+    { name: "Partition", show: (hot) => code(hot.partition) },
+    { name: "Shard", show: (hot) => hot.shard },
+    { name: "/ s", number: (hot) => count(hot.per_second) },
+    { name: "", bar: (hot) => hot.per_second },
+  ], "Nothing is being written.");
+  const reasons = Object.entries(overview.aborted).filter(([, n]) => n > 0);
+  drawTable($("#reasons"), reasons.sort(([, a], [, b]) => b - a), [
+    { name: "Reason", show: ([reason]) => words(reason) },
+    { name: "/ s", number: ([, n]) => count(rate(n)) },
+    { name: "", bar: ([, n]) => n },
+  ], "None in the last second.");
+  drawLocks(overview.locks.locks);
+  drawGroups(groups, rate);
+}
+
+function drawHealth(className, text) {
+  Object.assign($("#health"), { className: `pill ${className}`, textContent: text });
+}
+
+/** Says in words what an operator would otherwise have to find in the tables. */
+function drawFindings({ nodes, silent, groups, shed }) {
+  const those = (test) => groups.filter(test).map((group) => group.name);
+  const leaderless = those((group) => !group.leader);
+  const findings = [
+    [leaderless, "No leader, so whatever needs them is held up. `ledgerline status` says why"],
+    [silent, "Not answering"],
+    [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
+    [those((group) => group.sync.p99_ms >= SLOW_SYNC_MS), `Disk syncs over ${SLOW_SYNC_MS} ms`],
+    [shed ? [`${count(shed)} requests turned away`] : [], "Overloaded"],
+  ].filter(([names]) => names.length);
+  $("#findings").hidden = !findings.length;
+  $("#findings").replaceChildren(...findings.map(([names, what]) =>
+    element("li", {}, `${what}: `, element("b", {}, some(names)))));
+  const led = groups.length - leaderless.length;
+  drawHealth(
+    leaderless.length ? "bad" : findings.length ? "warn" : "good",
+    `${nodes - silent.length} of ${nodes} nodes up, ${led} of ${groups.length} groups led`,
+  );
+}
+
+function drawLocks(locks) {
+  const link = ({ transaction }) =>
+    element("button", { className: "id", onclick: () => lookUp(transaction) }, transaction);
+  const colours = { in_doubt: "bad", waiting: "warn" };
+  const key = ([partition, name]) => (name ? `${partition} › ${name}` : partition);
+  drawTable($("#locks"), locks, [
+    { name: "Transaction", show: link },
+    { name: "State", show: ({ state }) => span(colours[state] ?? "", words(state)) },
+    { name: "Age, ms", number: (lock) => count(lock.age_ms) },
+    { name: "Shard", show: (lock) => lock.shard },
+    { name: "Keys", show: (lock) => code(lock.keys.map(key).join(", ")) },
+  ], "Nothing is in doubt, and nobody waits for a key.");
+}
+
+function drawGroups(groups, rate) {
+  const standing = (it) => (it == null ? "silent" : it === "sound" ? it : Object.keys(it)[0]);
+  const replicas = ({ members, standings, leader }) => span("", ...members.map((name, index) => {
+    const state = standing(standings[index]);
+    const text = state === "sound" ? name : `${name}: ${words(state)}`;
+    return span(`node ${name === leader ? "leader" : STANDINGS[state]}`, text);
+  }));
+  const trouble = ({ leader, in_doubt, standings }) =>
+    !leader ? 3 : in_doubt ? 2 : standings.some((it) => it !== "sound") ? 1 : 0;
+  drawTable($("#groups"), groups.toSorted((a, b) => trouble(b) - trouble(a)), [
+    { name: "Group", show: ({ name, leader }) => leader ? name : span("bad", name, ": no leader") },
+    { name: "Replicas", show: replicas },
+    { name: "Term", number: (group) => count(group.term) },
+    { name: "Lag", number: (group) => count(group.lag) },
+    { name: "Work / s", number: (group) => count(rate(group.work)) },
+    { name: "Sync p99, ms", number: (group) => ms(group.sync.p99_ms) },
+    { name: "Waiting", number: (group) => count(group.waiters) },
+    { name: "In doubt", number: (group) => count(group.in_doubt) },
+  ]);
+}
+
+/** A column has a `name`, and one of `show`, `number` and `bar` to turn a row into its cell. */
+function drawTable(table, rows, columns, ifEmpty) {
+  const line = (cells) => element("tr", {}, ...cells);
+  if (!rows.length) {
+    return table.replaceChildren(line([element("th", {}, ifEmpty)]));
+  }
+  const kind = (column) => ({ className: column.bar ? "bar" : column.number ? "number" : "" });
+  const content = ({ show, number, bar }, row) => {
+    if (!bar) return (show ?? number)(row);
+    const filled = element("div");
+    filled.style.width = `${(100 * bar(row)) / Math.max(...rows.map(bar)) || 0}%`;
+    return filled;
+  };
+  table.replaceChildren(
+    line(columns.map((column) => element("th", kind(column), column.name))),
+    ...rows.map((row) => line(columns.map((it) => element("td", kind(it), content(it, row))))),
+  );
+}
+
+function drawChart(holder, first, second) {
+  const shape = (tag, attributes, ...children) => {
+    const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
+    Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
+    node.append(...children);
+    return node;
+  };
+  const [left, right, top, bottom] = [52, holder.clientWidth - 2, 8, 130];
+  const now = Date.now();
+  const shown = samples.filter(({ at }) => now - at <= CHART_SECONDS * 1000);
+  const highest = Math.max(2, ...shown.flatMap((it) => [it[first] ?? 0, it[second] ?? 0]));
+  const power = 10 ** Math.floor(Math.log10(highest));
+  const ceiling = power * [1, 2, 4, 6, 8, 10].find((step) => step * power >= highest);
+  const x = (ago) => right - ((right - left) * ago) / CHART_SECONDS;
+  const y = (value) => bottom - ((bottom - top) * value) / ceiling;
+
+  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
+    shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+    shape("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, count(value)),
+  ]);
+  const times = [[CHART_SECONDS, "start"], [CHART_SECONDS / 2, "middle"], [0, "end"]].map(
+    ([ago, anchor]) =>
+      shape("text", { x: x(ago), y: 147, "text-anchor": anchor }, ago ? `${ago} s ago` : "now"));
+  // A line is broken where nothing was measured.
+  const curve = (name, series) => {
+    const points = shown.filter((it) => it[name] != null);
+    const steps = points.map(({ at, [name]: value }, index) => {
+      const joined = index > 0 && at - points[index - 1].at < 2.5 * PERIOD_MS;
+      return `${joined ? "L" : "M"}${x((now - at) / 1000)} ${y(value)}h0`;
+    });
+    return shape("path", { class: series, d: steps.join("") });
+  };
+  holder.replaceChildren(
+    shape("svg", {}, ...grid, ...times, curve(second, "second"), curve(first, "first")));
+}
+
+$("#lookup").onsubmit = (event) => {
+  event.preventDefault();
+  lookUp(event.target.txn.value.trim());
+};
+$("#sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", event.target.token.value.trim());
+  event.target.reset();
+  event.target.hidden = true;
+};
+poll();

@@ -1,0 +1,148 @@
+//! `ledgerline read`: one key, partition or account by name, or any reads from a file.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_api::json;
+use ledgerline_model::{
+    Answer, Page, Query, Read, ReadRequest, StoreKind, Timestamp, Topology, Versioned, doc, kv,
+    ledger, limits,
+};
+
+use crate::table::{printable, table};
+use crate::{cluster::ClusterArg, send::read_file};
+
+const EXAMPLES: &str = "Examples:
+  ledgerline read seats gala/A 12           one key
+  ledgerline read orders buyer-7            a page of a partition
+  ledgerline read payments buyer-7          a balance, and a page of its entries
+  ledgerline read --file reads.json --json  anything, as of one instant";
+
+/// Read a key, a partition or an account
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    target: Option<Target>,
+    /// Instead, a body for POST /v1/reads, or - for standard input
+    #[arg(long, conflicts_with = "Target", required_unless_present = "store")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print the results as the HTTP API does
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The store's name
+    #[arg(required = false, requires = "partition")]
+    store: String,
+    /// A partition, or a ledger's account
+    #[arg(required = false)]
+    partition: String,
+    /// Without one, a page of the partition is read
+    #[arg(conflicts_with_all = ["after", "limit"])]
+    key: Option<String>,
+    /// Go on from where an earlier page ended
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    /// The most items in the page [default: 100]
+    #[arg(long)]
+    limit: Option<u32>,
+    /// Read as of this snapshot or commit [default: now]
+    #[arg(long, value_name = "TIMESTAMP")]
+    snapshot: Option<Timestamp>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let response = crate::block_on(async {
+        let client = args.cluster.client()?;
+        let (ReadRequest { snapshot, reads }, timeout) = match (args.file, args.target) {
+            (Some(file), _) => json::reads(read_file(&file)?.as_bytes())?,
+            (None, Some(target)) => (target.request(client.topology())?, limits::TIMEOUT_DEFAULT),
+            (None, None) => unreachable!("one of the two is required"),
+        };
+        let client = client.with_timeout(timeout);
+        Ok(match snapshot {
+            Some(snapshot) => client.read_at(snapshot, reads).await?,
+            None => client.read(reads).await?,
+        })
+    })?;
+    let text = if args.json {
+        serde_json::to_string(&json::ReadResults::from(response))?
+    } else {
+        response.results.into_iter().map(show).collect::<Vec<_>>().join("\n\n")
+    };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+impl Target {
+    fn request(self, topology: &Topology) -> Result<ReadRequest> {
+        let Self { store, partition, key, after, limit, snapshot } = self;
+        let stores = topology.stores();
+        let found = stores.iter().find(|it| it.name == store).with_context(|| {
+            let names: Vec<_> = stores.iter().map(|it| it.name.as_str()).collect();
+            format!("there is no store `{store}`, only {}", names.join(", "))
+        })?;
+        let limit = limit.unwrap_or(limits::PAGE_ITEMS_DEFAULT);
+        let queries = match (found.kind, key) {
+            (StoreKind::Kv, Some(key)) => vec![Query::Kv(kv::Query::Get { partition, key })],
+            (StoreKind::Kv, None) => vec![Query::Kv(kv::Query::Scan { partition, after, limit })],
+            (StoreKind::Documents, Some(key)) => {
+                vec![Query::Doc(doc::Query::Get { partition, key })]
+            }
+            (StoreKind::Documents, None) => {
+                vec![Query::Doc(doc::Query::Scan { partition, after, limit, filter: None })]
+            }
+            (StoreKind::Ledger, Some(_)) => bail!("{store} is a ledger: name an account alone"),
+            (StoreKind::Ledger, None) => vec![
+                Query::Ledger(ledger::Query::Balance { account: partition.clone() }),
+                Query::Ledger(ledger::Query::Entries { account: partition, after, limit }),
+            ],
+        };
+        let reads = queries.into_iter().map(|query| Read { store: store.clone(), query });
+        Ok(ReadRequest { snapshot, reads: reads.collect() })
+    }
+}
+
+fn show(answer: Answer) -> String {
+    let plain = |value| match value {
+        kv::Value::Text(text) => text,
+        kv::Value::Counter(count) => count.to_string(),
+    };
+    let one = |name, value, version: Timestamp| {
+        table(["VERSION", name], [[version.to_string(), value]].into_iter())
+    };
+    match answer {
+        Answer::Value(None) | Answer::Document(None) => "absent".into(),
+        Answer::Value(Some(Versioned { value, version })) => one("VALUE", plain(value), version),
+        Answer::Document(Some(Versioned { value, version })) => one("BODY", value.0, version),
+        Answer::Balance(None) => "no such account".into(),
+        Answer::Balance(Some(balance)) => format!("balance {balance}"),
+        Answer::Values(values) => page(["KEY", "VERSION", "VALUE"], values, |item| {
+            [item.key, item.version.to_string(), plain(item.value)]
+        }),
+        Answer::Documents(documents) => page(["KEY", "VERSION", "BODY"], documents, |item| {
+            [item.key, item.version.to_string(), item.body.0]
+        }),
+        Answer::Entries(entries) => {
+            page(["TRANSACTION", "AMOUNT", "COUNTERPARTY", "MEMO"], entries, |entry| {
+                let ledger::Entry { transaction, amount, counterparty, memo, .. } = entry;
+                let memo = memo.unwrap_or_default();
+                [transaction.to_string(), format!("{amount:+}"), counterparty, memo]
+            })
+        }
+    }
+}
+
+fn page<T, const N: usize>(
+    head: [&str; N],
+    Page { items, next }: Page<T>,
+    row: impl Fn(T) -> [String; N],
+) -> String {
+    let more = next.map(|next| format!("\nThere may be more: --after {}", printable(&next)));
+    table(head, items.into_iter().map(row)) + &more.unwrap_or_default()
+}

@@ -1,0 +1,124 @@
+//! `ledgerline send`, `lookup` and `resolve`: each prints an id's outcome, and exits with it.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::{fs, process::ExitCode};
+
+use anyhow::{Context, Result};
+use ledgerline_api::json::{self, Outcome};
+use ledgerline_client::{Error, Verdict};
+use ledgerline_model::{Rejection, TxnId};
+
+use crate::cluster::ClusterArg;
+
+const EXIT_CODES: &str = "Exit codes:
+  0  committed
+  1  an error: this command changed nothing
+  2  wrong arguments
+  3  aborted
+  4  unknown: it may have committed, or may yet. `ledgerline resolve` settles it";
+
+/// Commit a transaction from a JSON file
+#[derive(clap::Args)]
+#[command(after_help = EXIT_CODES)]
+pub struct Args {
+    /// A body for POST /v1/transactions, or - for standard input. Without an id, it is given one
+    file: PathBuf,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = EXIT_CODES)]
+pub struct IdArgs {
+    /// The transaction's id
+    id: TxnId,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print the outcome as the HTTP API does
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
+    let (transaction, timeout) = json::commit(read_file(&file)?.as_bytes())?;
+    let id = transaction.id;
+    let verdict = crate::block_on(async {
+        let client = common.cluster.client()?.with_timeout(timeout);
+        // Whoever interrupts the wait needs the id to learn what happened.
+        eprintln!("sending {id}");
+        Ok(client.commit(transaction).await)
+    })?;
+    Ok(common.tell(match verdict {
+        Ok(verdict) => outcome(id, verdict, "no outcome came in time"),
+        Err(rejection @ Rejection::IdExpired) => unknown(id, rejection),
+        Err(rejection) => return Err(rejection.into()),
+    }))
+}
+
+pub fn lookup(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
+    let found = crate::block_on(async { Ok(common.cluster.client()?.lookup(id).await) })?;
+    common.tell_found(id, found)
+}
+
+pub fn resolve(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
+    let found = crate::block_on(async { Ok(common.cluster.client()?.resolve(id).await) })?;
+    common.tell_found(id, found.map(Some))
+}
+
+pub fn read_file(file: &Path) -> Result<String> {
+    let text = if file == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(file) };
+    text.with_context(|| file.display().to_string())
+}
+
+impl Common {
+    fn tell_found(
+        &self,
+        id: TxnId,
+        found: Result<Option<ledgerline_model::Outcome>, Error>,
+    ) -> Result<ExitCode> {
+        Ok(self.tell(match found {
+            Ok(found) => {
+                let verdict = found.map_or(Verdict::Unknown(id), Verdict::from);
+                outcome(id, verdict, "it is in flight, or was never seen")
+            }
+            Err(error @ (Error::Unavailable(_) | Error::Rejected(Rejection::IdExpired))) => {
+                unknown(id, error)
+            }
+            Err(error) => return Err(error.into()),
+        }))
+    }
+
+    fn tell(&self, outcome: Outcome) -> ExitCode {
+        let (code, text) = match &outcome {
+            Outcome::Committed { id, timestamp } => (0, format!("{id} committed at {timestamp}")),
+            Outcome::Aborted { id, reason, op } => {
+                let blame = op.map(|op| format!(", in ops[{op}]")).unwrap_or_default();
+                (3, format!("{id} aborted: {reason}{blame}"))
+            }
+            Outcome::Unknown { id, detail } => (4, format!("{id} unknown: {detail}")),
+        };
+        let json = || serde_json::to_string(&outcome).expect("it is JSON");
+        // A closed pipe must not turn a commit into "changed nothing".
+        let _ = writeln!(io::stdout(), "{}", if self.json { json() } else { text });
+        ExitCode::from(code)
+    }
+}
+
+fn outcome(id: TxnId, verdict: Verdict, if_unknown: &str) -> Outcome {
+    match verdict {
+        Verdict::Committed(timestamp) => Outcome::Committed { id, timestamp },
+        Verdict::Aborted { reason, op } => Outcome::Aborted { id, reason, op },
+        Verdict::Unknown(_) => unknown(id, if_unknown),
+    }
+}
+
+fn unknown(id: TxnId, detail: impl ToString) -> Outcome {
+    Outcome::Unknown { id, detail: detail.to_string() }
+}
