@@ -1,5 +1,6 @@
 //! The project's own chores, as `cargo xtask NAME`.
 
+mod compare;
 mod plant;
 
 use std::{ffi::OsString, path::Path, process::Command};
@@ -19,6 +20,8 @@ enum Task {
         /// Files in testing/planted, without their ending [default: all]
         names: Vec<String>,
     },
+    /// Run a workload on PostgreSQL and then on Ledgerline, and print both side by side
+    Compare(compare::Args),
     /// Check formatting and lints
     Lint,
 }
@@ -36,6 +39,7 @@ fn main() -> Result<()> {
         Task::Test(rest) => cargo("test --workspace --no-fail-fast", &rest.arguments),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
         Task::Plant { names } => plant::run(root(), &names),
+        Task::Compare(args) => compare::run(&args),
         Task::Lint => {
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets -- -D warnings", &[])

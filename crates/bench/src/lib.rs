@@ -23,7 +23,7 @@ mod target;
 mod workload;
 
 pub use findings::{Rule, Violations};
-pub use meter::Process;
+pub use meter::{Machine, Process, bytes_under};
 pub use part::Part;
 pub use record::Clock;
 pub use report::Report;

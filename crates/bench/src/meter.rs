@@ -1,7 +1,7 @@
 //! The processor time and memory of this machine's processes, from `/proc`.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use rustix::param::{clock_ticks_per_second, page_size};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ pub const GENERATOR: &str = "generator";
 #[derive(Clone, Debug)]
 pub struct Process {
     pub pid: u32,
+    /// Processes of one name are one server, and the memory that they share is counted once.
     pub name: String,
     /// The report adds up processes by role, such as `coordinators`.
     pub role: &'static str,
@@ -38,12 +39,16 @@ pub struct Meter {
 
 impl Meter {
     pub fn read(&mut self, servers: Vec<Process>) {
-        let mut resident = 0;
+        let (mut resident, mut shared_by_name) = (0, HashMap::new());
         for Process { pid, name, role } in servers {
             let Some((cpu_s, bytes)) = self.charge(pid, role) else { continue };
-            *self.usage.process_cpu_s.entry(name).or_default() += cpu_s;
-            resident += bytes;
+            *self.usage.process_cpu_s.entry(name.clone()).or_default() += cpu_s;
+            let shared = shared_bytes(pid).unwrap_or(0).min(bytes);
+            let most = shared_by_name.entry(name).or_insert(0);
+            *most = shared.max(*most);
+            resident += bytes - shared;
         }
+        resident += shared_by_name.values().sum::<u64>();
         self.usage.servers_peak_bytes = self.usage.servers_peak_bytes.max(resident);
         if let Some((_, bytes)) = self.charge(std::process::id(), GENERATOR) {
             self.usage.generator_peak_bytes = self.usage.generator_peak_bytes.max(bytes);
@@ -67,6 +72,11 @@ impl Meter {
         *self.usage.cpu_s.entry(role.into()).or_default() += cpu_s;
         Some((cpu_s, field(24)? * page_size() as u64))
     }
+}
+
+fn shared_bytes(pid: u32) -> Option<u64> {
+    let pages = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    Some(pages.split(' ').nth(2)?.parse::<u64>().ok()? * page_size() as u64)
 }
 
 impl Usage {
@@ -118,4 +128,13 @@ impl Machine {
             memory_bytes: memory_kib.unwrap_or(0) * 1024,
         }
     }
+}
+
+/// Disk space in use. The servers are running, so a file may vanish while this looks.
+pub fn bytes_under(dir: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { bytes_under(&entry.path()) } else { metadata.blocks() * 512 })
+    };
+    fs::read_dir(dir).into_iter().flatten().flatten().filter_map(size).sum()
 }

@@ -31,6 +31,11 @@ pub trait Servers: Sync {
     /// For the report's heading.
     fn describe(&self) -> String;
 
+    /// Called between loading and the first phase. Its time counts as loading.
+    fn loaded(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Those that run on this machine now. Asked every second.
     fn processes(&self) -> Vec<Process> {
         Vec::new()
@@ -97,7 +102,7 @@ impl Bench {
         ensure!(plans.iter().all(|plan| *plan == plans[0]), "the parts have different workloads");
 
         let began = Instant::now();
-        load::load(&crew, workload).context("loading")?;
+        load::load(&crew, workload).and_then(|()| servers.loaded()).context("loading")?;
         let mut measured = Measured { load: began.elapsed(), ..Measured::default() };
 
         let proposal = Clock::unix_now() + LEAD * self.part.count.min(2);

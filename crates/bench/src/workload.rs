@@ -1,8 +1,8 @@
 //! A workload file, as `workloads/FORMAT.md` defines it.
 
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::sale::MAX_PARTY;
@@ -117,6 +117,14 @@ impl Default for Phase {
 }
 
 impl Workload {
+    /// Returns the file's name too, as a title for the report.
+    pub fn read(path: &Path, overrides: Overrides) -> Result<(String, Self)> {
+        let text = fs::read_to_string(path).map_err(Into::into);
+        let workload = text.and_then(|text| Self::parse(&text, overrides));
+        let title = path.file_name().unwrap_or_default().display().to_string();
+        Ok((title, workload.with_context(|| path.display().to_string())?))
+    }
+
     pub fn parse(text: &str, overrides: Overrides) -> Result<Self> {
         let mut workload: Self = toml::from_str(text)?;
         workload.accounts = overrides.accounts.unwrap_or(workload.accounts);
@@ -151,6 +159,11 @@ impl Workload {
 
     pub fn length(&self) -> Duration {
         self.schedule().last().map_or(Duration::ZERO, |(_, _, end)| end)
+    }
+
+    /// About how many new buyers it brings, without racers. A ramp counts at its peak.
+    pub fn buyers(&self) -> u64 {
+        self.phases.iter().map(|phase| (phase.rate.peak() * phase.seconds) as u64).sum()
     }
 
     fn check(&self) -> Result<()> {

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::{fs, process, sync::Arc, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use ledgerline_bench::ledgerline::{Cluster, Fault};
-use ledgerline_bench::{Overrides, Part, Report, Workload};
+use ledgerline_bench::{Overrides, Part, Workload};
 use ledgerline_local::{LocalCluster, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -61,10 +61,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let Args { rate_scale, time_scale, accounts, .. } = args;
     let overrides = Overrides { rate_scale, time_scale, accounts };
-    let text = fs::read_to_string(&args.workload).map_err(Into::into);
-    let workload = text.and_then(|text| Workload::parse(&text, overrides));
-    let workload = workload.with_context(|| args.workload.display().to_string())?;
-    let title = args.workload.file_name().unwrap_or_default().display().to_string();
+    let (title, workload) = Workload::read(&args.workload, overrides)?;
 
     let report = if let Some(file) = &args.cluster {
         let mut cluster = Cluster::running(crate::cluster::load(file)?);
@@ -76,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
         let local = start_cluster(&args.shape.unwrap_or_default(), args.dir.as_deref())?;
         Cluster::ours(&local, args.faults).bench(title, workload, overrides)?
     };
-    publish(&report, args.json.as_deref(), args.html.as_deref())
+    report.publish(args.json.as_deref(), args.html.as_deref())
 }
 
 /// A run can leave many gigabytes, so a temporary directory is removed even on an interrupt.
@@ -100,18 +97,4 @@ pub fn start_cluster(shape: &Shape, dir: Option<&Path>) -> Result<Arc<LocalClust
         })
     });
     Ok(cluster)
-}
-
-pub fn publish(report: &Report, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
-    print!("\n{report}");
-    for (path, render) in
-        [(json, Report::to_json as fn(&Report) -> String), (html, Report::to_html)]
-    {
-        if let Some(path) = path {
-            fs::write(path, render(report))
-                .with_context(|| format!("writing {}", path.display()))?;
-        }
-    }
-    ensure!(report.passed(), "the audit failed");
-    Ok(())
 }

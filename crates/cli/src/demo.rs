@@ -6,7 +6,7 @@ use anyhow::Result;
 use ledgerline_bench::{Overrides, Workload, ledgerline::Cluster};
 use ledgerline_local::Shape;
 
-use crate::bench::{publish, start_cluster};
+use crate::bench::start_cluster;
 
 const WORKLOAD: &str = include_str!("../../../workloads/demo.toml");
 const FAULTS: [&str; 2] = ["8s:kill:decision-0", "13s:restart"];
@@ -36,5 +36,5 @@ pub fn run(args: Args) -> Result<()> {
     let faults = FAULTS.into_iter().map(str::parse).collect::<Result<_>>()?;
     let local = start_cluster(&Shape::Small, None)?;
     let report = Cluster::ours(&local, faults).bench("demo.toml".into(), workload, overrides)?;
-    publish(&report, None, args.html.as_deref())
+    report.publish(None, args.html.as_deref())
 }

@@ -1,7 +1,6 @@
 //! The cluster that a run drives: one that is somewhere, or one whose processes are ours.
 
-use std::os::unix::fs::MetadataExt;
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -13,7 +12,7 @@ use ledgerline_model::{StoreKind, Topology};
 use super::fault::{Fault, Saboteur};
 use super::{Connection, meeting, schema};
 use crate::crew::block_on;
-use crate::{Bench, Clock, Overrides, Part, Process, Report, Servers, Workload};
+use crate::{Bench, Clock, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
 
 pub struct Cluster<'a> {
     topology: Arc<Topology>,
@@ -129,13 +128,4 @@ impl Servers for Cluster<'_> {
             meeting::gather(&Client::new(self.topology.clone()), run, part, topic, message).await
         })
     }
-}
-
-/// The nodes are running, so a file may vanish while this looks.
-fn bytes_under(dir: &Path) -> u64 {
-    let size = |entry: fs::DirEntry| {
-        let metadata = entry.metadata().ok()?;
-        Some(if metadata.is_dir() { bytes_under(&entry.path()) } else { metadata.blocks() * 512 })
-    };
-    fs::read_dir(dir).into_iter().flatten().flatten().filter_map(size).sum()
 }

@@ -8,8 +8,9 @@ mod table;
 mod waits;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 
+use anyhow::{Context, Result, ensure};
 use ledgerline_model::overview::ClusterStatus;
 use serde::Serialize;
 
@@ -154,6 +155,20 @@ impl Report {
 
     pub fn passed(&self) -> bool {
         self.audit == Verdict::Passed
+    }
+
+    /// Prints the table and writes the files. A failed audit is an error.
+    pub fn publish(&self, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
+        print!("\n{self}");
+        for (path, render) in [(json, Self::to_json as fn(&Self) -> String), (html, Self::to_html)]
+        {
+            if let Some(path) = path {
+                fs::write(path, render(self))
+                    .with_context(|| format!("writing {}", path.display()))?;
+            }
+        }
+        ensure!(self.passed(), "the audit failed");
+        Ok(())
     }
 
     pub fn to_json(&self) -> String {
