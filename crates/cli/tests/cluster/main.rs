@@ -7,5 +7,6 @@ mod faults;
 mod grpc;
 mod harness;
 mod http;
+mod large;
 mod on_sale;
 mod sales;
