@@ -19,3 +19,8 @@ below were chosen by counting calls, and were not each built and timed.
 with no edit on the others. At first that address simply overrode the cluster file. But either
 file can be the stale one, and an address may only work from one side of a proxy or a NAT. Now
 both are kept, and they take turns after each failed dial.
+
+**A bug that a fault test found.** With two machines replaced, each knowing only its own new
+address, both were found by everyone except each other, and the coordinator never became ready.
+It showed only when the replaced store node had won its leadership back by then. A hello now also
+passes on the moves that its sender has heard of at first hand.

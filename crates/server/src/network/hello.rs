@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 /// Raised whenever the encoding of any message changes.
 const VERSION: u32 = 1;
 /// All that a stranger can make us buffer.
-pub const HELLO_BYTES: usize = 4096;
+pub const HELLO_BYTES: usize = 16 << 10;
+/// How many moves one hello passes on, and the longest `host:port` that there is.
+const MOVES: usize = 32;
+const ADDRESS_BYTES: usize = 260;
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
@@ -20,6 +23,9 @@ pub struct Hello {
     to: Option<String>,
     /// Where the sender listens, by its own cluster file.
     pub address: String,
+    /// Others that told the sender of an address which is not in its file. Two nodes that have
+    /// both moved can find each other in no other way.
+    pub moves: Vec<(NodeId, String)>,
 }
 
 impl Hello {
@@ -31,7 +37,13 @@ impl Hello {
             from: topology.node(me).name.clone(),
             to: to.map(|node| topology.node(node).name.clone()),
             address: topology.node(me).peer.clone(),
+            moves: Vec::new(),
         }
+    }
+
+    pub fn with_moves<'a>(self, moves: impl Iterator<Item = (NodeId, &'a str)>) -> Self {
+        let moves = moves.filter(|(_, address)| address.len() <= ADDRESS_BYTES).take(MOVES);
+        Self { moves: moves.map(|(node, address)| (node, address.into())).collect(), ..self }
     }
 
     pub fn decode(payload: &[u8]) -> Result<Self, String> {

@@ -194,28 +194,38 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 let ours = Hello::new(topology, self.fingerprint, self.me, peer);
                 let theirs = Hello::decode(payload).map_err(Closed::Refused)?;
                 peer = Some(theirs.check(&ours, topology).map_err(Closed::Refused)?);
-                greeting = Some(theirs.address);
+                greeting = Some(theirs);
             }
             Ok(())
         });
-        if let Some((node, address)) = peer.zip(greeting) {
-            self.handle_hello(key, node, address);
+        if let Some((node, hello)) = peer.zip(greeting) {
+            self.learn_addresses(node, &hello);
+            self.handle_hello(key, node);
         }
         result?;
         self.connections[key].write()?;
         Ok(self.connections[key].has_more())
     }
 
-    fn handle_hello(&mut self, key: usize, node: NodeId, address: String) {
-        let name = &self.topology.node(node).name;
+    fn learn_addresses(&mut self, sender: NodeId, hello: &Hello) {
+        if self.peers[usize::from(sender.0)].hear_address(&hello.address) {
+            info!(peer = self.name(sender), address = hello.address, "a peer has a new address");
+        }
+        for (node, address) in &hello.moves {
+            if let Some(peer) = self.peers.get_mut(usize::from(node.0))
+                && !peer.is_connected()
+            {
+                peer.consider_address(address);
+            }
+        }
+    }
+
+    fn handle_hello(&mut self, key: usize, node: NodeId) {
         let peer = &mut self.peers[usize::from(node.0)];
         peer.reset_backoff();
-        if self.connections[key].peer.replace(node).is_some() {
+        let was_dialled = self.connections[key].peer.replace(node).is_some();
+        if was_dialled {
             return;
-        }
-        // Only a caller's word counts. An address that we have just dialled needs no correction.
-        if peer.learn_address(&address) {
-            info!(peer = name, address, "a peer has a new address");
         }
         // A node dials only when it has no connection, so any that we have had for long is dead.
         let is_old = |key: &mut usize| self.now - self.connections[*key].since > DIAL_TIMEOUT;
@@ -275,10 +285,15 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     ) -> io::Result<usize> {
         stream.register(&self.registry, Token(self.connections.vacant_key()))?;
         let mut hello = Vec::new();
-        frame::append(&Hello::new(&self.topology, self.fingerprint, self.me, to), &mut hello)
-            .expect("a hello is small");
+        frame::append(&self.hello(to), &mut hello).expect("a hello is small");
         self.timers_due = self.timers_due.min(self.now + DIAL_TIMEOUT);
         Ok(self.connections.insert(Connection::new(stream, remote, to, hello, self.now)))
+    }
+
+    fn hello(&self, to: Option<NodeId>) -> Hello {
+        let peers = self.topology.nodes().zip(&self.peers);
+        let moves = peers.filter_map(|(node, peer)| Some((node, peer.moved_to.as_deref()?)));
+        Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves)
     }
 
     fn close(&mut self, key: usize, why: &Closed) {

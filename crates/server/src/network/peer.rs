@@ -14,10 +14,12 @@ const BACKOFF_IDLE: Duration = Duration::from_millis(750);
 pub struct Peer {
     /// The one to dial. It starts as our cluster file's.
     pub address: Address,
-    /// The peer's own word, if it differs. Either file may be the stale one, so whenever a dial
+    /// Another that we have heard of. Either file may be the stale one, so whenever a dial
     /// fails the two change places.
     alternative: Option<Address>,
     configured: String,
+    /// Where the peer itself last said that it listens, unless that is `configured`.
+    pub moved_to: Option<String>,
     /// Kept connected even when there is nothing to say, so that it knows where we listen.
     neighbour: bool,
     /// Keys of connections. There are two when both ends dialled at once.
@@ -35,6 +37,7 @@ impl Peer {
             address: Address::new(address.clone()),
             alternative: None,
             configured: address,
+            moved_to: None,
             neighbour,
             dialled: None,
             accepted: None,
@@ -44,8 +47,14 @@ impl Peer {
         }
     }
 
+    /// Takes the peer's own word for where it listens. Returns whether that is news.
+    pub fn hear_address(&mut self, text: &str) -> bool {
+        self.moved_to = (text != self.configured).then(|| text.into());
+        self.consider_address(text)
+    }
+
     /// Returns whether that is news.
-    pub fn learn_address(&mut self, text: &str) -> bool {
+    pub fn consider_address(&mut self, text: &str) -> bool {
         let is_known = self.address.text == text || self.alternative.iter().any(|a| a.text == text);
         if !is_known {
             self.address = Address::new(self.configured.clone());

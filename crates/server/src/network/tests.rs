@@ -123,6 +123,23 @@ fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_ne
 }
 
 #[test]
+fn two_nodes_that_moved_find_each_other_through_a_third() {
+    let (file, [a, old @ ..]) = cluster();
+    drop(old);
+    let moved = |node: NodeId| {
+        let (mut file, listener) = (file.clone(), listener());
+        file.nodes[usize::from(node.0)].peer = address(&listener);
+        End::new(&file, node, listener)
+    };
+    let (mut a, mut b) = (End::new(&file, A, a), moved(B));
+    run_until([&mut a, &mut b], |[a, _]| a.network.link(B).is_some());
+    let mut c = moved(C);
+    run_until([&mut a, &mut b, &mut c], |[_, b, _]| b.network.peers[2].accepted.is_some());
+    b.network.send(C, &"found".into());
+    run_until([&mut b, &mut c], |[_, c]| c.heard_from(B) == ["found"]);
+}
+
+#[test]
 fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
     let changes: [fn(&mut ClusterFile); 2] =
         [|file| file.id = "other".into(), |file| file.catalog.reverse()];
