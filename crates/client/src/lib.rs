@@ -64,6 +64,17 @@ pub enum Verdict {
     Unknown(TxnId),
 }
 
+impl Verdict {
+    /// `None` if it is unknown.
+    pub fn outcome(self) -> Option<Outcome> {
+        match self {
+            Self::Committed(timestamp) => Some(Outcome::Committed(timestamp)),
+            Self::Aborted { reason, op } => Some(Outcome::Aborted { reason, op }),
+            Self::Unknown(_) => None,
+        }
+    }
+}
+
 impl From<Outcome> for Verdict {
     fn from(outcome: Outcome) -> Self {
         match outcome {

@@ -8,4 +8,5 @@ mod target;
 
 pub use cluster::Cluster;
 pub use fault::Fault;
+pub use schema::Schema;
 pub use target::Connection;

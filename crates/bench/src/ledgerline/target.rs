@@ -196,7 +196,7 @@ impl Connection {
         match self.client.commit(transaction).await {
             // The buyer thought for longer than versions are kept. Close the id, and start over.
             Err(Rejection::SnapshotExpired) => Ok(Box::pin(self.client.resolve(id)).await.ok()),
-            verdict => Ok(outcome_of(verdict?)),
+            verdict => Ok(verdict?.outcome()),
         }
     }
 
@@ -247,7 +247,7 @@ pub async fn insist(client: &Client, ops: impl Fn() -> Vec<Op>) -> Result<Outcom
     let attempt = async || {
         let transaction = Encoded::from(ops());
         let id = transaction.id();
-        let outcome = match client.commit(transaction).await.map(outcome_of) {
+        let outcome = match client.commit(transaction).await.map(Verdict::outcome) {
             Ok(Some(outcome)) => outcome,
             // Another try is safe only once this one has an outcome.
             Ok(None) => match patiently(|| async { Ok(client.resolve(id).await?) }).await {
@@ -262,14 +262,6 @@ pub async fn insist(client: &Client, ops: impl Fn() -> Vec<Op>) -> Result<Outcom
         }
     };
     patiently(&attempt).await?
-}
-
-fn outcome_of(verdict: Verdict) -> Option<Outcome> {
-    match verdict {
-        Verdict::Committed(timestamp) => Some(Outcome::Committed(timestamp)),
-        Verdict::Aborted { reason, op } => Some(Outcome::Aborted { reason, op }),
-        Verdict::Unknown(_) => None,
-    }
 }
 
 fn unexpected(answer: Answer) -> anyhow::Error {

@@ -38,23 +38,24 @@ impl Report {
     }
 
     fn timelines(&self) -> Markup {
-        let line = |label, figure: fn(&Second) -> Option<f64>| {
+        // A figure is given the second and its length: a phase may end with part of one.
+        let line = |label, figure: fn(&Second, f64) -> Option<f64>| {
             let points = self.phases.iter().flat_map(|phase| {
-                let seconds = (0..).map(f64::from).zip(&phase.waits.seconds);
-                seconds.filter_map(move |(at, second)| {
-                    Some((phase.start_s + at + 0.5, figure(second)?))
+                (0..).map(f64::from).zip(&phase.waits.seconds).filter_map(move |(at, second)| {
+                    let length = (phase.length_s - at).min(1.0);
+                    Some((phase.start_s + at + length / 2.0, figure(second, length)?))
                 })
             });
             Line { label, points: points.collect() }
         };
         let rates = [
-            line("bought", |second| Some(second.bought as f64)),
-            line("offered", |second| Some(second.offered as f64)),
+            line("bought", |second, length| Some(second.bought as f64 / length)),
+            line("offered", |second, length| Some(second.offered as f64 / length)),
         ];
         let waits = [
-            line("p50", |second| second.p50_ms),
-            line("p99, the worse of winners' and losers'", |second| second.p99_ms),
-            line("longest", |second| second.max_ms),
+            line("p50", |second, _| second.p50_ms),
+            line("p99, the worse of winners' and losers'", |second, _| second.p99_ms),
+            line("longest", |second, _| second.max_ms),
         ];
         let span = |phase: &Phase| (phase.start_s, phase.start_s + phase.length_s);
         let marks = Marks {

@@ -6,7 +6,7 @@ use maud::{Markup, html};
 const WIDTH: f64 = 900.0;
 const HEIGHT: f64 = 270.0;
 const LEFT: f64 = 64.0;
-const RIGHT: f64 = WIDTH - 24.0;
+const RIGHT: f64 = WIDTH - 36.0;
 const TOP: f64 = 14.0;
 const BOTTOM: f64 = HEIGHT - 30.0;
 

@@ -1,6 +1,8 @@
 //! The promises, on clusters of real processes, through the public client and commands.
 
 mod anomalies;
+mod audit;
+mod bench;
 mod client_commands;
 mod commands;
 mod faults;
