@@ -230,6 +230,7 @@ impl Replica {
             self.tick_transfers();
             self.trim_entries();
         }
+        self.finish_download();
         loop {
             if let Some(change) = self.poll_leadership() {
                 return Some(change);

@@ -193,18 +193,26 @@ impl Replica {
                 self.discard_partial();
                 self.continue_download();
             }
-            Copy::None => match match_copies(runs, copied) {
-                Ok(runs) => self.show_download_to_raft(runs),
-                Err(mut info) => {
+            Copy::None => {
+                if let Err(mut info) = match_copies(runs, copied, self.table.runs()) {
                     info.name = self.table.new_name();
                     *copy = Copy::Fetching(Partial { info, file: None, offset: 0 });
                     self.continue_download();
                 }
-            },
+            }
         }
     }
 
-    fn show_download_to_raft(&mut self, runs: Vec<Arc<Run>>) {
+    /// Shows Raft a download that is complete. It may count on runs of the present table, so no
+    /// merge may be adopted between this and its installation.
+    pub(crate) fn finish_download(&mut self) {
+        let Transfers { download: Some(download), copy: Copy::None, copied, .. } = &self.transfers
+        else {
+            return;
+        };
+        let Ok(runs) = match_copies(&download.manifest.runs, copied, self.table.runs()) else {
+            return;
+        };
         let Download { from, term, manifest, .. } = self.transfers.download.take().expect("done");
         let mut message = eraftpb::Message::default();
         (message.msg_type, message.term) = (MessageType::MsgSnapshot, term);
@@ -236,9 +244,14 @@ impl Replica {
     }
 }
 
-/// A copy of its own for each of the runs, or else the first run that has none.
-fn match_copies(runs: &[RunInfo], copies: &[Arc<Run>]) -> Result<Vec<Arc<Run>>, RunInfo> {
-    let mut copies = copies.to_vec();
+/// A copy of its own for each of the runs, or else the first run that has none. The table has
+/// most of them if the last snapshot was out of date by the time it had been installed.
+fn match_copies(
+    runs: &[RunInfo],
+    copied: &[Arc<Run>],
+    table: &[Arc<Run>],
+) -> Result<Vec<Arc<Run>>, RunInfo> {
+    let mut copies = [copied, table].concat();
     let mut take = |run: &RunInfo| {
         let at = copies.iter().position(|copy| copy.info.hash == run.hash).ok_or(*run)?;
         Ok(copies.swap_remove(at))

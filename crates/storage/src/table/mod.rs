@@ -214,9 +214,10 @@ impl Table {
         }
     }
 
-    /// Becomes a copy of another replica's table.
+    /// Becomes a copy of another replica's table, which may share runs with this one.
     pub fn replace(&mut self, runs: Vec<Arc<Run>>) {
-        self.obsolete.extend(mem::replace(&mut self.runs, runs).iter().map(|run| run.info.name));
+        let old = mem::replace(&mut self.runs, runs).into_iter().map(|run| run.info.name);
+        self.obsolete.extend(old.filter(|&name| self.runs.iter().all(|run| run.info.name != name)));
         (self.active, self.frozen, self.merging) = (Memtable::default(), None, false);
         self.generation += 1;
     }
