@@ -2,7 +2,7 @@
 
 use ledgerline_model::NodeId;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_protocol::{Finish, Inquiry, Message, ToCoordinator, ToShard, codec};
+use ledgerline_protocol::{Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
@@ -45,6 +45,7 @@ impl Decider {
             if from == asker {
                 deliver(asker, finishes, shared);
             } else if !finishes.is_empty() {
+                probe!("an answer to an inquiry is relayed");
                 shared.send(from, ToCoordinator::Relay { to: asker, finishes });
             }
         } else if let Some(leader) = self.replica.leader().filter(|_| from == asker) {

@@ -11,7 +11,7 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{
     CommitPlan, Every, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
-    RequestId, Response, ToShard, Unavailable,
+    RequestId, Response, ToShard, Unavailable, probe,
 };
 
 use crate::{Shared, stamper::Purpose};
@@ -140,6 +140,7 @@ impl Gateway {
             }
             // It has expired since it was taken on, perhaps after another copy had committed.
             (Work::Forward(Request::Commit(_)), Response::Rejected(Rejection::IdExpired)) => {
+                probe!("an id expires after it was taken on");
                 Response::Unavailable(Unavailable::TimedOut)
             }
             (Work::Forward(_) | Work::Vet(_), response) => response,
@@ -152,6 +153,7 @@ impl Gateway {
         let Work::Stamp(plan) = &call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);
         if snapshot > fresh {
+            probe!("a snapshot has not been issued");
             let invalid = Invalid::new("snapshot", "has not been issued yet");
             self.end(number, Response::Rejected(invalid.into()), shared);
         } else if plan.parts.is_empty() {

@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use ledgerline_model::{Outcome, Term};
-use ledgerline_protocol::{TxnKey, codec};
+use ledgerline_protocol::{TxnKey, codec, probe};
 use ledgerline_storage::table::{Retention, Verdict, group_of};
 use ledgerline_storage::{Fault, Table};
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,10 @@ impl Horizons {
         table: &mut Table,
     ) -> Result<Option<(TxnKey, Option<Decided>)>, Fault> {
         match record {
-            Record::Decide { txn, .. } if self.has_expired(txn) => return Ok(Some((txn, None))),
+            Record::Decide { txn, .. } if self.has_expired(txn) => {
+                probe!("an id expires on its way to the log");
+                return Ok(Some((txn, None)));
+            }
             Record::Decide { txn, digest, sequence, outcome } => {
                 let first = find(table, txn)?.unwrap_or_else(|| {
                     let decided = Decided { outcome, digest, attempt: (term, sequence) };
@@ -65,6 +68,7 @@ impl Horizons {
                 self.expired_before_ms = self.expired_before_ms.max(before_ms);
             }
             Record::Collect { before_ms } => {
+                probe!("outcomes are collected");
                 self.collected_before_ms = self.collected_before_ms.max(before_ms);
             }
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledgerline_model::{Query, Reason, Timestamp, TxnId, limits};
-use ledgerline_protocol::{BranchBody, codec};
+use ledgerline_protocol::{BranchBody, codec, probe};
 use ledgerline_storage::Fault;
 
 use crate::effect::{Effect, Kind, Reservation};
@@ -86,6 +86,7 @@ pub fn validate(
     };
     if let Some(snapshot) = body.snapshot.filter(|_| !body.reads.is_empty()) {
         if snapshot < horizon {
+            probe!("a transaction's snapshot has expired");
             return Ok(Validation::Refused(Reason::Conflict, None));
         }
         let then = draft.view.at(snapshot);
@@ -215,6 +216,7 @@ impl Draft<'_> {
             let keys = self.touched.keys().cloned().map(Span::only);
             let earlier = |span: Span| self.locks.earlier_waiter(&span.start, &span.end, ticket);
             if let Some(key) = keys.chain(self.ranges.iter().cloned()).find_map(earlier) {
+                probe!("a free key is left for an earlier waiter");
                 return Validation::Blocked(key.clone());
             }
         }

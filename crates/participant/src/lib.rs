@@ -27,7 +27,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ledgerline_model::status::{LockHolder, ReplicaStatus, ShardStats, Work};
 use ledgerline_model::{Answer, GroupId, NodeId, Query, Reason, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Every, Finish, Message, Moment, Outbox, Step, ToShard, Tuning, codec};
+use ledgerline_protocol::{
+    Every, Finish, Message, Moment, Outbox, Step, ToShard, Tuning, codec, probe,
+};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
@@ -131,6 +133,7 @@ impl Shard {
         match (message, leader) {
             (ToShard::Inquire(inquiry), _) => leader::ask(inquiry, &self.setup, out),
             (ToShard::Finish(finish), Some(leader)) if self.setup.topology.is_coordinator(from) => {
+                probe!("a shard's follower passes on a finish");
                 out.push((leader, ToShard::Finish(Finish { timed: false, ..finish }).into()));
             }
             (message, _) => self.as_leader(out, |leader, cx| leader.handle(from, message, cx))?,

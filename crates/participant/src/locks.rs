@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 
 use bytes::Bytes;
-use ledgerline_protocol::{AttemptId, HashMap};
+use ledgerline_protocol::{AttemptId, HashMap, probe};
 use ledgerline_storage::table::group_of;
 
 use crate::effect::{Intent, Kind, Reservation};
@@ -55,7 +55,10 @@ impl Escrow {
         let lowest = total + self.debits + delta.min(0);
         let highest = total + self.credits + delta.max(0);
         let within = |(floor, ceiling)| floor <= lowest && highest <= ceiling;
-        self.safe.is_none_or(within) || self.pending.iter().all(|(_, r)| within(safe_range(r)))
+        self.safe.is_none_or(within) || {
+            probe!("an addition could break the bounds of a pending one");
+            self.pending.iter().all(|(_, r)| within(safe_range(r)))
+        }
     }
 
     fn add(&mut self, attempt: AttemptId, reservation: Reservation) {

@@ -14,7 +14,7 @@
 use std::{borrow::Cow, ops::ControlFlow, sync::Arc};
 
 use ledgerline_model::Timestamp;
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, probe};
 use ledgerline_storage::table::{Retention, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +102,7 @@ impl AsOf {
         }
         self.saw_newer = true;
         if let Some((at, delta)) = added.filter(|(at, _)| *at <= self.snapshot) {
+            probe!("a read counts an addition that arrived late");
             let (sum, newest) = self.late.unwrap_or_default();
             self.late = Some((sum + delta, newest.max(at)));
         }

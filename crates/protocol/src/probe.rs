@@ -24,6 +24,11 @@ pub fn reach(name: &'static str) {
     REACHED.with_borrow_mut(|reached| reached.insert(name));
 }
 
+/// How many probes [`take`] would return.
+pub fn count() -> usize {
+    REACHED.with_borrow(BTreeSet::len)
+}
+
 /// The probes that this thread has reached since it last asked.
 pub fn take() -> BTreeSet<&'static str> {
     REACHED.take()

@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
+use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Job, Table};
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,7 @@ impl Replica {
         self.raft.raft.raft_log.applied = manifest.position.index;
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
+        probe!("a snapshot is installed");
         self.log.append(&Record::Reset);
         self.record_checkpoint(manifest.position, manifest.state);
     }

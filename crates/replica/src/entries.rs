@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use ledgerline_protocol::probe;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
@@ -52,6 +53,7 @@ impl Entries {
         assert!((self.base.index + 1..=self.end().index + 1).contains(&entry.index));
         for (replaced, _) in self.held.drain((entry.index - self.base.index - 1) as usize..) {
             self.bytes -= weight(&replaced);
+            probe!("an entry is replaced by a later leader");
         }
         self.bytes += weight(&entry);
         self.held.push_back((entry, frame));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ledgerline_model::{NodeId, Term};
+use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, Replica, Seat, message::Message};
@@ -221,6 +222,7 @@ impl Replica {
         let lag = &mut self.leadership.disk_lag;
         *lag = if log.committed > log.persisted { *lag + 2 } else { lag.saturating_sub(3) };
         if *lag > 24 {
+            probe!("a leader finds its disk slow");
             tracing::warn!(group = self.group.name, "the disk is slower than the followers'");
             (*lag, self.leadership.slow_disk_ticks) = (0, SLOW_DISK_TICKS);
         }
@@ -231,6 +233,7 @@ impl Replica {
         if self.fitness() < Fitness::Fit {
             self.hand_over_to_better_than(self.fitness());
         } else if keeps_up && self.links[0].fit_for_ticks > RETURN_TICKS {
+            probe!("the preferred leader gets its group back");
             self.links[0].fit_for_ticks = 0;
             self.raft.transfer_leader(Seat(0).raft_id());
         }

@@ -6,6 +6,7 @@
 //! the *other* one has. A dead process can never learn the new name, so nothing that it sent is
 //! ever accepted again, however late or often it arrives.
 
+use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
 use crate::{Envelope, Replica, Seat, leadership::Fitness, message::Message};
@@ -90,6 +91,7 @@ impl Replica {
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| message.to != peer.raft_id());
         if raft.lead_transferee == Some(peer.raft_id()) {
+            probe!("an heir restarts during a handover");
             raft.abort_leader_transfer();
         }
         let next_index = raft.raft_log.last_index() + 1;

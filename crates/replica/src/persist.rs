@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::NodeId;
-use ledgerline_protocol::{Moment, Tuning, codec};
+use ledgerline_protocol::{Moment, Tuning, codec, probe};
 use ledgerline_storage::{Disk, Fault, Log, Provenance, Table, directory};
 use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
@@ -234,6 +234,7 @@ fn replay(disk: &Arc<dyn Disk>, salt: u64, life: u64, tuning: &Tuning) -> Result
         }
     }
     if frames.first().is_some_and(|first| first.number > needed_from) {
+        probe!("recovery finds a bad frame in mid-log");
         return Err(damaged("has a bad frame before its end"));
     }
     log.release_before(needed_from);

@@ -15,6 +15,7 @@
 //! the group waits for an operator, rather than take the word of the blind.
 
 use ledgerline_model::status;
+use ledgerline_protocol::probe;
 use ledgerline_storage::{Job, Lane, Provenance, directory};
 use raft::eraftpb::{self, MessageType};
 
@@ -63,7 +64,11 @@ impl Standing {
         let Self::CatchingUp { floor, .. } = self else { return self.is_sound() };
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                Position { term: message.log_term, index: message.index } >= *floor
+                let is_below = Position { term: message.log_term, index: message.index } < *floor;
+                if is_below {
+                    probe!("a candidate is below the floor");
+                }
+                !is_below
             }
             MessageType::MsgTimeoutNow => false,
             _ => true,
@@ -83,6 +88,7 @@ impl Replica {
 
     /// An operator's word that the replica may stop waiting for what it is waiting for.
     pub fn vouch(&mut self) {
+        probe!("an operator vouches for a disk");
         tracing::warn!(group = self.group.name, "an operator vouched for this replica");
         match self.standing {
             Standing::Suspect { .. } => self.end_inquiry(),
@@ -101,7 +107,10 @@ impl Replica {
 
     pub(crate) fn answer_rejoiner(&mut self, from: Seat, nonce: u64) {
         let floor = match self.standing {
-            _ if self.standing.is_lost() => return,
+            _ if self.standing.is_lost() => {
+                probe!("a replica that has lost data gives no answer");
+                return;
+            }
             Standing::CatchingUp { floor, .. } => floor,
             _ => Position::default(),
         };

@@ -7,6 +7,7 @@
 use std::{io, mem, sync::Arc};
 
 use bytes::Bytes;
+use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo};
 use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
 use raft::eraftpb::{self, MessageType};
@@ -84,6 +85,7 @@ impl Replica {
     /// the replica; otherwise the follower simply tries again.
     pub(crate) fn handle_bad_copy(&mut self, from: Seat, hash: u64) {
         if let Some(run) = self.offered_run(from, hash) {
+            probe!("a copy of a run is bad");
             self.spawn(Job::new(Lane::Checkpoint, move || run.verify()), |()| Finished::Chore);
         }
     }
@@ -190,6 +192,7 @@ impl Replica {
                 self.send(from, fetch);
             }
             Copy::Fetching(_) => {
+                probe!("a newer offer makes a half-copied run useless");
                 self.discard_partial();
                 self.continue_download();
             }

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Disk, Fault, seal, unseal};
@@ -58,6 +58,7 @@ pub fn claim(disk: &dyn Disk, owner: &str, fresh_salt: u64) -> Result<u64, Fault
 
 /// Marks the directory as damaged, so that the next [`claim`] starts afresh.
 pub fn condemn(disk: &dyn Disk) -> io::Result<()> {
+    probe!("a directory is condemned");
     disk.rename(IDENTITY, &format!("{SET_ASIDE}{IDENTITY}"))?;
     disk.sync()
 }

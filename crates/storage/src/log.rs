@@ -11,7 +11,7 @@
 use std::{io, mem, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, probe};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -103,6 +103,7 @@ impl Log {
             None => Provenance::Unknown,
             Some(Ok(seen)) if found.iter().any(|(id, ..)| *id == seen) => Provenance::Current,
             Some(_) => {
+                probe!("a disk is behind its witness");
                 // Keep the verdict, but vouch for no directory: not even the one that was taken
                 // away, which falls behind as soon as this one is used.
                 disk.set_witness(Some(&codec::encode(&FrameId { number: 0, life: 0 })))?;

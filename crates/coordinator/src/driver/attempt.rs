@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, Outcome, Reason, Term, Timestamp};
 use ledgerline_protocol::{
-    AttemptId, CommitPlan, Decision, Finish, Leader, Moment, Reply, Stage, ToShard,
+    AttemptId, CommitPlan, Decision, Finish, Leader, Moment, Reply, Stage, ToShard, probe,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -159,7 +159,10 @@ impl Driver {
             Reply::Blocked => {
                 attempt.order = match attempt.order {
                     Order::Guessed => Order::Learned(at),
-                    Order::Learned(_) | Order::OneByOne => Order::OneByOne,
+                    Order::Learned(_) | Order::OneByOne => {
+                        probe!("an attempt takes its branches one by one");
+                        Order::OneByOne
+                    }
                 };
                 self.restart(sequence, cx);
             }
@@ -193,6 +196,7 @@ impl Driver {
         for (sequence, progress) in affected.collect::<Vec<_>>() {
             match progress {
                 Progress::Sent(term) | Progress::Claimed(term) if term < leader.term => {
+                    probe!("an attempt loses a claim with a shard's leader");
                     self.restart(sequence, cx);
                 }
                 Progress::Idle => self.send(sequence, false, cx),
@@ -215,6 +219,7 @@ impl Driver {
             if attempt.deadline <= cx.now {
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else if cx.now - attempt.began >= RESTART_AFTER {
+                probe!("an attempt gets nowhere and starts again");
                 self.restart(sequence, cx);
             } else {
                 attempt.resend_at = cx.now + RESEND_AFTER;

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::GroupId;
-use ledgerline_protocol::{Moment, ToShard, codec};
+use ledgerline_protocol::{Moment, ToShard, codec, probe};
 
 use super::{Context, Driver};
 use crate::{Shared, outcomes::Record};
@@ -76,6 +76,9 @@ impl Driver {
             survey.oldest_ms = survey.oldest_ms.min(oldest_ms);
         }
         if let Some(done) = survey.take_if(|survey| survey.silent.is_empty()) {
+            if done.oldest_ms < done.expired_before_ms {
+                probe!("a shard still needs an expired outcome");
+            }
             let before_ms = done.expired_before_ms.min(done.oldest_ms);
             codec::encode_into(&Record::Collect { before_ms }, &mut self.batch);
         }

@@ -15,7 +15,7 @@ use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{GroupId, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::{
     AttemptId, CommitPlan, Decision, Every, Finish, HashMap, Inquiry, Moment, Request, Response,
-    TxnKey, Unavailable, codec,
+    TxnKey, Unavailable, codec, probe,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
@@ -143,6 +143,7 @@ impl Driver {
             let AttemptId { group, term, sequence } = attempt;
             let undecided = term == self.term && self.attempts.contains_key(&sequence);
             if group == self.group && term <= self.term && !undecided {
+                probe!("an inquiry is answered");
                 let decision = decision(outcomes::find(cx.replica.table(), txn)?, term, sequence);
                 finishes.push(Finish { attempt, floor: 0, decision, timed: false });
             }
@@ -212,6 +213,7 @@ impl Driver {
         if self.pending.len() >= tuning.transactions
             || self.pending_bytes >= tuning.transaction_bytes
         {
+            probe!("a decision group sheds a request");
             cx.stats.shed += 1;
             return Err(OVERLOADED);
         }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, collections::VecDeque, time::Duration};
 use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::{
-    AttemptId, Every, HashMap, Moment, Outbox, Reply, ToCoordinator, ToShard,
+    AttemptId, Every, HashMap, Moment, Outbox, Reply, ToCoordinator, ToShard, probe,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
@@ -98,6 +98,7 @@ impl Leader {
             heat: observe::Heat::default(),
         };
         for (&attempt, intent) in &state.intents {
+            probe!("a new shard leader inherits an intent");
             let phase = Phase::Voted { above: Timestamp::default() };
             leader.hold(attempt, intent.clone(), phase, now, now);
         }

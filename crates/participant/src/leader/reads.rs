@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{NodeId, Query, Timestamp};
-use ledgerline_protocol::{Moment, ReadFailure, Readings, ToCoordinator, codec};
+use ledgerline_protocol::{Moment, ReadFailure, Readings, ToCoordinator, codec, probe};
 use ledgerline_storage::Fault;
 
 use super::{Context, Leader, Phase, Unconfirmed};
@@ -38,6 +38,7 @@ impl Leader {
         cx: &mut Context,
     ) {
         if self.reads.len() >= cx.setup.tuning.shard_reads {
+            probe!("a shard has too many reads");
             let result = Err(ReadFailure::Overloaded);
             return cx.out.push((from, ToCoordinator::Readings { read: id, result }.into()));
         }
@@ -51,6 +52,7 @@ impl Leader {
                 if matches!(holder.phase, Phase::Voted { above } if above < snapshot)
                     && holder.readers.last() != Some(&ticket)
                 {
+                    probe!("a read waits for a decision");
                     holder.readers.push(ticket);
                     awaited += 1;
                 }
@@ -70,6 +72,7 @@ impl Leader {
         }
         let read = self.reads.remove(&ticket).expect("it was just here");
         let result = if read.snapshot < cx.state.horizon {
+            probe!("a snapshot has expired");
             Err(ReadFailure::SnapshotExpired)
         } else {
             match self.answer(&read, cx) {
@@ -91,6 +94,7 @@ impl Leader {
             oldest.remove();
         }
         if self.reads.len() < before {
+            probe!("a shard forgets a read");
             let oldest = self.reads.keys().next().copied().unwrap_or(Ticket::MAX);
             for holder in self.holders.values_mut() {
                 holder.readers.retain(|&ticket| ticket >= oldest);

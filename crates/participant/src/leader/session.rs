@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::{AttemptId, Moment};
+use ledgerline_protocol::{AttemptId, Moment, probe};
 
 use super::Leader;
 
@@ -38,6 +38,7 @@ impl Leader {
         let is_orphan = |attempt: &AttemptId| attempt.group == group && attempt.term < term;
         let orphans = self.tickets.iter().filter(|(attempt, _)| is_orphan(attempt));
         for ticket in orphans.map(|(_, ticket)| *ticket).collect::<Vec<_>>() {
+            probe!("a waiter's coordinator is deposed");
             self.remove_waiter(ticket);
         }
         for (_, holder) in self.holders.iter_mut().filter(|(attempt, _)| is_orphan(attempt)) {

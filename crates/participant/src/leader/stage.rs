@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_model::{NodeId, Reason, Timestamp};
 use ledgerline_protocol::{
-    BranchBody, Decision, Finish, Message, Moment, Reply, Stage, ToCoordinator, codec,
+    BranchBody, Decision, Finish, Message, Moment, Reply, Stage, ToCoordinator, codec, probe,
 };
 use ledgerline_storage::Fault;
 
@@ -41,12 +41,19 @@ impl Leader {
         cx.stats.messages += 1;
         let attempt = stage.attempt;
         if stage.shard_term != self.term {
+            probe!("a stage request is for another term of the shard");
             cx.out.push((from, Message::Leads(cx.replica.group(), self.term)));
             return Ok(());
         }
         let known = match self.admit(attempt, stage.floor) {
-            Admission::Over => return Ok(()),
-            Admission::Closed => Some(Reply::Blocked),
+            Admission::Over => {
+                probe!("a stage request comes after its attempt is over");
+                return Ok(());
+            }
+            Admission::Closed => {
+                probe!("a stage request comes after its finish or refusal");
+                Some(Reply::Blocked)
+            }
             Admission::Open if self.tickets.contains_key(&attempt) => return Ok(()),
             Admission::Open => self.holders.get(&attempt).map(|holder| match holder.phase {
                 Phase::Claimed { .. } => Reply::Claimed,
@@ -62,6 +69,7 @@ impl Leader {
         let arrival = Arrival { coordinator: from, stage, body, since: cx.now };
         self.heat.sample(&arrival.body, cx.now);
         if self.batches.bytes() > cx.setup.tuning.backlog_bytes {
+            probe!("a shard's backlog is full");
             self.refuse(&arrival, Reason::Busy, None, cx);
             return Ok(());
         }
@@ -95,6 +103,7 @@ impl Leader {
         while let Some((&ticket, waiter)) = self.waiters.first_key_value()
             && cx.now - waiter.arrival.since > LONGEST_WAIT
         {
+            probe!("a waiter gives up");
             let arrival = self.remove_waiter(ticket);
             self.refuse(&arrival, Reason::Busy, None, cx);
         }
@@ -116,6 +125,7 @@ impl Leader {
         }
         let Some(holder) = self.holders.remove(&attempt) else {
             if let Some(&ticket) = self.tickets.get(&attempt) {
+                probe!("a waiter is aborted");
                 self.remove_waiter(ticket);
             }
             return Ok(());
@@ -177,6 +187,7 @@ impl Leader {
                 reply(cx.out, coordinator, attempt, Reply::Blocked);
             }
             Validation::Blocked(_) if self.waiters.len() >= cx.setup.tuning.waiters => {
+                probe!("a shard's wait queue is full");
                 self.refuse(&arrival, Reason::Busy, None, cx);
             }
             Validation::Blocked(key) => {

@@ -15,7 +15,7 @@ mod run;
 
 use std::{io, mem, ops::ControlFlow, ops::Range, sync::Arc};
 
-use ledgerline_protocol::Tuning;
+use ledgerline_protocol::{Tuning, probe};
 use xxhash_rust::xxh3::Xxh3;
 
 pub use self::cursor::Cursor;
@@ -187,6 +187,7 @@ impl Table {
     /// Returns false if the table has been replaced since the job began.
     pub fn adopt(&mut self, Written { generation, run, replaces }: Written) -> bool {
         if generation != self.generation {
+            probe!("a snapshot overtakes a flush or a merge");
             self.obsolete.push(run.info.name);
             return false;
         }
@@ -196,6 +197,7 @@ impl Table {
                 self.runs.len()
             }
             Some(&first) => {
+                probe!("runs are merged");
                 self.merging = false;
                 self.runs.iter().position(|run| run.info.name == first).expect("inputs stay")
             }
@@ -267,7 +269,9 @@ impl Table {
             let mut finished_key = Vec::new();
             while let Some((key, value)) = cursor.row() {
                 let verdict = (retention.sieve)(key, value);
-                if !(verdict == Verdict::Tombstone && is_oldest) {
+                if verdict == Verdict::Tombstone && is_oldest {
+                    probe!("a tombstone is dropped");
+                } else {
                     writer.push(key, value)?;
                 }
                 if verdict == Verdict::Keep {
