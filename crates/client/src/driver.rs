@@ -85,23 +85,26 @@ pub fn spawn(
     leaders: watch::Sender<Vec<Option<NodeId>>>,
 ) -> mpsc::Sender<Call> {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
-    let addresses = topology.coordinators().iter().map(|&node| topology.node(node).api.clone());
-    let driver = Driver {
-        links: addresses.map(Link::new).collect(),
-        routes: Routes::new(topology, leaders),
-        flights: Slab::new(),
-        bytes: 0,
-        serial: 0,
-        resend_credit: RESENDS_SAVED * ANSWERS_PER_RESEND,
-        worried: false,
-        now: Instant::now(),
-        next_sweep: Instant::now(),
-    };
-    tokio::spawn(driver.run(calls));
+    tokio::spawn(Driver::new(topology, leaders).run(calls));
     sender
 }
 
 impl Driver {
+    fn new(topology: Arc<Topology>, leaders: watch::Sender<Vec<Option<NodeId>>>) -> Self {
+        let addresses = topology.coordinators().iter().map(|&node| topology.node(node).api.clone());
+        Self {
+            links: addresses.map(Link::new).collect(),
+            routes: Routes::new(topology, leaders),
+            flights: Slab::new(),
+            bytes: 0,
+            serial: 0,
+            resend_credit: RESENDS_SAVED * ANSWERS_PER_RESEND,
+            worried: false,
+            now: Instant::now(),
+            next_sweep: Instant::now(),
+        }
+    }
+
     async fn run(mut self, mut calls: mpsc::Receiver<Call>) {
         let mut timer = pin!(sleep_until(self.next_sweep));
         let mut arrived = Vec::new();
@@ -255,4 +258,60 @@ pub fn is_overload(response: &Response) -> bool {
 pub fn back_off(tries: u32) -> Duration {
     let least_us = 5_000 << tries.min(7);
     Duration::from_micros(fastrand::u64(least_us..2 * least_us))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::GroupId;
+
+    use super::*;
+    use crate::routes::tests::topology;
+
+    /// Its streams are never polled, so nothing connects and the test plays the coordinators.
+    fn driver_with(calls: u32) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
+        let mut driver = Driver::new(topology(), watch::channel(Vec::new()).0);
+        driver.sweep();
+        let start = |_| {
+            let (caller, ending) = oneshot::channel();
+            let (request, route) = (Encoded::Commit("".into()), Route::Leader(GroupId(1)));
+            driver.start(Call { request, route, deadline: driver.now + 10 * SLOW, caller });
+            ending
+        };
+        let endings = (0..calls).map(start).collect();
+        (driver, endings)
+    }
+
+    #[test]
+    fn a_cluster_that_turns_everything_away_gets_only_a_few_resends() {
+        let (mut driver, mut endings) = driver_with(10 * RESENDS_SAVED);
+        while !driver.flights.is_empty() {
+            let tags: Vec<_> = driver.flights.iter().map(|(_, flight)| flight.tag).collect();
+            for tag in tags {
+                let response = Some(Response::Unavailable(pb::Unavailable::Overloaded.into()));
+                driver.take_reply(0, pb::Reply { tag, response });
+            }
+            driver.now += SWEEP;
+            driver.sweep();
+        }
+        let resends: u32 = endings.iter_mut().map(|it| it.try_recv().unwrap().sends - 1).sum();
+        assert!((RESENDS_SAVED..RESENDS_SAVED + 50).contains(&resends), "{resends}");
+    }
+
+    #[test]
+    fn a_call_ends_at_its_deadline_and_a_late_reply_does_not_answer_the_next() {
+        let (mut driver, mut endings) = driver_with(1);
+        let tag = driver.flights[0].tag;
+        driver.now += 10 * SLOW;
+        driver.sweep();
+        assert_eq!(endings[0].try_recv().unwrap().response, None);
+
+        let (caller, mut next) = oneshot::channel();
+        let (request, route) = (Encoded::Commit("".into()), Route::Via(NodeId(0)));
+        driver.start(Call { request, route, deadline: driver.now + SLOW, caller });
+        driver.take_reply(
+            0,
+            pb::Reply { tag, response: Some(Response::Outcome(Default::default())) },
+        );
+        assert!(driver.flights.contains(0) && next.try_recv().is_err());
+    }
 }

@@ -83,13 +83,13 @@ impl Routes {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 
     use super::*;
 
-    #[test]
-    fn calls_go_to_the_leader_that_most_name_or_else_to_anyone_alive() {
+    /// Four coordinators, the first three of them a decision group.
+    pub fn topology() -> Arc<Topology> {
         let node = |name: &str| NodeEntry { name: name.into(), peer: "".into(), api: "".into() };
         let file = ClusterFile {
             id: "test".into(),
@@ -99,8 +99,12 @@ mod tests {
             stores: Vec::new(),
             nodes: ["a", "b", "c", "d"].map(node).into(),
         };
-        let topology = Arc::new(Topology::new(file).unwrap());
-        let mut routes = Routes::new(topology, watch::channel(Vec::new()).0);
+        Arc::new(Topology::new(file).unwrap())
+    }
+
+    #[test]
+    fn calls_go_to_the_leader_that_most_name_or_else_to_anyone_alive() {
+        let mut routes = Routes::new(topology(), watch::channel(Vec::new()).0);
         let (route, led_by) = (Route::Leader(GroupId(1)), |node| vec![None, Some(NodeId(node))]);
         assert_eq!(routes.target(route), 0, "the first member leads when all is well");
 
