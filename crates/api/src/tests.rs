@@ -13,6 +13,7 @@ use prost::Message;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
+use crate::channel::{Letter, Mailbox, NodeHandle};
 use crate::{Api, caller::Caller, channel, grpc::stream, http::requests, router};
 
 static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
@@ -62,12 +63,11 @@ fn everything() -> Transaction {
 
 /// Asks a coordinator whose node never takes a turn.
 async fn post(path: &str, body: impl Into<Body>) -> (u16, String, Value) {
-    let api = Api {
-        topology: TOPOLOGY.clone(),
-        me: NodeId(0),
-        node: channel(|| ()).0,
-        console: Default::default(),
-    };
+    post_to(channel(|| ()).0, path, body).await
+}
+
+async fn post_to(node: NodeHandle, path: &str, body: impl Into<Body>) -> (u16, String, Value) {
+    let api = Api { topology: TOPOLOGY.clone(), me: NodeId(0), node, console: Default::default() };
     let response = router(api).oneshot(Request::post(path).body(body.into()).unwrap());
     let (head, body) = response.await.unwrap().into_parts();
     let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
@@ -135,6 +135,15 @@ async fn silence_is_unknown_and_gives_the_id_that_the_server_made() {
     let (status, _, told) = post("/v1/transactions", body).await;
     assert_eq!((status, &told["outcome"]), (504, &json!("unknown")));
     told["id"].as_str().unwrap().parse::<TxnId>().unwrap();
+}
+
+#[tokio::test]
+async fn overload_is_unknown() {
+    let (node, timeout) = (channel(|| ()).0, limits::TIMEOUT);
+    let letter = |tag| Letter { tag, request: protocol::Request::Registry, timeout };
+    node.submit(&Mailbox::default(), (0..100_000).map(letter));
+    let (status, _, told) = post_to(node, "/v1/transactions", EVERYTHING).await;
+    assert_eq!((status, &told["outcome"]), (503, &json!("unknown")));
 }
 
 #[test]

@@ -124,6 +124,8 @@ fn explain(error: &tracked::Error<serde_json::Error>, skipped: usize) -> Invalid
     if let Some(name) = problem.strip_prefix("missing field ") {
         path.push(name.trim_matches('`').into());
         problem = "is missing".into();
+    } else if path == ["if"] {
+        problem = r#"must be "absent", "present", {"equals": …} or {"version": …}"#.into();
     }
     Invalid::new(if path.is_empty() { "op".into() } else { path.join(".") }, problem)
 }

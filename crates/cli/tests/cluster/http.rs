@@ -284,6 +284,24 @@ async fn an_interactive_commit_carries_what_it_read() {
     assert_eq!(http.read(get("b"))["value"], "1");
 }
 
+#[tokio::test]
+async fn a_snapshot_expires() {
+    let (cluster, http) = start().await;
+    let mut file = cluster.topology().file().clone();
+    file.retention.versions_s = 1;
+    std::fs::write(cluster.cluster_file(), file.to_toml()).unwrap();
+    cluster.restart_all().unwrap();
+    let old = json!({"snapshot": http.commits(&[put("a", "old")]), "reads": [get("a")]});
+    until("the snapshot to expire", async || {
+        http.commits(&[put("a", "new")]);
+        let (status, told) = http.post("/v1/reads", old.clone());
+        assert!(status == 410 || told["results"][0]["value"] == "old", "{told}");
+        status == 410
+    })
+    .await;
+    assert_problem(http.post("/v1/reads", old), 410, "snapshot");
+}
+
 /// The decoder's own tests have every kind of bad input. These are those that involve a socket.
 #[tokio::test]
 async fn the_limits_can_be_reached_and_not_passed() {
