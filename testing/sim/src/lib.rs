@@ -35,7 +35,7 @@ pub fn run(seed: u64) -> Result<Sim> {
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
     let mut clients = Clients::new(&mut sim, dice.fork());
 
-    let calm_at = sim.now() + dice.span(ms(2_000), ms(12_000));
+    let calm_at = sim.now() + dice.span(ms(2_000), ms(24_000));
     let mut nemesis = Nemesis::new(&mut sim.cluster, calm_at, dice.fork());
     clients.plan(sim.now(), calm_at, nemesis.moments());
     while sim.now() < calm_at {

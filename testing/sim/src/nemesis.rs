@@ -88,11 +88,12 @@ impl Nemesis {
     pub fn new(cluster: &mut Cluster, end: Time, mut dice: Dice) -> Self {
         cluster.network.weather = Weather::random(&mut dice);
         cluster.restart_within = dice.span(ms(20), ms(2_000));
+        cluster.ambush_percent = dice.pick(&[0, 0, 5, 25]);
         let (start, storm) = (cluster.now(), end - cluster.now());
         let (mut agenda, mut moments) = (Agenda::default(), Vec::new());
         agenda.add(start, Step::BackUp);
         agenda.add(start + dice.within(storm), Step::BackUp);
-        for _ in 0..dice.scale(1, 24) {
+        for _ in 0..dice.scale(1, 48) {
             let lasts = dice.span(ms(20), ms(4_000)).max(dice.span(ms(1), ms(4_000)));
             // A fault often comes just as another begins or ends, or as the storm does.
             let at = match dice.u32(..10) {

@@ -33,13 +33,7 @@ impl Sim {
         let (history, unsettled) = Default::default();
         let mut sim = Self { setup, cluster, history, unsettled, dice };
         let topology = sim.setup.topology.clone();
-        for group in topology.groups() {
-            for node in group.members {
-                sim.cluster.admin(node, Admin::Bootstrap(group.id));
-                let gap = sim.dice.within(ms(5));
-                sim.run_for(gap);
-            }
-        }
+        sim.bootstrap();
         sim.wait(ms(5_000), |sim| {
             let mut nodes = topology.nodes();
             match nodes.find(|&node| !sim.cluster.status(node).is_some_and(|it| it.ready)) {
@@ -48,6 +42,17 @@ impl Sim {
             }
         })?;
         Ok(sim)
+    }
+
+    /// Tells every replica that its empty disk is new.
+    fn bootstrap(&mut self) {
+        for group in self.setup.topology.clone().groups() {
+            for node in group.members {
+                self.cluster.admin(node, Admin::Bootstrap(group.id));
+                let gap = self.dice.within(ms(5));
+                self.run_for(gap);
+            }
+        }
     }
 
     pub fn now(&self) -> Time {

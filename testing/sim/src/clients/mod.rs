@@ -73,10 +73,10 @@ impl Clients {
 
     /// Plans a trickle of arrivals from `start` to `end`, and a burst around each of `moments`.
     pub fn plan(&mut self, start: Time, end: Time, moments: &[Time]) {
-        for _ in 0..self.dice.scale(16, 128) {
+        for _ in 0..self.dice.scale(64, 1_024) {
             self.agenda.add(start + self.dice.within(end - start), Step::Arrive);
         }
-        let largest = 8 + 600 / (moments.len() as u64 + 1);
+        let largest = 16 + 2_000 / (moments.len() as u64 + 1);
         for &moment in moments {
             let width = self.dice.span(ms(2), ms(1_500));
             let first = moment.saturating_sub(self.dice.within(width.min(ms(60)))).max(start);
@@ -213,8 +213,8 @@ impl Clients {
                     self.agenda.add(at, Step::Continue(Basis { snapshot, reads }));
                 }
             }
-            (_, Some(Response::Decided(Outcome::Committed(timestamp)))) => {
-                self.workload.versions.push(*timestamp);
+            (Ask::Commit { id, .. }, Some(Response::Decided(Outcome::Committed(timestamp)))) => {
+                self.workload.note_commit(*timestamp, &sim.history.contents[id][0].ops);
             }
             (Ask::Commit { id, .. }, None | Some(Response::Unavailable(_))) if self.dice.bool() => {
                 let after = self.dice.span(ms(1), ms(1_000));

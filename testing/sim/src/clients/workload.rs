@@ -1,10 +1,12 @@
 //! What clients want: transactions and reads over so few keys that they collide all the time.
 
-use ledgerline_model::{Condition, Json, Op, Query, Read, Timestamp, Topology, doc, kv, ledger};
+use ledgerline_model::{
+    Action, Condition, Json, Op, Query, Read, Timestamp, Topology, doc, kv, ledger,
+};
 use serde_json::json;
 
 use super::ops;
-use crate::{Dice, ORDERS, PAYMENTS};
+use crate::{Dice, ORDERS, PAYMENTS, SEATS};
 
 const BANK: &str = "bank";
 const COUNTER: &str = "left";
@@ -20,16 +22,16 @@ pub struct Workload {
     accounts: u32,
     /// Makes each written value unlike any other.
     serial: u32,
-    /// For each checkout, the refund that would reverse it.
+    /// For each sale not yet refunded, the refund that would reverse it.
     refunds: Vec<Vec<Op>>,
     /// Timestamps of commits, as clients heard them.
-    pub versions: Vec<Timestamp>,
+    versions: Vec<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
-    Checkout,
-    Refund,
+    /// A checkout, or a refund of one.
+    Sale,
     Counters,
     Transfers,
     /// Writes one key on condition of another: what write skew is made of.
@@ -41,11 +43,11 @@ impl Workload {
     pub fn new(topology: &Topology, mut dice: Dice) -> Self {
         use Kind::*;
         Self {
-            kinds: dice.swarm(&[Checkout, Checkout, Refund, Counters, Transfers, Guarded, Medley]),
+            kinds: dice.swarm(&[Sale, Sale, Counters, Transfers, Guarded, Medley, Medley]),
             has_payments: topology.store_named(PAYMENTS).is_some(),
             has_orders: topology.store_named(ORDERS).is_some(),
             blocks: dice.u32(1..=5),
-            keys: dice.scale(1, 24) as u32,
+            keys: dice.scale(1, 64) as u32,
             accounts: dice.u32(2..=8),
             serial: 0,
             refunds: Vec::new(),
@@ -61,7 +63,7 @@ impl Workload {
             opening.push(ops::open(BANK, true));
             for number in (0..self.accounts).filter(|&number| number != 5) {
                 let (account, funds) =
-                    (format!("account-{number}"), self.dice.scale(1, 200) as i64);
+                    (format!("account-{number}"), self.dice.scale(10, 1_000) as i64);
                 opening.extend([
                     ops::open(&account, false),
                     ops::transfer(BANK, &account, funds, None),
@@ -74,11 +76,16 @@ impl Workload {
     pub fn transaction(&mut self) -> Vec<Op> {
         let count = self.dice.scale(1, 4);
         match self.dice.pick_weighted(&self.kinds) {
-            Kind::Refund if !self.refunds.is_empty() => {
-                let age = self.dice.scale(1, self.refunds.len() as u64) as usize;
-                self.refunds[self.refunds.len() - age].clone()
+            Kind::Sale if !self.refunds.is_empty() && self.dice.percent(40) => {
+                let at = self.dice.usize(..self.refunds.len());
+                // Some stay, so that two clients race to refund one sale.
+                if self.dice.percent(70) {
+                    self.refunds.swap_remove(at)
+                } else {
+                    self.refunds[at].clone()
+                }
             }
-            Kind::Checkout | Kind::Refund => self.checkout(),
+            Kind::Sale => self.checkout(),
             Kind::Transfers if self.has_payments => (0..count).map(|_| self.ledger_op()).collect(),
             Kind::Counters | Kind::Transfers => (0..count).map(|_| self.addition()).collect(),
             Kind::Guarded => {
@@ -95,28 +102,28 @@ impl Workload {
         (0..self.dice.scale(1, 5)).map(|_| ops::read(self.query())).collect()
     }
 
+    pub fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
+        self.versions.push(timestamp);
+        let refund = Vec::from_iter(committed.iter().filter_map(reverse));
+        if refund.iter().any(|op| op.store == SEATS) {
+            self.refunds.push(refund);
+        }
+    }
+
     fn checkout(&mut self) -> Vec<Op> {
         let (order, block, first) = (self.text(), self.block(), self.dice.u32(..self.keys));
-        let (mut checkout, mut refund) = (Vec::new(), Vec::new());
-        for seat in (first..self.keys).take(self.dice.usize(1..=3)).map(|seat| seat.to_string()) {
-            let is_ours = Condition::Equals(kv::Value::Text(order.clone()));
-            checkout.push(ops::take(&block, &seat, &order));
-            refund.push(ops::kv(&block, &seat, kv::Change::Delete, Some(is_ours)));
-        }
+        let seats = (first..self.keys).take(self.dice.usize(1..=3));
+        let mut checkout =
+            Vec::from_iter(seats.map(|seat| ops::take(&block, &seat.to_string(), &order)));
         let (buyer, seller) = self.two_accounts();
         if self.has_payments {
-            let price = self.dice.scale(1, 40) as i64;
-            checkout.push(ops::transfer(&buyer, &seller, price, None));
-            refund.push(ops::transfer(&seller, &buyer, price, Some("refund".into())));
+            checkout.push(ops::transfer(&buyer, &seller, self.dice.scale(1, 40) as i64, None));
         }
         if self.has_orders {
             let key = format!("order-{}", self.serial);
             let put = doc::Change::Put(json!({"block": block, "state": "paid"}).into());
-            let patch = doc::Change::Patch(json!({"state": "refunded"}).into());
             checkout.push(ops::doc(&buyer, &key, put, Some(Condition::Absent)));
-            refund.push(ops::doc(&buyer, &key, patch, Some(Condition::Present)));
         }
-        self.refunds.push(refund);
         checkout
     }
 
@@ -237,5 +244,28 @@ impl Workload {
         let first = self.dice.u32(..self.accounts);
         let second = (first + self.dice.u32(1..self.accounts)) % self.accounts;
         (format!("account-{first}"), format!("account-{second}"))
+    }
+}
+
+/// What a refund does about one operation of a checkout.
+fn reverse(op: &Op) -> Option<Op> {
+    match &op.action {
+        Action::Kv(kv::Op {
+            partition,
+            key,
+            change: kv::Change::Put(order),
+            condition: Some(_),
+        }) => {
+            let is_ours = Condition::Equals(kv::Value::Text(order.clone()));
+            Some(ops::kv(partition, key, kv::Change::Delete, Some(is_ours)))
+        }
+        Action::Ledger(ledger::Op::Transfer { from, to, amount, .. }) => {
+            Some(ops::transfer(to, from, *amount, Some("refund".into())))
+        }
+        Action::Doc(doc::Op { partition, key, .. }) => {
+            let patch = doc::Change::Patch(json!({"state": "refunded"}).into());
+            Some(ops::doc(partition, key, patch, Some(Condition::Present)))
+        }
+        _ => None,
     }
 }

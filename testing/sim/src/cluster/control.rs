@@ -8,6 +8,7 @@ use ledgerline_protocol::Admin;
 use ledgerline_storage::{Fault, Lane};
 
 use super::host::{Doubt, Process};
+use super::network::both_ways;
 use super::platter::Directory;
 use super::{Cluster, Event, Local};
 use crate::{Time, ms, trace};
@@ -139,7 +140,7 @@ impl Cluster {
     pub fn heal(&mut self) {
         trace!(self.now, "everything is healed");
         self.network.heal();
-        self.restart_within = PROMPT_RESTART;
+        (self.restart_within, self.ambush_percent) = (PROMPT_RESTART, 0);
         for node in self.topology.nodes() {
             let host = self.host(node);
             (host.disk_delay, host.clocks.jump_ms) = (Duration::ZERO, 0);
@@ -171,6 +172,21 @@ impl Cluster {
             Some(Fault::Damaged(_)) if is_harmed => self.damage_found += 1,
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
         }
+        self.bounce(node, cuts_power);
+    }
+
+    pub(super) fn ambush(&mut self, node: NodeId) {
+        trace!(self.now, "FAULT: {node} is ambushed");
+        match self.dice.u32(..3) {
+            0 => {
+                let links = both_ways(&[node], &Vec::from_iter(self.topology.nodes()));
+                self.network.clog(&links, self.now + self.dice.within(ms(2_000)));
+            }
+            way => self.bounce(node, way == 1),
+        }
+    }
+
+    fn bounce(&mut self, node: NodeId, cuts_power: bool) {
         if cuts_power {
             self.cut_power(node);
         } else {

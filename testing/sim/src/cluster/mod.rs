@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_node::{Message, Output};
-use ledgerline_protocol::{Request, RequestId, Response, Tuning, codec};
+use ledgerline_protocol::{Request, RequestId, Response, Tuning, codec, probe};
 use ledgerline_storage::Lane;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -32,6 +32,8 @@ pub struct Cluster {
     pub network: Network,
     /// A node that stops by itself is started again within this time.
     pub restart_within: Duration,
+    /// How likely a node is to be struck just as it takes a rare path that the run had not taken.
+    pub ambush_percent: u32,
     /// How many times a node has stopped because it found damage.
     pub damage_found: u32,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
@@ -71,11 +73,14 @@ enum Local {
 impl Cluster {
     /// Starts every node on an empty disk.
     pub fn new(setup: &Setup, dice: Dice) -> Self {
+        // Ambushes go by the probes reached, so those of an earlier run must not count.
+        probe::take();
         let topology = setup.topology.clone();
         let mut cluster = Self {
             tuning: setup.tuning.clone(),
             network: Network::new(topology.nodes().len(), setup.pace.network),
             restart_within: control::PROMPT_RESTART,
+            ambush_percent: 0,
             damage_found: 0,
             hold: None,
             held: Vec::new(),
@@ -204,6 +209,7 @@ impl Cluster {
         let Some(process) = host.process.as_mut().filter(|_| !host.paused) else { return };
         process.busy_until = self.now + us(1) + self.dice.within(self.pace.turn);
         let mut output = std::mem::take(&mut self.output);
+        let probes = probe::count();
         let result = process.turn(host.clocks.read(self.now), &mut output);
         let next = result.map(|next| host.clocks.when(next).max(process.busy_until));
         match next {
@@ -211,6 +217,9 @@ impl Cluster {
                 self.wake(node, next);
                 self.carry_out(node, &mut output);
                 self.output = output;
+                if probe::count() > probes && self.dice.percent(self.ambush_percent) {
+                    self.ambush(node);
+                }
             }
             _ => self.stop(node, next.err()),
         }

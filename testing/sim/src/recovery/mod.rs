@@ -111,13 +111,15 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
 /// may go on leading, and then only outcomes and free keys are promised, not new commits.
 fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) -> bool {
     let all = Vec::from_iter(cluster.topology.nodes());
-    let way = dice.u32(..20);
+    let way = dice.u32(..22);
     trace!(cluster.now(), "{node} stays broken, in way {way}");
     match way {
         0..8 => cluster.crash(node),
         8..11 => cluster.pause(node),
         11..14 => cluster.network.cut(&both_ways(&[node], &all)),
-        14..17 => cluster.stall(node, &[Lane::Log, Lane::Checkpoint, Lane::Merge]),
+        14 | 15 => cluster.stall(node, &[Lane::Log, Lane::Checkpoint, Lane::Merge]),
+        16 => cluster.stall(node, &[dice.pick(&[Lane::Log, Lane::Checkpoint, Lane::Merge])]),
+        17 => cluster.host(node).disk_delay = dice.span(ms(50), ms(2_000)),
         _ => {
             let group = cluster.topology.groups_of(node).last().expect("every node has a group");
             let links = some_links_of(node, &group.members, &all, dice);
