@@ -42,9 +42,11 @@ impl Cluster {
         let host = self.host(node);
         let process = host.process.as_mut().filter(|_| !host.paused)?;
         process.inbox.push(Input::Request(id, Request::Admin(node, admin), ms(1_000)));
+        let life = host.life;
         self.inspector.answer = None;
         self.turn(node);
-        self.inspector.answer.take()
+        // The word of a process that an ambush has just killed is out of date.
+        self.inspector.answer.take().filter(|_| self.host(node).life == life)
     }
 
     pub fn status(&mut self, node: NodeId) -> Option<NodeStatus> {
