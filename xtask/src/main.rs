@@ -49,7 +49,8 @@ fn main() -> Result<()> {
 
 fn cargo(words: &str, rest: &[String]) -> Result<()> {
     let mut command = Command::new(cargo_program());
-    command.current_dir(root());
+    // A failed check says what was wrong. Where it was noticed is of no interest.
+    command.current_dir(root()).env("RUST_LIB_BACKTRACE", "0");
     let status = command.args(words.split(' ')).args(rest).status().context("starting cargo")?;
     ensure!(status.success(), "`cargo {words}` failed");
     Ok(())
