@@ -1,4 +1,4 @@
-//! A progress bar on a terminal. Elsewhere, one line when the step is over.
+//! A progress bar on a terminal. Elsewhere, a few plain lines.
 
 use std::time::Duration;
 
@@ -23,7 +23,12 @@ impl Progress {
         self.0.inc(steps);
     }
 
+    /// Without a terminal, about ten of a step's messages are printed.
     pub fn show(&self, message: String) {
+        let (position, length) = (self.0.position(), self.0.length().unwrap_or(0));
+        if self.0.is_hidden() && position.is_multiple_of(length.div_ceil(10)) {
+            eprintln!("{} {position}/{length}: {message}", self.0.prefix());
+        }
         self.0.set_message(message);
     }
 

@@ -30,7 +30,7 @@ use crate::{Part, Target, Venue, Workload};
 
 /// Arrivals a second that keep one lane about a third busy, so that it can catch up after
 /// losing its core. More lanes than needed would only make smaller batches.
-const LANE_RATE: f64 = 35_000.0;
+const LANE_RATE: f64 = 25_000.0;
 pub const MAX_LANES: u32 = 16;
 /// A lane that is behind lets the visitors that it has started run, after this many.
 const BURST: u32 = 48;

@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use itertools::Itertools;
 use ledgerline_client::Client;
 use ledgerline_local::LocalCluster;
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::{StoreKind, Topology};
 
-use super::fault::{Fault, Saboteur};
+use super::fault::{Fault, Saboteur, stopped};
 use super::{Connection, meeting, schema};
 use crate::crew::block_on;
 use crate::{Bench, Clock, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
@@ -55,8 +56,17 @@ impl<'a> Cluster<'a> {
         self.faults.iter().try_for_each(|fault| fault.check(&self.topology, workload.length()))?;
         let run = block_on(self.claim_run()).context("naming the run")?;
         self.run = Some(run.clone());
-        Bench { title, workload, overrides, run, part: self.part }
-            .run::<Connection>(&self.topology, &self)
+        let bench = Bench { title, workload, overrides, run, part: self.part };
+        let report = bench.run::<Connection>(&self.topology, &self);
+        self.own_up();
+        report
+    }
+
+    /// Says which nodes have stopped, before a restart or the clean-up hides it.
+    fn own_up(&self) {
+        for (_, story) in self.local.into_iter().flat_map(|local| stopped(local, &[])) {
+            eprintln!("{story}");
+        }
     }
 
     /// Unnamed runs are numbered, so that the first on every new cluster has the same names, and
@@ -99,12 +109,24 @@ impl Servers for Cluster<'_> {
     }
 
     fn disk_bytes(&self) -> Option<u64> {
-        let local = self.local?;
-        Some(self.topology.nodes().map(|node| bytes_under(&local.data_dir(node))).sum())
+        if let Some(local) = self.local {
+            return Some(
+                self.topology.nodes().map(|node| bytes_under(&local.data_dir(node))).sum(),
+            );
+        }
+        let nodes = self.status()?.nodes.into_iter().filter_map(|node| node.status);
+        let replicas = nodes.flat_map(|node| node.replicas).map(|replica| replica.storage);
+        Some(replicas.map(|sizes| sizes.log_disk_bytes + sizes.table_disk_bytes).sum())
     }
 
+    /// Asks each node itself: an overloaded coordinator would report most of them as silent.
     fn status(&self) -> Option<ClusterStatus> {
-        block_on(async { Ok(Client::new(self.topology.clone()).status().await?) }).ok()
+        let statuses = block_on(async {
+            let client = Client::new(self.topology.clone());
+            let ask = async |node| client.node(node).status().await.ok();
+            Ok(join_all(self.topology.nodes().map(ask)).await)
+        });
+        Some(ClusterStatus::new(&self.topology, statuses.ok()?))
     }
 
     fn disturb(&self, clock: &Clock, until: Duration, note: &dyn Fn(String)) -> Result<()> {
@@ -119,6 +141,7 @@ impl Servers for Cluster<'_> {
     }
 
     fn crash_and_restart(&self) -> Result<bool> {
+        self.own_up();
         self.local.map(LocalCluster::restart_all).transpose().map(|restarted| restarted.is_some())
     }
 

@@ -67,6 +67,16 @@ impl Fault {
     }
 }
 
+/// The nodes that are down without having been `killed`, each with its last words.
+pub(super) fn stopped(cluster: &LocalCluster, killed: &[NodeId]) -> Vec<(NodeId, String)> {
+    let story = |node| {
+        let (name, log) = (&cluster.topology().node(node).name, cluster.log_tail(node));
+        (node, format!("found that {name} had stopped BY ITSELF. Its log ends:\n{log}"))
+    };
+    let down = cluster.topology().nodes().filter(|&node| cluster.pid(node).is_none());
+    down.filter(|node| !killed.contains(node)).map(story).collect()
+}
+
 /// Carries out faults, and remembers what they left down.
 pub(super) struct Saboteur<'a> {
     cluster: &'a LocalCluster,
@@ -112,14 +122,9 @@ impl<'a> Saboteur<'a> {
 
     /// Brings back every node, and owns up to any that stopped without being told to.
     pub fn heal(mut self) -> Result<()> {
-        for node in self.cluster.topology().nodes() {
-            if self.cluster.pid(node).is_none() && !self.killed.contains(&node) {
-                let (name, log) = (self.name(node), self.cluster.log_tail(node));
-                (self.note)(format!(
-                    "found that {name} had stopped BY ITSELF. Its log ends:\n{log}"
-                ));
-                self.killed.push(node);
-            }
+        for (node, story) in stopped(self.cluster, &self.killed) {
+            (self.note)(story);
+            self.killed.push(node);
         }
         self.resume();
         self.restart(false)

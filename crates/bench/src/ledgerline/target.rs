@@ -183,10 +183,11 @@ impl Target for Connection {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Pages {
     OfOneInstant,
-    /// For a quiet cluster, where a long history may take longer to read than a snapshot lasts.
+    /// For a quiet cluster, where a long history may take longer to read than a snapshot lasts,
+    /// and too long to start over when one page fails.
     Latest,
 }
 
@@ -210,12 +211,14 @@ impl Connection {
         let mut unfinished = reads.into_iter().enumerate().collect_vec();
         let mut snapshot = None;
         while !unfinished.is_empty() {
-            let reads = unfinished.iter().map(|(_, read)| read.clone()).collect();
-            let response = match snapshot {
-                Some(snapshot) => self.client.read_at(snapshot, reads).await?,
-                None => self.client.read(reads).await?,
+            let reads = || unfinished.iter().map(|(_, read)| read.clone()).collect();
+            let latest = || async { Ok(self.client.read(reads()).await?) };
+            let response = match (pages, snapshot) {
+                (Pages::Latest, _) => patiently(latest).await?,
+                (Pages::OfOneInstant, None) => latest().await?,
+                (Pages::OfOneInstant, Some(at)) => self.client.read_at(at, reads()).await?,
             };
-            snapshot = (pages == Pages::OfOneInstant).then_some(response.snapshot);
+            snapshot = Some(response.snapshot);
             let asked = std::mem::take(&mut unfinished);
             for ((place, read), answer) in asked.into_iter().zip_eq(response.results) {
                 unfinished.extend(next_page(read, &answer).map(|read| (place, read)));
