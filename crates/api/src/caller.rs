@@ -1,33 +1,143 @@
-//! Who is asking. Every request for data, on either front, becomes a plan through a [`Caller`].
+//! What a caller may do. Every request for data, on either front, becomes a plan through a
+//! [`Caller`], so this is the one place where permissions on stores are checked.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use axum::{extract, middleware::Next, response};
-use ledgerline_model::{AppId, Invalid, ReadRequest, Topology, Transaction, TxnId, limits};
-use ledgerline_protocol::{CommitPlan, ReadPlan, Request, TxnKey};
+use ledgerline_model::access::Permission;
+use ledgerline_model::{
+    Action, AppId, Invalid, Op, Read, ReadRequest, Rejection, Topology, Transaction, TxnId, doc,
+    kv, ledger, limits,
+};
+use ledgerline_protocol::{CommitPlan, ReadPlan, Request, Response, TxnKey, Unavailable};
 
+/// The default is every caller of a cluster without authentication.
 #[derive(Clone, Debug, Default)]
 pub struct Caller {
-    app: AppId,
+    pub app: AppId,
+    /// `None` allows everything.
+    pub permissions: Option<Arc<[Permission]>>,
+    /// The token may have been revoked without this node hearing of it.
+    pub unverified: bool,
 }
 
-/// The one place where a caller is identified. Without authentication, all are the same.
-pub async fn identify(mut request: extract::Request, next: Next) -> response::Response {
-    request.extensions_mut().insert(Caller::default());
-    next.run(request).await
+/// Why a request was not passed to the node.
+#[derive(Clone, Debug)]
+pub enum Refusal {
+    Rejected(Rejection),
+    Unverified,
 }
 
 impl Caller {
-    pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Invalid> {
-        CommitPlan::new(topology, self.app, txn).map(Request::Commit)
+    pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Refusal> {
+        let plan = CommitPlan::new(topology, self.app, txn)?;
+        for (index, op) in txn.ops.iter().enumerate() {
+            self.may_apply(op).map_err(|lack| Rejection::Forbidden(lack.within("ops", index)))?;
+        }
+        self.may_read(txn.basis.as_ref().map_or(&[], |basis| &basis.reads))?;
+        self.is_verified().map(|()| Request::Commit(plan))
     }
 
-    pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Invalid> {
-        ReadPlan::new(topology, request).map(Request::Read)
+    pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Refusal> {
+        let plan = ReadPlan::new(topology, request)?;
+        self.may_read(&request.reads)?;
+        self.is_verified().map(|()| Request::Read(plan))
     }
 
+    /// Asking about an id needs no permission, because the id is the application's own. Nor does
+    /// it need the catalog: an outcome must be obtainable whenever its decision group is up.
     pub fn key(&self, id: TxnId) -> TxnKey {
         TxnKey { id, app: self.app }
+    }
+
+    pub fn may_scrape(&self) -> Result<(), Refusal> {
+        let allowed = self.has(|it| *it == Permission::Metrics) || self.may_monitor().is_ok();
+        if allowed { Ok(()) } else { Err(lacks(&Permission::Metrics)) }
+    }
+
+    /// An unverified token will do, since status is most wanted when the catalog is down.
+    pub fn may_monitor(&self) -> Result<(), Refusal> {
+        let allowed = self.has(|it| matches!(it, Permission::Monitor | Permission::Admin));
+        if allowed { Ok(()) } else { Err(lacks(&Permission::Monitor)) }
+    }
+
+    pub fn may_administer(&self) -> Result<(), Refusal> {
+        let allowed = self.has(|it| *it == Permission::Admin);
+        if allowed { self.is_verified() } else { Err(lacks(&Permission::Admin)) }
+    }
+
+    fn is_verified(&self) -> Result<(), Refusal> {
+        if self.unverified { Err(Refusal::Unverified) } else { Ok(()) }
+    }
+
+    fn may_read(&self, reads: &[Read]) -> Result<(), Rejection> {
+        reads.iter().enumerate().try_for_each(|(index, Read { store, .. })| {
+            let allowed = self.on_store(store, Permission::Read);
+            allowed.map_err(|lack| Rejection::Forbidden(lack.within("reads", index)))
+        })
+    }
+
+    fn may_apply(&self, Op { store, action }: &Op) -> Result<(), Invalid> {
+        let (writes, reads) = match action {
+            Action::Kv(kv::Op { change, condition, .. }) => match change {
+                kv::Change::Check => (false, true),
+                kv::Change::Add { min, max, .. } => {
+                    (true, condition.is_some() || min.or(*max).is_some())
+                }
+                kv::Change::Put(_) | kv::Change::Delete => (true, condition.is_some()),
+            },
+            Action::Doc(doc::Op { change: doc::Change::Check, .. }) => (false, true),
+            Action::Doc(doc::Op { condition, .. }) => (true, condition.is_some()),
+            Action::Ledger(_) => (true, false),
+        };
+        if writes {
+            self.on_store(store, Permission::Write)?;
+        }
+        if reads {
+            self.on_store(store, Permission::Read)?;
+        }
+        if matches!(action, Action::Ledger(ledger::Op::Open { overdraft: true, .. })) {
+            self.on_store(store, Permission::Overdraft)?;
+        }
+        Ok(())
+    }
+
+    fn on_store(&self, store: &str, kind: fn(String) -> Permission) -> Result<(), Invalid> {
+        // Compared by parts, so that nothing is allocated unless it is refused.
+        let wanted = std::mem::discriminant(&kind(String::new()));
+        if self.has(|it| std::mem::discriminant(it) == wanted && it.store() == Some(store)) {
+            return Ok(());
+        }
+        Err(Invalid::new("store", format!("needs the permission `{}`", kind(store.into()))))
+    }
+
+    fn has(&self, wanted: impl Fn(&Permission) -> bool) -> bool {
+        self.permissions.as_ref().is_none_or(|permissions| permissions.iter().any(wanted))
+    }
+}
+
+fn lacks(permission: &Permission) -> Refusal {
+    Rejection::Forbidden(Invalid::new("token", format!("needs the permission `{permission}`")))
+        .into()
+}
+
+impl From<Rejection> for Refusal {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+impl From<Invalid> for Refusal {
+    fn from(invalid: Invalid) -> Self {
+        Self::Rejected(invalid.into())
+    }
+}
+
+impl From<Refusal> for Response {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Rejected(rejection) => Self::Rejected(rejection),
+            Refusal::Unverified => Self::Unavailable(Unavailable::Unverified),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use slab::Slab;
 /// What may wait for the node's next turn. The node bounds what it has taken.
 const QUEUED_REQUESTS: usize = 32_768;
 const QUEUED_BYTES: usize = 64 << 20;
-/// Further places for status and leader requests: an overloaded node must not look dead.
+/// Further places for status, leaders and tokens: an overloaded node must not look dead.
 const RESERVED_REQUESTS: usize = 1_024;
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
 const GRACE: Duration = Duration::from_millis(250);
@@ -88,7 +88,7 @@ impl NodeHandle {
 impl Queue {
     fn admit(&mut self, request: &Request) -> bool {
         let bytes = match request {
-            Request::Leaders | Request::Admin(..) => {
+            Request::Leaders | Request::Admin(..) | Request::Registry => {
                 return self.letters.len() < QUEUED_REQUESTS + RESERVED_REQUESTS;
             }
             Request::Commit(plan) => plan.bytes(),
@@ -190,6 +190,10 @@ mod tests {
         }
     }
 
+    fn work() -> Request {
+        Request::Read(ledgerline_protocol::ReadPlan { snapshot: None, parts: Vec::new() })
+    }
+
     fn letters(count: usize, request: Request) -> impl Iterator<Item = Letter> {
         let timeout = Duration::from_secs(1);
         (0..count as u64).map(move |tag| Letter { tag, request: request.clone(), timeout })
@@ -203,8 +207,8 @@ mod tests {
         let (mailbox, context) = (Mailbox::default(), Context::from_waker(&reader_waker));
         let mut responses = VecDeque::new();
 
-        handle.submit(&mailbox, letters(3, Request::Registry));
-        handle.submit(&mailbox, letters(2, Request::Registry));
+        handle.submit(&mailbox, letters(3, work()));
+        handle.submit(&mailbox, letters(2, work()));
         assert!(mailbox.poll_take(&context, &mut responses).is_pending());
         let turn: Vec<_> = inbox.drain().map(|(id, ..)| (id, Response::Done)).collect();
         inbox.respond(turn.iter().cloned().rev());
@@ -212,7 +216,7 @@ mod tests {
         assert!(mailbox.poll_take(&context, &mut responses).is_ready());
         assert_eq!(responses.iter().map(|(tag, _)| *tag).collect::<Vec<_>>(), [1, 0, 2, 1, 0]);
 
-        handle.submit(&mailbox, letters(5, Request::Registry));
+        handle.submit(&mailbox, letters(5, work()));
         assert_eq!(node.0.load(SeqCst), 2);
         assert!(inbox.drain().all(|(id, ..)| turn.iter().all(|(earlier, _)| *earlier != id)));
     }
@@ -221,7 +225,7 @@ mod tests {
     fn a_full_queue_sheds_work_but_still_takes_questions_about_health() {
         let (handle, mut inbox) = channel(|| ());
         let (mailbox, mut shed) = (Mailbox::default(), VecDeque::new());
-        handle.submit(&mailbox, letters(QUEUED_REQUESTS + 1, Request::Registry));
+        handle.submit(&mailbox, letters(QUEUED_REQUESTS + 1, work()));
         handle.submit(&mailbox, letters(1, Request::Leaders));
         assert!(mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut shed).is_ready());
         assert!(matches!(

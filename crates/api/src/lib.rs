@@ -1,27 +1,30 @@
 //! A node's public face: HTTP/JSON and gRPC on one port.
 //!
-//! Each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
+//! A connection comes in through `accept`. The `guard` has the `keyring` say who is calling, and
+//! each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
 //! it by shard, still on the API's threads, and the `channel` carries the plan to the node's own
-//! thread and the response back. Nothing here decides anything.
+//! thread and the response back. Nothing here decides anything about a transaction.
 
+mod accept;
 mod caller;
 mod channel;
 mod grpc;
+mod guard;
 mod http;
+mod keyring;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
 use std::{io, sync::Arc, time::Duration};
 
-use axum::{Router, middleware};
-use futures_util::FutureExt;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::{server::conn::auto, service::TowerToHyperService};
+use axum::{Router, middleware::from_fn_with_state};
 use ledgerline_model::{NodeId, Topology, status::NodeStatus};
-use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
 use ledgerline_protocol::{Admin, Request, Response};
-use tokio::{net::TcpListener, sync::Semaphore};
+use tokio::{net::TcpListener, sync::Mutex, time::Instant};
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
+use self::{caller::Refusal, keyring::Keyring, uploads::Uploads};
 pub use channel::{Inbox, NodeHandle, channel};
 
 /// The HTTP API's JSON, for tools that take it and print it.
@@ -32,48 +35,35 @@ pub mod json {
 
 /// How long a node has to report on itself before it counts as silent.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-const CONNECTIONS: usize = 16_384;
-/// Out of file descriptors, accepting again at once would only spin.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// Anyone may ask whether the node is ready, so the node itself is asked at most this often.
+const READINESS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Accepts connections until the future is dropped. Those that are open are served for as long
 /// as the runtime lives, so a node that is leaving can still answer what it has taken.
 pub async fn serve(
     listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
 ) -> io::Result<()> {
-    let service =
-        TowerToHyperService::new(router(Api { topology, me, node, console: Arc::default() }));
-    let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder
-        .http2()
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES);
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
-    loop {
-        let place = places.clone().acquire_owned().await.expect("it is never closed");
-        let accepted = listener.accept().await;
-        match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-            Ok(socket) => {
-                let connection = builder.serve_connection(TokioIo::new(socket), service.clone());
-                tokio::spawn(connection.into_owned().map(|_| drop(place)));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client's connection");
-                tokio::time::sleep(ACCEPT_PAUSE).await;
-            }
-        }
-    }
+    assert_eq!(tls.is_some(), topology.file().security.is_some(), "tokens travel only in TLS");
+    let trusts_loopback = tls.is_none() && listener.local_addr()?.ip().is_loopback();
+    let api = Api { trusts_loopback, ..Api::new(topology, me, node) };
+    let Api { keyring, node, .. } = api.clone();
+    tokio::spawn(async move { keyring.follow(&node).await });
+    accept::for_ever(listener, tls.map(TlsAcceptor::from), router(api)).await;
+    Ok(())
 }
 
 fn router(api: Api) -> Router {
     let for_callers = http::routes(&api).merge(grpc::routes(&api));
     let for_anyone = http::open_routes(&api).merge(grpc::open_routes(&api));
-    let router = for_callers.route_layer(middleware::from_fn(caller::identify)).merge(for_anyone);
-    http::with_fallbacks(router).with_state(api)
+    let router = for_callers
+        .route_layer(from_fn_with_state(api.clone(), guard::identify))
+        .merge(for_anyone.route_layer(from_fn_with_state(api.clone(), guard::limit)));
+    let router = http::with_fallbacks(router);
+    router.layer(from_fn_with_state(api.clone(), guard::same_origin)).with_state(api)
 }
 
 /// What every handler has.
@@ -83,9 +73,29 @@ struct Api {
     me: NodeId,
     node: NodeHandle,
     console: Arc<http::Console>,
+    keyring: Arc<Keyring>,
+    uploads: Uploads,
+    /// Whoever can connect is let in, on the grounds that they are on this machine.
+    trusts_loopback: bool,
+    /// The node's last answer, and when it came.
+    readiness: Arc<Mutex<Option<(bool, Instant)>>>,
 }
 
 impl Api {
+    fn new(topology: Arc<Topology>, me: NodeId, node: NodeHandle) -> Self {
+        let keyring = Arc::new(Keyring::new(&topology, me));
+        let (console, uploads, readiness) = Default::default();
+        Self { topology, me, node, console, keyring, uploads, trusts_loopback: false, readiness }
+    }
+
+    /// The node's response, unless the request has been refused already.
+    async fn call(&self, planned: Result<Request, Refusal>, timeout: Duration) -> Response {
+        match planned {
+            Ok(request) => self.node.call(request, timeout).await,
+            Err(refusal) => refusal.into(),
+        }
+    }
+
     fn is_coordinator(&self) -> bool {
         self.topology.is_coordinator(self.me)
     }
@@ -99,6 +109,12 @@ impl Api {
     }
 
     async fn is_ready(&self) -> bool {
-        self.status_of(self.me).await.is_some_and(|status| status.ready)
+        let mut last = self.readiness.lock().await;
+        if let Some((ready, _)) = last.filter(|(_, at)| at.elapsed() < READINESS_INTERVAL) {
+            return ready;
+        }
+        let ready = self.status_of(self.me).await.is_some_and(|status| status.ready)
+            && self.keyring.is_loaded();
+        last.insert((ready, Instant::now())).0
     }
 }

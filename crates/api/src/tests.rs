@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tower::ServiceExt;
 
 use crate::channel::{Letter, Mailbox, NodeHandle};
-use crate::{Api, caller::Caller, channel, grpc::stream, http::requests, router};
+use crate::{Api, caller::Caller, caller::Refusal, channel, grpc::stream, http::requests, router};
 
 static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let members = |group: &str| [0, 1, 2].map(|seat| format!("{group}{seat}"));
@@ -23,6 +23,7 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let names = ["c", "seats", "payments", "orders"].into_iter().flat_map(members);
     let file = ClusterFile {
         id: "test".into(),
+        security: None,
         retention: Default::default(),
         catalog: members("c"),
         decision_groups: vec![members("c")],
@@ -67,7 +68,7 @@ async fn post(path: &str, body: impl Into<Body>) -> (u16, String, Value) {
 }
 
 async fn post_to(node: NodeHandle, path: &str, body: impl Into<Body>) -> (u16, String, Value) {
-    let api = Api { topology: TOPOLOGY.clone(), me: NodeId(0), node, console: Default::default() };
+    let api = Api::new(TOPOLOGY.clone(), NodeId(0), node);
     let response = router(api).oneshot(Request::post(path).body(body.into()).unwrap());
     let (head, body) = response.await.unwrap().into_parts();
     let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
@@ -191,12 +192,12 @@ proptest! {
 
     #[test]
     fn no_json_commit_causes_a_panic(body in mutations(EVERYTHING.into())) {
-        let _ = requests::commit(&body).and_then(|(txn, _)| Caller::default().commit(&TOPOLOGY, &txn));
+        let _ = requests::commit(&body).map(|(txn, _)| Caller::default().commit(&TOPOLOGY, &txn));
     }
 
     #[test]
     fn no_json_read_causes_a_panic(body in mutations(only_reads())) {
-        let _ = requests::reads(&body).and_then(|(read, _)| Caller::default().read(&TOPOLOGY, &read));
+        let _ = requests::reads(&body).map(|(read, _)| Caller::default().read(&TOPOLOGY, &read));
     }
 
     #[test]
@@ -209,8 +210,8 @@ proptest! {
         for kind in [Encoded::Commit, Encoded::Read, Encoded::Lookup, Encoded::Resolve] {
             for bytes in [&commit, &read] {
                 let call = Call { tag: 1, timeout_ms, request: Some(kind(bytes.clone().into())) };
-                if let Err(invalid) = stream::plan(&TOPOLOGY, &Caller::default(), call) {
-                    let _ = pb::Rejection::from(ledgerline_model::Rejection::from(invalid));
+                if let Err(Refusal::Rejected(rejection)) = stream::plan(&TOPOLOGY, &Caller::default(), call) {
+                    let _ = pb::Rejection::from(rejection);
                 }
             }
         }

@@ -6,8 +6,12 @@ use std::{fs, process, sync::Arc, thread};
 use anyhow::Result;
 use ledgerline_bench::ledgerline::{Cluster, Fault};
 use ledgerline_bench::{Overrides, Part, Workload};
+use ledgerline_client::{Client, Credentials};
 use ledgerline_local::{LocalCluster, Shape};
+use ledgerline_model::access::{Grant, Permission};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::IdentityArg;
 
 /// Load, run and audit a workload. Exits with 0 only on a clean audit
 #[derive(clap::Args)]
@@ -21,9 +25,14 @@ pub struct Args {
     /// Keep that cluster's data and logs here, instead of in a temporary directory
     #[arg(long, conflicts_with = "cluster")]
     dir: Option<PathBuf>,
+    /// Give that cluster TLS and tokens, and call it as an application would
+    #[arg(long, conflicts_with = "cluster")]
+    secure: bool,
     /// Drive the running cluster of this cluster file
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    #[command(flatten)]
+    identity: IdentityArg,
 
     /// Multiply the rates of buyers and of reads
     #[arg(long, value_name = "X", default_value_t = 1.0)]
@@ -64,22 +73,46 @@ pub fn run(args: Args) -> Result<()> {
     let (title, workload) = Workload::read(&args.workload, overrides)?;
 
     let report = if let Some(file) = &args.cluster {
-        let mut cluster = Cluster::running(crate::cluster::load(file)?);
+        let topology = crate::cluster::load(file)?;
+        let credentials = args.identity.credentials(file, &topology)?;
+        let mut cluster = Cluster::running(topology).with_credentials(credentials);
         if let (Some(run), Some(part)) = (args.run, args.part) {
             cluster = cluster.shared(run, part);
         }
         cluster.bench(title, workload, overrides)?
     } else {
-        let local = start_cluster(&args.shape.unwrap_or_default(), args.dir.as_deref())?;
-        Cluster::ours(&local, args.faults).bench(title, workload, overrides)?
+        let local =
+            start_cluster(&args.shape.unwrap_or_default(), args.dir.as_deref(), args.secure)?;
+        Cluster::ours(&local, args.faults)
+            .with_credentials(enrol(&local)?)
+            .bench(title, workload, overrides)?
     };
     report.publish(args.json.as_deref(), args.html.as_deref())
 }
 
+/// An application's token, which is checked against the registry as the root token is not.
+fn enrol(local: &LocalCluster) -> Result<Credentials> {
+    let topology = local.topology();
+    let root = IdentityArg::default().credentials(&local.cluster_file(), topology)?;
+    if root.token.is_none() {
+        return Ok(root);
+    }
+    let on_stores = topology.stores().iter().flat_map(|store| {
+        [Permission::Read, Permission::Write, Permission::Overdraft]
+            .map(|on| on(store.name.clone()))
+    });
+    let permissions = on_stores.chain([Permission::Monitor]).collect();
+    let grant = Grant { app: "bench".into(), permissions };
+    crate::block_on(async {
+        let (token, _) = Client::new_as(topology.clone(), root).create_token(&grant).await?;
+        Ok(Credentials { token: Some(token), authority: None })
+    })
+}
+
 /// A run can leave many gigabytes, so a temporary directory is removed even on an interrupt.
-pub fn start_cluster(shape: &Shape, dir: Option<&Path>) -> Result<Arc<LocalCluster>> {
+pub fn start_cluster(shape: &Shape, dir: Option<&Path>, secure: bool) -> Result<Arc<LocalCluster>> {
     eprintln!("starting a cluster ({shape})");
-    let cluster = Arc::new(LocalCluster::start(&std::env::current_exe()?, dir, shape)?);
+    let cluster = Arc::new(crate::dev::start(shape, dir, secure)?);
     let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());
     thread::spawn(move || {
         crate::block_on::<()>(async {

@@ -1,18 +1,31 @@
-//! The `--cluster` argument, which most commands share.
+//! The arguments that most commands share: which cluster, and as whom.
 
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
-use ledgerline_client::Client;
+use ledgerline_client::{Client, Credentials};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
+use ledgerline_security::Keys;
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
     /// The cluster file, as written by `init` or `dev`
     #[arg(long, env = "LEDGERLINE_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
+    #[command(flatten)]
+    identity: IdentityArg,
+}
+
+#[derive(clap::Args, Default)]
+pub struct IdentityArg {
+    /// For a secure cluster. Other users can see arguments, so prefer the variable [default:
+    /// keys/root.token beside the cluster file]
+    #[arg(long, env = "LEDGERLINE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The authority to trust [default: the cluster file's]
+    #[arg(long, env = "LEDGERLINE_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
 }
 
 impl ClusterArg {
@@ -22,7 +35,26 @@ impl ClusterArg {
 
     /// Every command that speaks to a cluster does so through this. Call it within the runtime.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(self.load()?))
+        let topology = self.load()?;
+        let credentials = self.identity.credentials(&self.cluster, &topology)?;
+        Ok(Client::new_as(topology, credentials))
+    }
+}
+
+impl IdentityArg {
+    pub fn credentials(&self, cluster_file: &Path, topology: &Topology) -> Result<Credentials> {
+        if topology.file().security.is_none() {
+            return Ok(Credentials::default());
+        }
+        // Parsed here, because clap would print a value that it finds malformed.
+        let token = match &self.token {
+            Some(token) => token.parse()?,
+            None => Keys::beside(cluster_file)
+                .read_root_token()
+                .context("this cluster needs a token: set LEDGERLINE_TOKEN")?,
+        };
+        let read = |path| fs::read_to_string(path).with_context(|| format!("reading {path:?}"));
+        Ok(Credentials { token: Some(token), authority: self.ca.as_ref().map(read).transpose()? })
     }
 }
 
@@ -36,11 +68,11 @@ pub fn node_named(topology: &Topology, name: &str) -> Result<NodeId> {
     topology.node_named(name).with_context(|| format!("the cluster file has no node `{name}`"))
 }
 
-/// Asks every node for itself, so that the answer depends on no leader and no majority.
+/// Each node's own status, once it is known to be that node's.
 pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
     let topology = client.topology();
-    let ask = async |node| {
-        let status = client.node(node).status().await?;
+    let check = |(node, status): (NodeId, Result<NodeStatus, _>)| {
+        let status = status?;
         let groups = status.replicas.iter().map(|replica| replica.group);
         ensure!(
             status.node == node && groups.eq(topology.groups_of(node).map(|group| group.id)),
@@ -48,5 +80,5 @@ pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
         );
         Ok(status)
     };
-    join_all(topology.nodes().map(ask)).await
+    topology.nodes().zip(client.survey().await).map(check).collect()
 }

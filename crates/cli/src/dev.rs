@@ -16,12 +16,15 @@ pub struct Args {
     /// The size of a new cluster: small, medium, brambleway, or like groups=6,seats=4,orders=2
     #[arg(long, default_value_t)]
     shape: Shape,
+    /// Use TLS and tokens, from now on. The keys go in DIR/keys
+    #[arg(long)]
+    secure: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     // A signal before this returns ends the process, and the nodes with it.
     let binary = std::env::current_exe()?;
-    let cluster = LocalCluster::start(&binary, Some(&args.dir), &args.shape)?;
+    let cluster = start(&args.shape, Some(&args.dir), args.secure)?;
     let (env, urls) = (args.dir.join("env"), urls(&cluster));
     fs::write(&env, environment(&cluster, &binary, &urls))?;
     crate::block_on(async {
@@ -34,6 +37,10 @@ pub fn run(args: Args) -> Result<()> {
             urls[0],
             env.display()
         );
+        if topology.file().security.is_some() {
+            let (authority, token) = (cluster.keys().authority(), cluster.keys().root_token());
+            eprintln!("Trust {}. The root token is in {}", authority.display(), token.display());
+        }
         let mut running: Vec<_> = topology.nodes().collect();
         loop {
             tokio::select! {
@@ -52,19 +59,27 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn urls(cluster: &LocalCluster) -> Vec<String> {
-    let topology = cluster.topology();
-    let url = |&node| format!("http://{}", topology.node(node).api);
-    topology.coordinators().iter().map(url).collect()
+    cluster.topology().coordinators().iter().map(|&node| cluster.url(node)).collect()
 }
 
 /// A shell script that points curl, the Python client and this command at the cluster.
 fn environment(cluster: &LocalCluster, binary: &Path, urls: &[String]) -> String {
     let quoted = |path: &Path| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
-    let variables = [
+    let mut variables = vec![
         ("LEDGERLINE_URL", urls[0].clone()),
         ("LEDGERLINE_URLS", urls.join(",")),
         ("LEDGERLINE_CLUSTER", quoted(&cluster.cluster_file())),
         ("PATH", format!("{}:\"$PATH\"", quoted(binary.parent().unwrap_or(binary)))),
     ];
-    variables.map(|(name, value)| format!("export {name}={value}\n")).concat()
+    if cluster.topology().file().security.is_some() {
+        variables.push(("LEDGERLINE_CA", quoted(&cluster.keys().authority())));
+        let token = format!("\"$(cat {})\"", quoted(&cluster.keys().root_token()));
+        variables.push(("LEDGERLINE_TOKEN", token));
+    }
+    variables.iter().map(|(name, value)| format!("export {name}={value}\n")).collect()
+}
+
+pub fn start(shape: &Shape, dir: Option<&Path>, secure: bool) -> Result<LocalCluster> {
+    let cluster = LocalCluster::prepare(&std::env::current_exe()?, dir, shape)?;
+    if secure { cluster.secure()?.launch() } else { cluster.launch() }
 }

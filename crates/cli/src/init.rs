@@ -1,4 +1,4 @@
-//! `ledgerline init`: a cluster file for real hosts.
+//! `ledgerline init`: a cluster file and keys for real hosts.
 
 use std::{fs::File, io::Write, path::PathBuf};
 
@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_local::{Host, Layout, StoreLayout};
 use ledgerline_model::TxnId;
 
-/// Write a cluster file, spreading replicas and leaders evenly over hosts and zones
+use crate::rekey::AuthorityArg;
+
+/// Write a cluster file and keys, spreading replicas and leaders evenly over hosts and zones
 #[derive(clap::Args)]
 pub struct Args {
     /// At least three, each `name` or `name@zone`. A host gets as many nodes as it takes
@@ -27,31 +29,44 @@ pub struct Args {
     /// Where to write it. An existing file is never replaced
     #[arg(long, default_value = "cluster.toml", value_name = "FILE")]
     out: PathBuf,
+    #[command(flatten)]
+    authority: AuthorityArg,
+    /// Make no keys. Whoever can reach a port can then read, write and vote
+    #[arg(long, conflicts_with = "authority")]
+    insecure: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { hosts, stores, coordinators, decision_groups, base_port, out } = args;
+    let Args { hosts, stores, coordinators, decision_groups, base_port, out, authority, insecure } =
+        args;
     let decision_groups = decision_groups.unwrap_or(coordinators / 3);
     let layout = Layout { coordinators, decision_groups, stores };
     let mut ports = vec![u32::from(base_port); hosts.len()];
-    let file = layout.cluster_file(TxnId::generate().to_string(), &hosts, |host| {
+    let mut file = layout.cluster_file(TxnId::generate().to_string(), &hosts, |host| {
         ports[host] += 1;
         format!("{}:{}", hosts[host].name, ports[host] - 1)
     })?;
     ensure!(ports.iter().all(|&next| next <= 1 << 16), "--base-port leaves too few ports");
 
     // The file holds the cluster's id, without which its disks cannot be opened.
+    ensure!(!out.exists(), "{} exists", out.display());
+    let advice = (!insecure).then(|| authority.issue(&mut file, &out)).transpose()?;
     File::create_new(&out)
         .and_then(|mut created| created.write_all(file.to_toml().as_bytes()))
         .with_context(|| format!("writing {}", out.display()))?;
 
-    let out = out.display();
+    let (out, flag) = (out.display(), if insecure { " --insecure" } else { "" });
     println!("Wrote {out}. Copy it to every host, and run there, for each NAME below:\n");
-    println!("  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME\n");
+    println!(
+        "  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME{flag}\n"
+    );
     for Host { name: host, .. } in &hosts {
         let here = file.nodes.iter().filter(|node| node.peer.starts_with(&format!("{host}:")));
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         println!("  {host}: {}", names.join(" "));
+    }
+    if let Some(advice) = advice {
+        println!("\n{advice}");
     }
     println!("\nThen, once: ledgerline bootstrap --cluster {out}");
     Ok(())

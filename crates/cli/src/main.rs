@@ -9,9 +9,11 @@ mod init;
 mod locks;
 mod node;
 mod read;
+mod rekey;
 mod send;
 mod status;
 mod table;
+mod token;
 mod vouch;
 
 use std::io::{self, Write};
@@ -42,6 +44,8 @@ enum Command {
     Bootstrap(bootstrap::Args),
     Status(status::Args),
     Vouch(vouch::Args),
+    Token(token::Args),
+    Rekey(rekey::Args),
     /// Print a shell's completion script. For bash: source <(ledgerline completions bash)
     Completions {
         shell: clap_complete::Shell,
@@ -70,6 +74,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Status(args) => status::run(args),
         Command::Vouch(args) => vouch::run(args),
+        Command::Token(args) => token::run(args),
+        Command::Rekey(args) => rekey::run(args),
         Command::Completions { shell } => completions(shell),
     };
     result.map(|()| ExitCode::SUCCESS)

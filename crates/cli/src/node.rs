@@ -5,16 +5,18 @@ use std::os::unix::process::CommandExt;
 use std::{env, panic, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Context, Result};
+use ledgerline_security::Keys;
 use ledgerline_server::{Config, Fault};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
-use crate::cluster::{ClusterArg, node_named};
+use crate::cluster::{load, node_named};
 
 /// Run one node. Set LEDGERLINE_LOG (like RUST_LOG) for more or less logging
 #[derive(clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    cluster: ClusterArg,
+    /// The cluster file, as written by `init` or `dev`
+    #[arg(long, env = "LEDGERLINE_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
     /// Which of the cluster file's nodes this is
     #[arg(long)]
     name: String,
@@ -31,6 +33,12 @@ pub struct Args {
     /// How to write the log, which goes to standard error
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
+    /// Where NAME.crt and NAME.key are [default: keys/ beside the cluster file]
+    #[arg(long, env = "LEDGERLINE_KEYS", value_name = "DIR")]
+    keys: Option<PathBuf>,
+    /// Listen beyond loopback although the cluster has no TLS and no tokens
+    #[arg(long)]
+    insecure: bool,
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -44,19 +52,27 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { cluster, name, data_dir, listen_peer, listen_api, log_format, exit_with_stdin } =
-        args;
-    let topology = cluster.load()?;
+    let Args { cluster, name, data_dir, listen_peer, listen_api, keys, insecure, .. } = args;
+    let keys = keys.map_or_else(|| Keys::beside(&cluster), Keys);
+    let topology = load(&cluster)?;
     let me = node_named(&topology, &name)?;
-    start_logging(log_format);
+    start_logging(args.log_format);
     abort_on_panic();
-    if exit_with_stdin {
+    if args.exit_with_stdin {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             process::exit(0);
         });
     }
-    let result = ledgerline_server::run(Config { topology, me, data_dir, listen_peer, listen_api });
+    let result = ledgerline_server::run(Config {
+        topology,
+        me,
+        data_dir,
+        listen_peer,
+        listen_api,
+        keys,
+        insecure,
+    });
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
         Some(fault @ Fault::Damaged(_)) => {
             tracing::error!(%fault, "restarting, to rebuild the replica from the others");

@@ -1,13 +1,17 @@
 //! Operators' calls. They are rare, so each makes its own HTTP connection and is tried once.
 
-use http::{Method, Request};
+use futures_util::future::join_all;
+use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
+use ledgerline_model::access::{Grant, TokenEntry};
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks};
 use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, status::NodeStatus};
 use serde::{Deserialize, de::DeserializeOwned, de::IgnoredAny};
+use tokio::sync::OnceCell;
 use tower::ServiceExt;
 
-use crate::{Client, Error, dial};
+use crate::dial::{self, Dialler};
+use crate::{Client, Error, Token};
 
 impl Client {
     /// Every node and group, as the first coordinator to answer finds them.
@@ -15,9 +19,51 @@ impl Client {
         self.ask_a_coordinator("/v1/status").await
     }
 
+    /// Asks every node for itself, so that the answers depend on no leader and no majority. But a
+    /// store node answers only to the root token: with any other, a coordinator asks for us.
+    pub async fn survey(&self) -> Vec<Result<NodeStatus, Error>> {
+        let relayed = OnceCell::new();
+        let ask = async |node| match self.node(node).status().await {
+            Err(Error::Rejected(Rejection::Unauthenticated))
+                if !self.topology().is_coordinator(node) =>
+            {
+                let all =
+                    relayed.get_or_init(|| self.status()).await.as_ref().map_err(Error::clone)?;
+                let status = all.nodes.get(usize::from(node.0)).and_then(|it| it.status.clone());
+                status.ok_or_else(|| Error::unavailable("it did not answer the coordinator"))
+            }
+            answer => answer,
+        };
+        join_all(self.topology().nodes().map(ask)).await
+    }
+
     /// The oldest holders of keys and waiters for them, in all shards.
     pub async fn locks(&self, limit: u32) -> Result<Locks, Error> {
         self.ask_a_coordinator(&format!("/v1/locks?limit={limit}")).await
+    }
+
+    /// Returns the new token, which cannot be learned again, and the id to revoke it by.
+    pub async fn create_token(&self, grant: &Grant) -> Result<(Token, String), Error> {
+        #[derive(Deserialize)]
+        struct Created {
+            id: String,
+            token: String,
+        }
+        let body = serde_json::to_string(grant).expect("plain data");
+        let Created { id, token } = self.change_tokens(Method::POST, "/v1/tokens", body).await?;
+        Ok((token.parse().map_err(Error::unavailable)?, id))
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<TokenEntry>, Error> {
+        self.ask_a_coordinator("/v1/tokens").await
+    }
+
+    pub async fn revoke_token(&self, id: &str) -> Result<(), Error> {
+        if id.is_empty() || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return Err(Rejection::from(Invalid::new("id", "is not a token's id")).into());
+        }
+        let path = format!("/v1/tokens/{id}");
+        self.change_tokens(Method::DELETE, &path, String::new()).await.map(|IgnoredAny| ())
     }
 
     /// Speaks to one node directly, so it works while the rest of the cluster does not.
@@ -26,19 +72,45 @@ impl Client {
     }
 
     async fn ask_a_coordinator<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        let all = self.topology().coordinators().iter().copied();
-        let allowed = all.filter(|&node| self.via.is_none_or(|via| via == node));
-        let tries = allowed.map(|node| self.http(node, Method::GET, path));
+        let tries =
+            self.coordinators().map(|node| self.http(node, Method::GET, path, String::new()));
         dial::first_answer(tries.collect(), self.timeout).await
     }
 
-    async fn http<T>(&self, node: NodeId, method: Method, path: &str) -> Result<T, Error>
+    /// A change must not be made twice, so it goes only to a coordinator that has just shown that
+    /// it can reach the catalog.
+    async fn change_tokens<T>(&self, method: Method, path: &str, body: String) -> Result<T, Error>
     where
         T: DeserializeOwned,
     {
-        let request = Request::builder().method(method).uri(path).body(Default::default());
-        let request = request.expect("the names in a topology are fit for a path");
-        let channel = dial::connect(&self.topology().node(node).api).await?;
+        let tries = self.coordinators().map(|node| async move {
+            self.http(node, Method::GET, "/v1/tokens", String::new()).await.map(|IgnoredAny| node)
+        });
+        let node = dial::first_answer(tries.collect(), self.timeout).await?;
+        dial::first_answer(vec![self.http(node, method, path, body)], self.timeout).await
+    }
+
+    fn coordinators(&self) -> impl Iterator<Item = NodeId> {
+        let all = self.topology().coordinators().iter().copied();
+        all.filter(|&node| self.via.is_none_or(|via| via == node))
+    }
+
+    async fn http<T>(
+        &self,
+        node: NodeId,
+        method: Method,
+        path: &str,
+        body: String,
+    ) -> Result<T, Error>
+    where
+        T: DeserializeOwned,
+    {
+        let request =
+            Request::builder().method(method).uri(path).body(tonic::body::Body::new(body));
+        let mut request = request.expect("the names in a topology are fit for a path");
+        let dialler = Dialler::node(self.topology(), node, &self.shared.credentials);
+        *request.headers_mut() = dialler.headers();
+        let channel = dialler.connect().await?;
         let response = channel.oneshot(request).await.map_err(Error::unavailable)?;
         let status = response.status();
         let body = response.into_body().collect().await.map_err(Error::unavailable)?.to_bytes();
@@ -46,9 +118,12 @@ impl Client {
             return serde_json::from_slice(&body).map_err(Error::unavailable);
         }
         Err(match serde_json::from_slice(&body) {
+            _ if status == StatusCode::UNAUTHORIZED => Rejection::Unauthenticated.into(),
             Ok(Problem { field: Some(field), detail }) if status.is_client_error() => {
                 let problem = detail.strip_prefix(&format!("{field}: ")).unwrap_or(&detail);
-                Rejection::from(Invalid::new(&field, problem)).into()
+                let is_forbidden = status == StatusCode::FORBIDDEN;
+                let kind = if is_forbidden { Rejection::Forbidden } else { Rejection::Invalid };
+                kind(Invalid::new(&field, problem)).into()
             }
             Ok(Problem { detail, .. }) => Error::Unavailable(detail),
             Err(_) => Error::unavailable(status),
@@ -103,7 +178,7 @@ impl NodeClient {
     }
 
     async fn ask<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, Error> {
-        let only_try = self.client.http(self.node, method, path);
+        let only_try = self.client.http(self.node, method, path, String::new());
         dial::first_answer(vec![only_try], self.client.timeout).await
     }
 }

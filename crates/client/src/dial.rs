@@ -1,32 +1,111 @@
-//! Opening connections.
+//! Opening connections, and saying who is calling.
 
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use ledgerline_model::{Invalid, Rejection};
+use http::{HeaderMap, HeaderValue, header::AUTHORIZATION};
+use ledgerline_model::{Invalid, NodeId, Rejection, Topology};
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
+use ledgerline_security::{Token, tls};
 use tokio::time::{sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Code, Status, metadata::MetadataMap};
 
 use crate::Error;
 
 /// How long one node has before the next is asked as well.
 const PATIENCE: Duration = Duration::from_millis(750);
 
-/// Every connection is made here. `address` is `host:port` or a URL.
-pub async fn connect(address: &str) -> Result<Channel, Error> {
-    let scheme = if address.contains("://") { "" } else { "http://" };
-    let endpoint = Endpoint::from_shared(format!("{scheme}{address}")).map_err(|_| {
-        Rejection::from(Invalid::new("address", format!("`{address}` is not `host:port`")))
-    })?;
-    let endpoint = endpoint
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES);
-    endpoint.connect().await.map_err(|error| {
-        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |e| e.source());
-        Error::Unavailable(format!("cannot reach {address}: {}", causes.last().unwrap_or(&error)))
-    })
+/// For a secure cluster. A token is never sent without TLS.
+#[derive(Clone, Debug, Default)]
+pub struct Credentials {
+    pub token: Option<Token>,
+    /// The certificate, in PEM, of the authority to trust. A cluster file has its own.
+    pub authority: Option<String>,
+}
+
+/// One node, and how to call it. Every connection is made here.
+#[derive(Clone)]
+pub struct Dialler {
+    address: String,
+    tls: Option<(ClientTlsConfig, Option<Token>)>,
+}
+
+impl Dialler {
+    /// `address` is `host:port` or a URL. The certificate must be for that host.
+    pub fn seed(address: &str, Credentials { token, authority }: &Credentials) -> Self {
+        let tls = authority.as_ref().map(|authority| (trusting(authority), token.clone()));
+        Self { address: address.into(), tls }
+    }
+
+    /// The certificate must be that very node's.
+    pub fn node(topology: &Topology, node: NodeId, credentials: &Credentials) -> Self {
+        let (file, entry) = (topology.file(), topology.node(node));
+        let tls = file.security.as_ref().map(|security| {
+            let config = trusting(credentials.authority.as_ref().unwrap_or(&security.authority));
+            let shown = |token: &Token| match topology.is_coordinator(node) {
+                true => token.clone(),
+                false => token.pass_for(&entry.name),
+            };
+            let identity = tls::identity(&file.id, &entry.name);
+            (config.domain_name(identity), credentials.token.as_ref().map(shown))
+        });
+        Self { address: entry.api.clone(), tls }
+    }
+
+    pub async fn connect(&self) -> Result<Channel, Error> {
+        let Self { address, tls } = self;
+        let invalid = |field, problem: String| Rejection::from(Invalid::new(field, problem));
+        let url = match (tls, address.split_once("://")) {
+            (None, None) => format!("http://{address}"),
+            (Some(_), None) => format!("https://{address}"),
+            (None, Some(("http", _))) | (Some(_), Some(("https", _))) => address.clone(),
+            _ => Err(invalid("authority", "goes with https://, and only with that".into()))?,
+        };
+        let mut endpoint = Endpoint::from_shared(url)
+            .map_err(|_| invalid("address", format!("`{address}` is not `host:port`")))?
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES);
+        if let Some((config, _)) = tls {
+            let secured = endpoint.tls_config(config.clone());
+            endpoint = secured.map_err(|error| invalid("authority", root_cause(&error)))?;
+        }
+        let unreachable = |error| format!("cannot reach {address}: {}", root_cause(&error));
+        endpoint.connect().await.map_err(unreachable).map_err(Error::Unavailable)
+    }
+
+    pub fn headers(&self) -> HeaderMap {
+        let token = self.tls.as_ref().and_then(|(_, token)| token.as_ref());
+        let header = |token: &Token| {
+            let value = HeaderValue::try_from(format!("Bearer {}", token.reveal()));
+            let mut value = value.expect("a token is plain text");
+            value.set_sensitive(true);
+            (AUTHORIZATION, value)
+        };
+        token.map(header).into_iter().collect()
+    }
+
+    pub fn request<T>(&self, message: T) -> tonic::Request<T> {
+        let metadata = MetadataMap::from_headers(self.headers());
+        tonic::Request::from_parts(metadata, Default::default(), message)
+    }
+}
+
+/// Why a gRPC call did not begin.
+pub fn refusal(status: Status) -> Error {
+    match status.code() {
+        Code::Unauthenticated => Rejection::Unauthenticated.into(),
+        _ => Error::unavailable(status),
+    }
+}
+
+fn trusting(authority: &str) -> ClientTlsConfig {
+    ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authority))
+}
+
+fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
 }
 
 /// Starts the tries one after another, each when the last has failed or is slow.

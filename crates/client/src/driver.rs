@@ -10,13 +10,14 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{NodeId, Topology, limits};
+use ledgerline_model::{NodeId, Rejection, Topology, limits};
 use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{self as proto, Encoded};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::dial::{Credentials, Dialler};
 use crate::link::Link;
 use crate::routes::{Route, Routes};
 
@@ -82,18 +83,23 @@ struct Driver {
 /// The driver runs until the sender is dropped.
 pub fn spawn(
     topology: Arc<Topology>,
+    credentials: &Credentials,
     leaders: watch::Sender<Vec<Option<NodeId>>>,
 ) -> mpsc::Sender<Call> {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
-    tokio::spawn(Driver::new(topology, leaders).run(calls));
+    tokio::spawn(Driver::new(topology, credentials, leaders).run(calls));
     sender
 }
 
 impl Driver {
-    fn new(topology: Arc<Topology>, leaders: watch::Sender<Vec<Option<NodeId>>>) -> Self {
-        let addresses = topology.coordinators().iter().map(|&node| topology.node(node).api.clone());
+    fn new(
+        topology: Arc<Topology>,
+        credentials: &Credentials,
+        leaders: watch::Sender<Vec<Option<NodeId>>>,
+    ) -> Self {
+        let link = |&node| Link::new(Dialler::node(&topology, node, credentials));
         Self {
-            links: addresses.map(Link::new).collect(),
+            links: topology.coordinators().iter().map(link).collect(),
             routes: Routes::new(topology, leaders),
             flights: Slab::new(),
             bytes: 0,
@@ -197,6 +203,11 @@ impl Driver {
         for (place, flight) in &mut self.flights {
             let due = match flight.state {
                 State::Waiting { until } => until <= self.now,
+                State::Sent { link, stream, .. } if self.links[link].was_refused(stream) => {
+                    overdue
+                        .push((place, Some(Response::Rejected(Rejection::Unauthenticated.into()))));
+                    continue;
+                }
                 State::Sent { link, stream, at } => {
                     let slow = at + SLOW <= self.now;
                     self.worried |= slow;
@@ -205,12 +216,12 @@ impl Driver {
                 }
             };
             if flight.call.deadline <= self.now || due && flight.call.caller.is_closed() {
-                overdue.push(place);
+                overdue.push((place, None));
             } else if due {
                 flight.send(&self.links, &self.routes, self.now);
             }
         }
-        overdue.into_iter().for_each(|place| self.end(place, None));
+        overdue.into_iter().for_each(|(place, response)| self.end(place, response));
         // A sweep costs as much as the slab is long, so a burst must not leave it long.
         if self.flights.capacity() > 1_024.max(8 * self.flights.len()) {
             self.flights.shrink_to_fit();
@@ -269,7 +280,8 @@ mod tests {
 
     /// Its streams are never polled, so nothing connects and the test plays the coordinators.
     fn driver_with(calls: u32) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
-        let mut driver = Driver::new(topology(), watch::channel(Vec::new()).0);
+        let mut driver =
+            Driver::new(topology(), &Credentials::default(), watch::channel(Vec::new()).0);
         driver.sweep();
         let start = |_| {
             let (caller, ending) = oneshot::channel();

@@ -46,9 +46,12 @@ use tokio::{task::coop::unconstrained, time::Instant};
 
 pub use admin::NodeClient;
 pub use builders::{Add, Change, Documents, Kv, Ledger, Open, Scan, Text, Transfer};
+pub use dial::Credentials;
+use dial::Dialler;
 use driver::{Call, Ending};
 pub use interactive::Interactive;
 pub use ledgerline_model as model;
+pub use ledgerline_security::Token;
 use routes::Route;
 
 /// What became of a commit.
@@ -150,6 +153,7 @@ pub struct Client {
 
 struct Shared {
     topology: Arc<Topology>,
+    credentials: Credentials,
     calls: mpsc::Sender<Call>,
     leaders: watch::Receiver<Vec<Option<NodeId>>>,
 }
@@ -157,22 +161,36 @@ struct Shared {
 impl Client {
     /// Connects when it is first used. Must be called within a Tokio runtime.
     pub fn new(topology: Arc<Topology>) -> Self {
+        Self::new_as(topology, Credentials::default())
+    }
+
+    /// [`Self::new`], for a cluster that may be secure.
+    pub fn new_as(topology: Arc<Topology>, credentials: Credentials) -> Self {
         let (leaders_sender, leaders) = watch::channel(vec![None; topology.groups().len()]);
-        let calls = driver::spawn(topology.clone(), leaders_sender);
-        let shared = Arc::new(Shared { topology, calls, leaders });
+        let calls = driver::spawn(topology.clone(), &credentials, leaders_sender);
+        let shared = Arc::new(Shared { topology, credentials, calls, leaders });
         Self { shared, timeout: limits::TIMEOUT_DEFAULT, via: None }
     }
 
     /// Learns the cluster from the first of these nodes (`host:port` or a URL) to answer.
     pub async fn connect(seeds: &[impl AsRef<str>]) -> Result<Self, Error> {
-        let describe = |seed| async move {
-            let mut node = LedgerlineClient::new(dial::connect(seed).await?);
-            let cluster = node.describe(pb::Empty {}).await.map_err(Error::unavailable)?;
+        Self::connect_as(seeds, Credentials::default()).await
+    }
+
+    /// [`Self::connect`], for a secure cluster.
+    pub async fn connect_as(
+        seeds: &[impl AsRef<str>],
+        credentials: Credentials,
+    ) -> Result<Self, Error> {
+        let describe = |seed: Dialler| async move {
+            let mut node = LedgerlineClient::new(seed.connect().await?);
+            let cluster = node.describe(seed.request(pb::Empty {})).await.map_err(dial::refusal)?;
             let file = ClusterFile::parse(&cluster.into_inner().file);
             file.and_then(Topology::new).map_err(Error::unavailable)
         };
-        let tries = seeds.iter().map(AsRef::as_ref).map(describe).collect();
-        Ok(Self::new(Arc::new(dial::first_answer(tries, limits::TIMEOUT_DEFAULT).await?)))
+        let seeds = seeds.iter().map(|seed| Dialler::seed(seed.as_ref(), &credentials));
+        let topology = dial::first_answer(seeds.map(describe).collect(), limits::TIMEOUT_DEFAULT);
+        Ok(Self::new_as(Arc::new(topology.await?), credentials))
     }
 
     pub fn topology(&self) -> &Arc<Topology> {

@@ -7,12 +7,14 @@ use std::task::{Context, Poll, ready};
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
+use ledgerline_model::Rejection;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
 use prost::Message;
 use tokio::sync::mpsc;
 
-use crate::{Error, dial};
+use crate::Error;
+use crate::dial::{self, Dialler};
 
 /// Calls that may wait for room in the socket.
 const QUEUED_CALLS: usize = 65_536;
@@ -29,11 +31,13 @@ const DISTRUST_SWEEPS: u32 = 15;
 const CLOSE_SWEEPS: u32 = 150;
 
 pub struct Link {
-    address: String,
+    dialler: Dialler,
     stream: Option<Stream>,
     /// Counts the streams opened, so that a call knows whether its own is still there.
     opened: u32,
     trusted: bool,
+    /// The last stream that was turned away for its token, and so had none of its calls read.
+    refused: Option<u32>,
     sweeps_since_probe: u32,
     /// `None` unless a probe is waiting for a sign of life.
     silent_sweeps: Option<u32>,
@@ -45,10 +49,11 @@ struct Stream {
 }
 
 impl Link {
-    pub fn new(address: String) -> Self {
+    pub fn new(dialler: Dialler) -> Self {
         let sweeps_since_probe = PROBE_SWEEPS;
         Self {
-            address,
+            dialler,
+            refused: None,
             stream: None,
             opened: 0,
             trusted: true,
@@ -60,6 +65,10 @@ impl Link {
     /// Names the open stream, if there is one.
     pub fn stream(&self) -> Option<u32> {
         self.stream.as_ref().map(|_| self.opened)
+    }
+
+    pub fn was_refused(&self, stream: u32) -> bool {
+        self.refused == Some(stream)
     }
 
     /// It has not broken or fallen silent since it last spoke.
@@ -91,8 +100,11 @@ impl Link {
     /// `None` when the stream has just broken.
     pub fn poll_replies(&mut self, context: &mut Context) -> Poll<Option<Vec<pb::Reply>>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
-        let Some(Ok(pb::Replies { replies })) = ready!(stream.replies.poll_next_unpin(context))
-        else {
+        let next = ready!(stream.replies.poll_next_unpin(context));
+        let Some(Ok(pb::Replies { replies })) = next else {
+            if next == Some(Err(Rejection::Unauthenticated.into())) {
+                self.refused = Some(self.opened);
+            }
             self.close();
             return Poll::Ready(None);
         };
@@ -108,7 +120,7 @@ impl Link {
 
     fn probe(&mut self) {
         if self.stream.is_none() {
-            self.stream = Some(Stream::open(self.address.clone()));
+            self.stream = Some(Stream::open(self.dialler.clone()));
             self.opened = self.opened.wrapping_add(1);
         }
         let request = Some(Encoded::Leaders(pb::Empty {}));
@@ -123,13 +135,14 @@ impl Link {
 
 impl Stream {
     /// Takes calls at once. It connects as its replies are polled.
-    fn open(address: String) -> Self {
+    fn open(dialler: Dialler) -> Self {
         let (calls, mut queue) = mpsc::channel(QUEUED_CALLS);
         let batches = stream::poll_fn(move |context| poll_batch(&mut queue, context));
         let connect = async move {
-            let node = LedgerlineClient::new(dial::connect(&address).await?);
-            let replies = node.max_decoding_message_size(usize::MAX).stream(batches).await;
-            let replies = replies.map_err(Error::unavailable)?.into_inner();
+            let node = LedgerlineClient::new(dialler.connect().await?);
+            let mut node = node.max_decoding_message_size(usize::MAX);
+            let replies =
+                node.stream(dialler.request(batches)).await.map_err(dial::refusal)?.into_inner();
             Ok::<_, Error>(replies.map_err(Error::unavailable))
         };
         Self { calls, replies: stream::once(connect).try_flatten().boxed() }

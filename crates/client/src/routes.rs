@@ -92,6 +92,7 @@ pub mod tests {
     pub fn topology() -> Arc<Topology> {
         let node = |name: &str| NodeEntry { name: name.into(), peer: "".into(), api: "".into() };
         let file = ClusterFile {
+            security: None,
             id: "test".into(),
             retention: Default::default(),
             catalog: ["d", "a", "b"].map(String::from),

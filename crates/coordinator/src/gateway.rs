@@ -98,6 +98,10 @@ impl Gateway {
                 let leaders = shared.directory.leaders().map(|leader| Some(leader?.node));
                 return self.responses.push((client, Response::Leaders(leaders.collect())));
             }
+            // Tokens stop working unless it is fetched, so load must not crowd it out.
+            Request::Registry if self.calls.len() < 2 * shared.tuning.requests => {
+                Work::Forward(request)
+            }
             _ if self.calls.len() >= shared.tuning.requests => {
                 return self
                     .responses

@@ -1,10 +1,11 @@
 //! A cluster of child processes.
 //!
-//! Its directory holds `cluster.toml`, `nodes.json`, `data/NODE/` and `logs/NODE.log`.
+//! Its directory holds `cluster.toml`, `nodes.json`, `data/NODE/`, `logs/NODE.log` and, if it is
+//! secure, `keys/`.
 
 use std::fs::{self, File};
-use std::io::{self, PipeReader, PipeWriter, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::{self, PipeReader, PipeWriter};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::{Child, Command};
@@ -15,11 +16,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::{GroupKind, NodeId, Topology, TxnId};
+use ledgerline_security::Keys;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::{Host, Shape, ports::Ports};
+use crate::{Host, Shape, health::answers, ports::Ports};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a node gets to leave after SIGTERM.
@@ -44,16 +46,31 @@ impl LocalCluster {
     /// Starts the cluster in `dir`, or a new one of this shape if there is none, and waits until
     /// it can commit. `binary` is the `ledgerline` command. Without `dir`, a temporary one is used.
     pub fn start(binary: &Path, dir: Option<&Path>, shape: &Shape) -> Result<Self> {
-        let cluster = Self::prepare(binary, dir, shape)?;
-        cluster.start_all()?;
-        let unformed = cluster.dir.join("unformed");
+        Self::prepare(binary, dir, shape)?.launch()
+    }
+
+    /// Starts a prepared cluster, and waits until it can commit.
+    pub fn launch(self) -> Result<Self> {
+        self.start_all()?;
+        let unformed = self.dir.join("unformed");
         if unformed.exists() {
-            cluster.wait_for("/healthz")?;
-            cluster.run(&["bootstrap", "--if-new"])?;
+            self.wait_for("/healthz")?;
+            self.run(&["bootstrap", "--if-new"])?;
             fs::remove_file(unformed)?;
         }
-        cluster.wait_ready()?;
-        Ok(cluster)
+        self.wait_ready()?;
+        Ok(self)
+    }
+
+    /// Gives a prepared cluster TLS and tokens, for good, unless it has them.
+    pub fn secure(mut self) -> Result<Self> {
+        let mut file = self.topology.file().clone();
+        if file.security.is_none() {
+            file.security = Some(ledgerline_security::issue(&self.topology, &self.keys(), None)?);
+            replace_file(&self.cluster_file(), &file.to_toml())?;
+            self.topology = Arc::new(Topology::new(file)?);
+        }
+        Ok(self)
     }
 
     /// Like [`Self::start`], but only writes the files.
@@ -114,6 +131,16 @@ impl LocalCluster {
         self.dir.join("cluster.toml")
     }
 
+    pub fn keys(&self) -> Keys {
+        Keys::beside(&self.cluster_file())
+    }
+
+    /// Where the node's API is.
+    pub fn url(&self, node: NodeId) -> String {
+        let scheme = if self.topology.file().security.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", self.topology.node(node).api)
+    }
+
     pub fn data_dir(&self, node: NodeId) -> PathBuf {
         self.dir.join("data").join(self.name(node))
     }
@@ -139,6 +166,8 @@ impl LocalCluster {
     /// Runs a `ledgerline` command that takes `--cluster`, and returns what it printed.
     pub fn run(&self, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new(&self.binary);
+        // A token or an authority in the environment would be another cluster's.
+        command.env_remove("LEDGERLINE_TOKEN").env_remove("LEDGERLINE_CA");
         let output = command.args(arguments).arg("--cluster").arg(self.cluster_file()).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(String::from_utf8(output.stdout)?)
@@ -208,13 +237,13 @@ impl LocalCluster {
     }
 
     pub fn is_ready(&self, node: NodeId) -> bool {
-        self.answers(node, "/readyz").unwrap_or(false)
+        answers(&self.topology, node, "/readyz").unwrap_or(false)
     }
 
     fn wait_for(&self, path: &str) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
         for node in self.topology.nodes() {
-            while !self.answers(node, path).unwrap_or(false) {
+            while !answers(&self.topology, node, path).unwrap_or(false) {
                 let problem = match self.pid(node) {
                     None => "has exited",
                     Some(_) if Instant::now() > deadline => "did not become ready",
@@ -227,16 +256,6 @@ impl LocalCluster {
             }
         }
         Ok(())
-    }
-
-    fn answers(&self, node: NodeId, path: &str) -> io::Result<bool> {
-        let address = &self.topology.node(node).api;
-        let mut stream = TcpStream::connect(address)?;
-        stream.set_read_timeout(Some(Duration::from_secs(2)))?;
-        stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes())?;
-        let mut start = [0; "HTTP/1.0 200".len()];
-        stream.read_exact(&mut start)?;
-        Ok(start.ends_with(b"200"))
     }
 
     pub fn log_tail(&self, node: NodeId) -> String {
@@ -253,6 +272,9 @@ impl LocalCluster {
         let mut command = Command::new(&self.binary);
         command.args(["node", "--name", self.name(node), "--cluster"]).arg(file);
         command.arg("--data-dir").arg(self.data_dir(node));
+        if self.topology.file().security.is_some() {
+            command.arg("--keys").arg(self.keys().0);
+        }
         command
     }
 
@@ -314,7 +336,7 @@ impl LocalCluster {
                 "shard": place.map(|(_, shard)| shard),
                 "pid": child.as_ref().map(Child::id),
                 "data_dir": self.data_dir(node).to_string_lossy(),
-                "http": format!("http://{}", self.topology.node(node).api),
+                "http": self.url(node),
                 "command": argv.map(|word| word.to_string_lossy()).collect::<Vec<_>>(),
             })
         };

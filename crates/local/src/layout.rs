@@ -74,6 +74,7 @@ impl Layout {
             decision_groups: (0..self.decision_groups).map(coordinator_group).collect(),
             stores: stores.collect(),
             nodes,
+            security: None,
         };
         Topology::new(file.clone())?;
         Ok(file)

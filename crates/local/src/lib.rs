@@ -12,6 +12,7 @@
 //! ```
 
 mod cluster;
+mod health;
 mod layout;
 mod ports;
 mod shape;

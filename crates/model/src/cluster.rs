@@ -1,5 +1,7 @@
 //! The cluster file: which nodes exist, where they listen, and which groups they form.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Invalid, StoreKind};
@@ -18,6 +20,22 @@ pub struct ClusterFile {
     pub stores: Vec<StoreEntry>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeEntry>,
+    /// Without it there is no TLS and no token, and nodes keep to loopback.
+    pub security: Option<Security>,
+}
+
+/// Whom the cluster trusts. None of this is secret: tokens are given by their hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Security {
+    /// The certificates, in PEM, of those who may issue the nodes' certificates.
+    pub authority: String,
+    /// It may do anything, on any coordinator.
+    pub root_token: String,
+    /// It may read metrics, on any node.
+    pub metrics_token: String,
+    /// By store node, what stands in for the root token there.
+    pub passes: BTreeMap<String, String>,
 }
 
 /// Names of a group's replicas. The first leads whenever it is well.

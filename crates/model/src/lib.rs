@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or knows how a transaction is carried out.
 
+pub mod access;
 pub mod cluster;
 pub mod doc;
 mod id;

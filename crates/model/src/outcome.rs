@@ -86,15 +86,21 @@ pub enum Rejection {
     IdExpired,
     #[error("snapshot: is older than the versions that are kept; read again without it")]
     SnapshotExpired,
+    #[error("token: is missing, was revoked, or is not one that this node takes")]
+    Unauthenticated,
+    /// The caller may not do that.
+    #[error(transparent)]
+    Forbidden(Invalid),
 }
 
 impl Rejection {
     /// The field at fault, with which the message begins.
     pub fn field(&self) -> &str {
         match self {
-            Self::Invalid(invalid) => &invalid.field,
+            Self::Invalid(invalid) | Self::Forbidden(invalid) => &invalid.field,
             Self::IdReused | Self::IdExpired => "id",
             Self::SnapshotExpired => "snapshot",
+            Self::Unauthenticated => "token",
         }
     }
 }

@@ -94,7 +94,7 @@ impl Topology {
         &self.file
     }
 
-    /// Covers everything that two nodes must agree on: all but addresses and retention.
+    /// Covers everything that two nodes must agree on: all but addresses, retention and keys.
     pub fn fingerprint(&self) -> u64 {
         let ClusterFile { id, catalog, decision_groups, stores, nodes, .. } = &self.file;
         let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();

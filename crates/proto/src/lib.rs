@@ -26,7 +26,7 @@ pub const MESSAGE_BYTES: usize = limits::REQUEST_BYTES + 2 * BATCH_BYTES;
 /// HTTP/2 settings for both ends. The defaults, 64 KiB and 16 KiB, would stall a busy stream for
 /// a round trip every hundred checkouts.
 pub const WINDOW_BYTES: u32 = 8 << 20;
-pub const FRAME_BYTES: u32 = 1 << 20;
+pub const FRAME_BYTES: u32 = 128 << 10;
 
 /// The `Call` of the `.proto` file, with its request left encoded; on the wire they are the same.
 /// A client thus encodes a request once however often it is sent, and a server decodes one

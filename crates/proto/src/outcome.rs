@@ -62,6 +62,8 @@ impl From<Rejection> for pb::Rejection {
             Rejection::IdReused => rejection::Kind::IdReused,
             Rejection::IdExpired => rejection::Kind::IdExpired,
             Rejection::SnapshotExpired => rejection::Kind::SnapshotExpired,
+            Rejection::Unauthenticated => rejection::Kind::Unauthenticated,
+            Rejection::Forbidden(_) => rejection::Kind::Forbidden,
         };
         let problem = message[field.len() + ": ".len()..].to_owned();
         Self { kind: kind.into(), field, problem }
@@ -74,6 +76,10 @@ impl From<pb::Rejection> for Rejection {
             rejection::Kind::IdReused => Self::IdReused,
             rejection::Kind::IdExpired => Self::IdExpired,
             rejection::Kind::SnapshotExpired => Self::SnapshotExpired,
+            rejection::Kind::Unauthenticated => Self::Unauthenticated,
+            rejection::Kind::Forbidden => {
+                Self::Forbidden(Invalid::new(rejection.field, rejection.problem))
+            }
             kind => Self::Invalid(Invalid {
                 field: rejection.field,
                 problem: rejection.problem,

@@ -83,6 +83,8 @@ pub enum Response {
 pub enum Unavailable {
     TimedOut,
     Overloaded,
+    /// The catalog is out of reach, so nobody here knows whether the caller's token is in force.
+    Unverified,
 }
 
 impl fmt::Display for Unavailable {
@@ -90,6 +92,7 @@ impl fmt::Display for Unavailable {
         f.write_str(match self {
             Self::TimedOut => "no answer came before the timeout",
             Self::Overloaded => "too many requests are in flight",
+            Self::Unverified => "the token cannot be checked while the catalog is out of reach",
         })
     }
 }

@@ -7,6 +7,7 @@ use std::{io, net::TcpListener, time::Duration};
 use ledgerline_api::{Inbox, NodeHandle};
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::{Admin, Request, Response};
+use rustls::ServerConfig;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
@@ -39,6 +40,7 @@ impl Edge {
 
 pub fn start(
     listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
     bell: Arc<Bell>,
@@ -56,7 +58,7 @@ pub fn start(
     });
     let (end, ended) = mpsc::sync_channel(1);
     let unanswered = Arc::<AtomicUsize>::default();
-    let serving = serve_until_signal(listener, topology, me, node, unanswered.clone());
+    let serving = serve_until_signal(listener, tls, topology, me, node, unanswered.clone());
     runtime.spawn(async move {
         let _ = end.send(serving.await);
         bell.ring();
@@ -66,6 +68,7 @@ pub fn start(
 
 async fn serve_until_signal(
     listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
@@ -75,7 +78,7 @@ async fn serve_until_signal(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     tokio::select! {
-        result = ledgerline_api::serve(listener, topology, me, node.clone()) => return result,
+        result = ledgerline_api::serve(listener, tls, topology, me, node.clone()) => return result,
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -22,10 +22,11 @@ use std::net::{IpAddr, TcpListener, ToSocketAddrs};
 use std::time::{Duration, Instant};
 use std::{io, path::PathBuf, sync::Arc, thread};
 
-use anyhow::{Context, Result};
-use ledgerline_model::{NodeId, Topology};
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_node::Node;
 use ledgerline_protocol::Tuning;
+use ledgerline_security::{Keys, tls::NodeTls};
 use socket2::{Domain, Socket, Type};
 use tracing::info;
 
@@ -41,29 +42,46 @@ pub struct Config {
     /// Where to listen, if not where the cluster file implies.
     pub listen_peer: Option<String>,
     pub listen_api: Option<String>,
+    /// Used if the cluster file has a `[security]` table.
+    pub keys: Keys,
+    /// If it has none, listen beyond loopback all the same.
+    pub insecure: bool,
 }
 
 /// Runs the node on this thread until SIGTERM or SIGINT, or until an error, which may be a
 /// [`Fault`]. Other threads may still be writing then: the caller must end the process.
 pub fn run(config: Config) -> Result<()> {
-    let Config { topology, me, data_dir, listen_peer, listen_api } = config;
+    let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure } = config;
     let entry = topology.node(me);
+    let ClusterFile { id, security, .. } = topology.file();
+    let tls = security.as_ref().map(|it| NodeTls::load(&it.authority, id, &entry.name, &keys));
+    let tls = tls.transpose()?;
+    let listen_peer = listen_peer.unwrap_or_else(|| local_address(&entry.peer));
+    let listen_api = listen_api.unwrap_or_else(|| local_address(&entry.api));
+    for address in [&listen_peer, &listen_api] {
+        ensure!(
+            tls.is_some() || insecure || is_loopback(address),
+            "whoever can reach {address} could read, write and vote, because this cluster has no \
+             TLS and no tokens. Run `ledgerline rekey`, or pass --insecure"
+        );
+    }
     os::raise_open_file_limit();
     let data = DataDir::open(&data_dir, &topology, me)
         .with_context(|| format!("data directory {}", data_dir.display()))?;
-    let peers = listen(&listen_peer.unwrap_or_else(|| local_address(&entry.peer)))?;
-    let clients = listen(&listen_api.unwrap_or_else(|| local_address(&entry.api)))?;
+    let peers = listen(&listen_peer)?;
+    let clients = listen(&listen_api)?;
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
     let node = Node::open(topology.clone(), me, Tuning::default(), seed, os::clock(), |group| {
         data.disk(group.id)
     })?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
-    info!(node = entry.name, %peer, %api, recovery = ?started.elapsed(), "started");
+    info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 
     let sleeper = Sleeper::new()?;
-    let edge = edge::start(clients, topology.clone(), me, sleeper.bell())?;
-    let network = Network::new(peers, topology, me, sleeper.registry()?)?;
+    let api_tls = tls.as_ref().map(|tls| tls.api.clone());
+    let edge = edge::start(clients, api_tls, topology.clone(), me, sleeper.bell())?;
+    let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?;
     Driver::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())
@@ -79,6 +97,10 @@ fn local_address(advertised: &str) -> String {
         _ if host == "localhost" => advertised.into(),
         _ => format!("0.0.0.0:{port}"),
     }
+}
+
+fn is_loopback(address: &str) -> bool {
+    address.to_socket_addrs().is_ok_and(|mut found| found.all(|it| it.ip().is_loopback()))
 }
 
 fn listen(address: &str) -> Result<TcpListener> {

@@ -104,6 +104,7 @@ impl Shape {
         let entry = |name| NodeEntry { name, peer: String::new(), api: String::new() };
         let file = ClusterFile {
             id: "simulated".into(),
+            security: None,
             retention: self.retention,
             catalog,
             decision_groups,

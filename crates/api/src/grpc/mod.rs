@@ -25,10 +25,6 @@ type Answer<T> = Result<tonic::Response<T>, Status>;
 pub fn routes(api: &Api) -> Router<Api> {
     let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
     let path = format!("/{}/{{method}}", ledgerline_server::SERVICE_NAME);
-    Router::new().route_service(&path, service)
-}
-
-pub fn open_routes(api: &Api) -> Router<Api> {
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -37,9 +33,13 @@ pub fn open_routes(api: &Api) -> Router<Api> {
     let current = reflection().build_v1().expect("the descriptors were made by the build");
     let older = reflection().build_v1alpha().expect("the descriptors were made by the build");
     Router::new()
-        .route_service("/grpc.health.v1.Health/{method}", HealthServer::new(api.clone()))
+        .route_service(&path, service)
         .route_service("/grpc.reflection.v1.ServerReflection/{method}", current)
         .route_service("/grpc.reflection.v1alpha.ServerReflection/{method}", older)
+}
+
+pub fn open_routes(api: &Api) -> Router<Api> {
+    Router::new().route_service("/grpc.health.v1.Health/{method}", HealthServer::new(api.clone()))
 }
 
 #[tonic::async_trait]
@@ -52,15 +52,15 @@ impl Ledgerline for Api {
             request.id = TxnId::generate().to_bytes().into();
         }
         let (id, timeout) = (request.id.clone(), timeout(request.timeout_ms).map_err(rejected)?);
-        let plan = request.try_into().and_then(|txn| caller.commit(&self.topology, &txn));
-        outcome(id, self.node.call(plan.map_err(rejected)?, timeout).await)
+        let plan = caller.commit(&self.topology, &request.try_into().map_err(rejected)?);
+        outcome(id, self.call(plan, timeout).await)
     }
 
     async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Answer<pb::ReadResponse> {
         let (caller, request) = self.admit(request)?;
         let timeout = timeout(request.timeout_ms).map_err(rejected)?;
-        let plan = request.try_into().and_then(|reads| caller.read(&self.topology, &reads));
-        match self.node.call(plan.map_err(rejected)?, timeout).await {
+        let plan = caller.read(&self.topology, &request.try_into().map_err(rejected)?);
+        match self.call(plan, timeout).await {
             Response::Read(response) => Ok(tonic::Response::new(response.into())),
             other => Err(failure(other)),
         }
@@ -75,8 +75,9 @@ impl Ledgerline for Api {
     }
 
     async fn stream(&self, request: tonic::Request<Streaming<pb::Calls>>) -> Answer<Session> {
-        let (caller, calls) = self.admit(request)?;
-        Ok(tonic::Response::new(Session::new(self.clone(), caller, calls)))
+        let bearer = request.extensions().get().cloned().expect("the route identifies its caller");
+        let (_, calls) = self.admit(request)?;
+        Ok(tonic::Response::new(Session::new(self.clone(), bearer, calls)))
     }
 
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Answer<pb::Cluster> {
@@ -120,7 +121,7 @@ fn outcome(id: Vec<u8>, response: Response) -> Answer<pb::Outcome> {
     Ok(tonic::Response::new(pb::Outcome { id, ..outcome }))
 }
 
-fn failure(response: Response) -> Status {
+pub fn failure(response: Response) -> Status {
     match response {
         Response::Rejected(rejection) => rejected(rejection),
         Response::Unavailable(cause @ Unavailable::TimedOut) => {
@@ -137,6 +138,8 @@ fn rejected(rejection: impl Into<Rejection>) -> Status {
         Rejection::Invalid(_) => Code::InvalidArgument,
         Rejection::IdReused => Code::AlreadyExists,
         Rejection::IdExpired | Rejection::SnapshotExpired => Code::OutOfRange,
+        Rejection::Unauthenticated => Code::Unauthenticated,
+        Rejection::Forbidden(_) => Code::PermissionDenied,
     };
     Status::new(code, rejection.to_string())
 }

@@ -18,15 +18,17 @@ use prost::Message;
 use tonic::{Status, Streaming};
 
 use super::{UNDECIDED, timeout};
+use crate::caller::{Caller, Refusal};
 use crate::channel::{Letter, Mailbox};
-use crate::{Api, caller::Caller};
+use crate::{Api, keyring::Bearer};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
 
 pub struct Session {
     api: Api,
-    caller: Caller,
+    /// Looked up for each batch, so that a revoked token loses its open streams too.
+    bearer: Bearer,
     /// `None` once the client has sent its last.
     calls: Option<Streaming<pb::Calls>>,
     mailbox: Mailbox,
@@ -36,9 +38,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(api: Api, caller: Caller, calls: Streaming<pb::Calls>) -> Self {
+    pub(crate) fn new(api: Api, bearer: Bearer, calls: Streaming<pb::Calls>) -> Self {
         let (mailbox, ready) = Default::default();
-        Self { api, caller, calls: Some(calls), mailbox, unanswered: 0, ready }
+        Self { api, bearer, calls: Some(calls), mailbox, unanswered: 0, ready }
     }
 
     /// Returns whether there may be more to read at once.
@@ -57,11 +59,13 @@ impl Session {
         }
         self.unanswered += calls.len();
         let mut letters = Vec::with_capacity(calls.len());
+        let caller = self.api.keyring.identify(&self.bearer);
         for call in calls {
             let tag = call.tag;
-            match plan(&self.api.topology, &self.caller, call) {
+            let caller = caller.as_ref().map_err(Refusal::clone);
+            match caller.and_then(|caller| plan(&self.api.topology, caller, call)) {
                 Ok(letter) => letters.push(letter),
-                Err(invalid) => self.ready.push_back((tag, Response::Rejected(invalid.into()))),
+                Err(refusal) => self.ready.push_back((tag, refusal.into())),
             }
         }
         self.api.node.submit(&self.mailbox, letters);
@@ -101,7 +105,7 @@ impl Stream for Session {
     }
 }
 
-pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Invalid> {
+pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Refusal> {
     let key = |bytes| Ok(caller.key(TxnId::from_bytes(&decode::<pb::IdRequest>(bytes)?.id)?));
     let request = match call.request {
         Some(Encoded::Commit(bytes)) => {
@@ -113,7 +117,9 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         Some(Encoded::Lookup(bytes)) => key(bytes).map(Request::Lookup),
         Some(Encoded::Resolve(bytes)) => key(bytes).map(Request::Resolve),
         Some(Encoded::Leaders(_)) => Ok(Request::Leaders),
-        None => Err(Invalid::new("request", "is missing, or of a kind that is not known here")),
+        None => {
+            Err(Invalid::new("request", "is missing, or of a kind that is not known here").into())
+        }
     };
     Ok(Letter { tag: call.tag, request: request?, timeout: timeout(call.timeout_ms)? })
 }
@@ -130,7 +136,9 @@ fn reply_with(response: Response) -> reply::Response {
         Response::Read(response) => reply::Response::Read(response.into()),
         Response::Leaders(leaders) => reply::Response::Leaders(leaders.into()),
         Response::Rejected(rejection) => reply::Response::Rejected(rejection.into()),
-        Response::Unavailable(Unavailable::TimedOut) => unavailable(pb::Unavailable::TimedOut),
+        Response::Unavailable(Unavailable::TimedOut | Unavailable::Unverified) => {
+            unavailable(pb::Unavailable::TimedOut)
+        }
         Response::Unavailable(Unavailable::Overloaded) => unavailable(pb::Unavailable::Overloaded),
         other => unreachable!("the node answered another kind of request: {other:?}"),
     }

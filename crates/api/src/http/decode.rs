@@ -7,13 +7,14 @@
 use std::{collections::BTreeMap, fmt, iter, time::Duration};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::request::Parts;
+use axum::http::{StatusCode, request::Parts};
 use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, limits};
 use serde::de::value::{MapAccessDeserializer, MapDeserializer};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use serde_path_to_error as tracked;
+use tonic::{Code, Status};
 
 use super::Problem;
 use crate::caller;
@@ -37,7 +38,7 @@ impl<S: Sync> FromRequest<S> for Body {
         while length <= DISCARDED_BYTES
             && let Some(frame) = body.frame().await
         {
-            let frame = frame.map_err(|error| Invalid::new("body", error.to_string()))?;
+            let frame = frame.map_err(interrupted)?;
             let data = frame.into_data().unwrap_or_default();
             length += data.len();
             if length <= limits::REQUEST_BYTES {
@@ -48,6 +49,15 @@ impl<S: Sync> FromRequest<S> for Body {
             return Err(Invalid::too_large("body", limits::REQUEST_BYTES, "bytes").into());
         }
         Ok(Self(kept))
+    }
+}
+
+fn interrupted(error: axum::Error) -> Problem {
+    let cause = Status::from_error(error.into_inner());
+    match cause.code() {
+        Code::DeadlineExceeded => Problem::new(StatusCode::REQUEST_TIMEOUT, cause.message()),
+        Code::Unavailable => Problem::new(StatusCode::TOO_MANY_REQUESTS, cause.message()),
+        _ => Invalid::new("body", cause.message()).into(),
     }
 }
 

@@ -8,52 +8,62 @@ mod operate;
 mod problem;
 pub(crate) mod requests;
 pub(crate) mod responses;
+mod tokens;
 
 use axum::extract::{Extension, State};
-use axum::routing::{get, post};
-use axum::{Json, Router, http::StatusCode};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router, http::StatusCode, middleware::from_fn};
+use axum::{body::Bytes, http::header::CONTENT_TYPE};
 use ledgerline_model::TxnId;
 use ledgerline_protocol::{Request, Response, TxnKey};
 
 use crate::caller::Caller;
-use crate::{Api, grpc::UNDECIDED};
+use crate::{Api, grpc::UNDECIDED, guard};
 pub use console::Console;
 use decode::{Body, Segment, Timeout};
-use problem::Problem;
+pub use problem::Problem;
 use responses::{Outcome, ReadResults};
 
 pub fn routes(api: &Api) -> Router<Api> {
-    let on_every_node = Router::new()
-        .route("/v1/node", get(operate::node))
+    let mut for_apps = Router::new();
+    let mut for_monitors = Router::new().route("/v1/node", get(operate::node));
+    let mut for_admins = Router::new()
         .route("/v1/node/drain", post(operate::drain))
         .route("/v1/node/groups/{group}/bootstrap", post(operate::bootstrap))
         .route("/v1/node/groups/{group}/vouch", post(operate::vouch))
         .route("/v1/node/groups/{group}/digest", get(operate::digest));
-    if !api.is_coordinator() {
-        return on_every_node;
+    if api.is_coordinator() {
+        for_apps = for_apps
+            .route("/v1/transactions", post(commit))
+            .route("/v1/transactions/{id}", get(lookup))
+            .route("/v1/transactions/{id}/resolve", post(resolve))
+            .route("/v1/reads", post(read));
+        for_monitors = for_monitors
+            .route("/v1/status", get(operate::status))
+            .route("/v1/locks", get(operate::locks))
+            .route("/v1/overview", get(console::overview));
+        for_admins = for_admins
+            .route("/v1/tokens", get(tokens::list).post(tokens::create))
+            .route("/v1/tokens/{id}", delete(tokens::revoke));
     }
-    on_every_node
-        .route("/v1/transactions", post(commit))
-        .route("/v1/transactions/{id}", get(lookup))
-        .route("/v1/transactions/{id}/resolve", post(resolve))
-        .route("/v1/reads", post(read))
-        .route("/v1/status", get(operate::status))
-        .route("/v1/locks", get(operate::locks))
-        .route("/v1/overview", get(console::overview))
+    for_apps
+        .route("/metrics", get(metrics::metrics).route_layer(from_fn(guard::metrics)))
+        .merge(for_monitors.route_layer(from_fn(guard::monitor)))
+        .merge(for_admins.route_layer(from_fn(guard::admin)))
 }
 
 /// These tell nothing about anyone's data, and need no caller.
 pub fn open_routes(api: &Api) -> Router<Api> {
     let on_every_node = Router::new()
         .route("/healthz", get(operate::healthz))
-        .route("/readyz", get(operate::readyz))
-        .route("/metrics", get(metrics::metrics));
+        .route("/readyz", get(operate::readyz));
     if !api.is_coordinator() {
         return on_every_node;
     }
-    on_every_node
-        .route("/openapi.json", get(async || Json(openapi::document())))
-        .merge(console::page())
+    // Made once, because anyone may ask for it.
+    let document =
+        ([(CONTENT_TYPE, "application/json")], Bytes::from(openapi::document().to_string()));
+    on_every_node.route("/openapi.json", get(async || document)).merge(console::page())
 }
 
 pub fn with_fallbacks(router: Router<Api>) -> Router<Api> {
@@ -85,9 +95,9 @@ type Told = Result<(StatusCode, Json<Outcome>), Problem>;
 ))]
 async fn commit(State(api): State<Api>, Extension(caller): Extension<Caller>, body: Body) -> Told {
     let (transaction, timeout) = requests::commit(&body.0)?;
-    let (id, plan) = (transaction.id, caller.commit(&api.topology, &transaction)?);
+    let (id, plan) = (transaction.id, caller.commit(&api.topology, &transaction));
     drop((body, transaction));
-    tell(id, api.node.call(plan, timeout).await, StatusCode::CONFLICT)
+    tell(id, api.call(plan, timeout).await, StatusCode::CONFLICT)
 }
 
 /// Look up an id
@@ -128,7 +138,7 @@ async fn read(
     body: Body,
 ) -> Result<Json<ReadResults>, Problem> {
     let (request, timeout) = requests::reads(&body.0)?;
-    match api.node.call(caller.read(&api.topology, &request)?, timeout).await {
+    match api.call(caller.read(&api.topology, &request), timeout).await {
         Response::Read(response) => Ok(Json(response.into())),
         other => Err(other.into()),
     }

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use utoipa::{IntoParams, OpenApi};
 
-use super::{metrics, operate, problem};
+use super::{metrics, operate, problem, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -24,6 +24,9 @@ use super::{metrics, operate, problem};
         operate::bootstrap,
         operate::vouch,
         operate::digest,
+        tokens::create,
+        tokens::list,
+        tokens::revoke,
         operate::healthz,
         operate::readyz,
         metrics::metrics,
@@ -33,8 +36,10 @@ use super::{metrics, operate, problem};
 struct Generated;
 
 /// What any call under `/v1` may answer, besides what its handler lists.
-const PROBLEMS: [(&str, &str); 6] = [
+const PROBLEMS: [(&str, &str); 8] = [
     ("400", "Bad input. `field` says where."),
+    ("401", "The token is missing, revoked or unknown."),
+    ("403", "The token lacks a permission, which `detail` names."),
     ("410", "The id or the snapshot has expired."),
     ("413", "The request, or its `field`, is too large."),
     ("422", "The id was already used for a transaction with other content."),
@@ -51,6 +56,9 @@ pub fn document() -> Value {
     for variant in variants(&mut schemas["Condition"]).filter(|it| it["type"] == "object") {
         variant["additionalProperties"] = false.into();
     }
+    document["components"]["securitySchemes"] =
+        json!({"token": {"type": "http", "scheme": "bearer"}});
+    document["security"] = json!([{"token": []}, {}]);
     for (path, methods) in members(&mut document["paths"]) {
         let calls = members(methods).filter(|_| path.starts_with("/v1/"));
         calls.for_each(|(_, call)| add_problems(path, &mut call["responses"]));

@@ -174,7 +174,7 @@ impl Api {
     }
 }
 
-fn done(response: Response) -> Result<Json<Done>, Problem> {
+pub(super) fn done(response: Response) -> Result<Json<Done>, Problem> {
     match response {
         Response::Done => Ok(Json(Done {})),
         other => Err(other.into()),

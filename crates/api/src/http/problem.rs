@@ -1,6 +1,6 @@
 //! Errors, as RFC 9457 problems.
 
-use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::http::{StatusCode, header::CONTENT_TYPE, header::WWW_AUTHENTICATE};
 use axum::{Json, response, response::IntoResponse};
 use ledgerline_model::{Invalid, Rejection};
 use ledgerline_protocol::{Response, Unavailable};
@@ -33,7 +33,7 @@ impl Problem {
 pub fn status_of(cause: Unavailable) -> StatusCode {
     match cause {
         Unavailable::TimedOut => StatusCode::GATEWAY_TIMEOUT,
-        Unavailable::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+        Unavailable::Overloaded | Unavailable::Unverified => StatusCode::SERVICE_UNAVAILABLE,
     }
 }
 
@@ -44,6 +44,8 @@ impl From<Rejection> for Problem {
             Rejection::Invalid(_) => StatusCode::BAD_REQUEST,
             Rejection::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
             Rejection::IdExpired | Rejection::SnapshotExpired => StatusCode::GONE,
+            Rejection::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Rejection::Forbidden(_) => StatusCode::FORBIDDEN,
         };
         Self { field: Some(rejection.field().into()), ..Self::new(status, rejection) }
     }
@@ -69,6 +71,8 @@ impl From<Response> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> response::Response {
         let status = StatusCode::from_u16(self.status).expect("it came from a status");
-        (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+        let challenge =
+            (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (status, [(CONTENT_TYPE, MEDIA_TYPE)], challenge, Json(self)).into_response()
     }
 }

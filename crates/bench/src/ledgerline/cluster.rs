@@ -3,20 +3,20 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
 use itertools::Itertools;
-use ledgerline_client::Client;
+use ledgerline_client::Credentials;
 use ledgerline_local::LocalCluster;
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::{StoreKind, Topology};
 
 use super::fault::{Fault, Saboteur, stopped};
-use super::{Connection, meeting, schema};
+use super::{Address, Connection, meeting, schema};
 use crate::crew::block_on;
 use crate::{Bench, Clock, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
 
 pub struct Cluster<'a> {
     topology: Arc<Topology>,
+    credentials: Credentials,
     local: Option<&'a LocalCluster>,
     faults: Vec<Fault>,
     /// Of the run, once it is claimed.
@@ -31,7 +31,20 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn running(topology: Arc<Topology>) -> Self {
-        Self { topology, local: None, faults: Vec::new(), run: None, part: Part::WHOLE }
+        let credentials = Credentials::default();
+        Self {
+            topology,
+            credentials,
+            local: None,
+            faults: Vec::new(),
+            run: None,
+            part: Part::WHOLE,
+        }
+    }
+
+    /// For a secure cluster. The token needs every permission on the three stores, and `monitor`.
+    pub fn with_credentials(self, credentials: Credentials) -> Self {
+        Self { credentials, ..self }
     }
 
     /// Drives it as one part of the run of this name.
@@ -57,7 +70,7 @@ impl<'a> Cluster<'a> {
         let run = block_on(self.claim_run()).context("naming the run")?;
         self.run = Some(run.clone());
         let bench = Bench { title, workload, overrides, run, part: self.part };
-        let report = bench.run::<Connection>(&self.topology, &self);
+        let report = bench.run::<Connection>(&self.address(), &self);
         self.own_up();
         report
     }
@@ -69,10 +82,14 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    fn address(&self) -> Address {
+        Address { topology: self.topology.clone(), credentials: self.credentials.clone() }
+    }
+
     /// Unnamed runs are numbered, so that the first on every new cluster has the same names, and
     /// its hot accounts fall on the same shards.
     async fn claim_run(&self) -> Result<String> {
-        let client = Client::new(self.topology.clone());
+        let client = self.address().client();
         if let Some(run) = &self.run {
             let is_plain = run.len() <= 64 && run.bytes().all(|byte| byte.is_ascii_alphanumeric());
             ensure!(is_plain, "a name has at most 64 letters and digits");
@@ -93,7 +110,9 @@ impl Servers for Cluster<'_> {
         let coordinators = self.topology.coordinators().len();
         let stores = self.topology.nodes().len() - coordinators;
         let place = if self.local.is_some() { ", on this machine" } else { "" };
-        format!("Ledgerline with {coordinators} coordinators and {stores} store nodes{place}")
+        let tls =
+            if self.topology.file().security.is_some() { ", with TLS and tokens" } else { "" };
+        format!("Ledgerline with {coordinators} coordinators and {stores} store nodes{place}{tls}")
     }
 
     fn processes(&self) -> Vec<Process> {
@@ -122,9 +141,7 @@ impl Servers for Cluster<'_> {
     /// Asks each node itself: an overloaded coordinator would report most of them as silent.
     fn status(&self) -> Option<ClusterStatus> {
         let statuses = block_on(async {
-            let client = Client::new(self.topology.clone());
-            let ask = async |node| client.node(node).status().await.ok();
-            Ok(join_all(self.topology.nodes().map(ask)).await)
+            Ok(self.address().client().survey().await.into_iter().map(Result::ok).collect())
         });
         Some(ClusterStatus::new(&self.topology, statuses.ok()?))
     }
@@ -148,7 +165,7 @@ impl Servers for Cluster<'_> {
     fn gather(&self, part: Part, topic: &str, message: &[u8]) -> Result<Vec<Vec<u8>>> {
         let run = self.run.as_ref().expect("it was claimed before the run began");
         block_on(async {
-            meeting::gather(&Client::new(self.topology.clone()), run, part, topic, message).await
+            meeting::gather(&self.address().client(), run, part, topic, message).await
         })
     }
 }

@@ -9,4 +9,4 @@ mod target;
 pub use cluster::Cluster;
 pub use fault::Fault;
 pub use schema::Schema;
-pub use target::Connection;
+pub use target::{Address, Connection};

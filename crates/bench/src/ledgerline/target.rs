@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use itertools::Itertools;
-use ledgerline_client::{Client, Encoded, Verdict};
+use ledgerline_client::{Client, Credentials, Encoded, Verdict};
 use ledgerline_model::{
     Answer, Basis, Op, Outcome, Query, Read, Rejection, Timestamp, Topology, Transaction, TxnId,
     doc, kv, ledger, limits,
@@ -20,23 +20,42 @@ const ACCOUNTS_PER_TRANSACTION: usize = (limits::OPS - 1) / 2;
 const BULK_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 
+#[derive(Clone)]
+pub struct Address {
+    pub topology: Arc<Topology>,
+    pub credentials: Credentials,
+}
+
+/// Of a cluster without tokens.
+impl From<Arc<Topology>> for Address {
+    fn from(topology: Arc<Topology>) -> Self {
+        Self { topology, credentials: Credentials::default() }
+    }
+}
+
+impl Address {
+    pub fn client(&self) -> Client {
+        Client::new_as(self.topology.clone(), self.credentials.clone())
+    }
+}
+
 pub struct Connection {
     client: Client,
     schema: Schema,
 }
 
 impl Target for Connection {
-    type Address = Arc<Topology>;
+    type Address = Address;
     type View = Basis;
 
     /// Nearly a full transaction for each shard, however the names happen to fall.
-    fn load_batch(topology: &Arc<Topology>) -> u32 {
+    fn load_batch(Address { topology, .. }: &Address) -> u32 {
         let shards = topology.store_named(PAYMENTS).map_or(1, |store| store.shards.len());
         (shards * ACCOUNTS_PER_TRANSACTION * 9 / 10) as u32
     }
 
-    async fn connect(topology: &Arc<Topology>, venue: &Venue) -> Result<Self> {
-        let client = Client::new(topology.clone());
+    async fn connect(address: &Address, venue: &Venue) -> Result<Self> {
+        let client = address.client();
         // The client connects when first used. Better now than in the first buyer's wait.
         let _ = client.with_timeout(CONNECT_TIMEOUT).read(Vec::new()).await;
         Ok(Self { client, schema: Schema::new(venue)? })

@@ -83,7 +83,9 @@ async fn the_second_audit_finds_what_a_restart_changed() {
 
     let cluster = Cluster::small().await;
     let topology = cluster.topology().clone();
-    let run = move || violated::<Connection>("restart", &topology, &Meddling(topology.clone()));
+    let run = move || {
+        violated::<Connection>("restart", &topology.clone().into(), &Meddling(topology.clone()))
+    };
     assert_eq!(thread::spawn(run).join().unwrap(), [Rule::AllOrNothing].into());
 }
 
@@ -130,12 +132,14 @@ impl Target for Planted {
     type View = <Connection as Target>::View;
 
     fn load_batch((topology, _): &Self::Address) -> u32 {
-        Connection::load_batch(topology)
+        Connection::load_batch(&topology.clone().into())
     }
 
     async fn connect((topology, tamper): &Self::Address, venue: &Venue) -> Result<Self> {
-        let (honest, client) =
-            (Connection::connect(topology, venue).await?, Client::new(topology.clone()));
+        let (honest, client) = (
+            Connection::connect(&topology.clone().into(), venue).await?,
+            Client::new(topology.clone()),
+        );
         Ok(Self { honest, client, schema: Schema::new(venue)?, tamper: *tamper })
     }
 

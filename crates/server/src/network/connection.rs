@@ -28,7 +28,6 @@ pub struct Connection {
     partial: Vec<u8>,
     outgoing: Vec<u8>,
     written: usize,
-    blocked: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +49,11 @@ pub enum Closed {
 }
 
 impl Closed {
+    /// Whether the other end did something wrong, of which an operator should hear.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::InvalidData)
+    }
+
     /// Whether the other machine answered that no process is there. Silence says no such thing.
     pub fn means_gone(&self) -> bool {
         use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
@@ -78,14 +82,15 @@ impl Connection {
             partial: Vec::new(),
             outgoing: hello,
             written: 0,
-            blocked: true,
         }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
-        self.blocked &= !event.is_writable();
+        if event.is_writable() {
+            self.stream.handle_writable();
+        }
     }
 
     /// Returns whether the dial has just succeeded.
@@ -107,14 +112,14 @@ impl Connection {
     pub fn read(
         &mut self,
         scratch: &mut [u8],
-        mut handle: impl FnMut(State, &[u8]) -> Result<(), Closed>,
+        mut handle: impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
     ) -> Result<(), Closed> {
         for _ in 0..READS_PER_TURN {
             if !self.readable {
                 break;
             }
-            let count = self.stream.read(scratch)?;
-            self.readable = count == scratch.len() || (self.ending && count > 0);
+            let count;
+            (count, self.readable) = self.stream.read(scratch, self.ending)?;
             let mut partial = mem::take(&mut self.partial);
             if partial.is_empty() {
                 partial.extend_from_slice(self.take_frames(&scratch[..count], &mut handle)?);
@@ -131,13 +136,13 @@ impl Connection {
     fn take_frames<'a>(
         &mut self,
         mut bytes: &'a [u8],
-        handle: &mut impl FnMut(State, &[u8]) -> Result<(), Closed>,
+        handle: &mut impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
     ) -> Result<&'a [u8], Closed> {
         loop {
             let limit =
                 if self.state == State::Greeted { frame::PAYLOAD_BYTES } else { HELLO_BYTES };
             let Some(payload) = frame::take(&mut bytes, limit)? else { return Ok(bytes) };
-            handle(self.state, payload)?;
+            handle(self.state, &self.stream, payload)?;
             self.state = State::Greeted;
         }
     }
@@ -158,11 +163,10 @@ impl Connection {
 
     /// Writes as much as the stream will take.
     pub fn write(&mut self) -> io::Result<()> {
-        if self.blocked || self.state == State::Dialling || self.outgoing.is_empty() {
+        if self.state == State::Dialling {
             return Ok(());
         }
         self.written += self.stream.write(&self.outgoing[self.written..])?;
-        self.blocked = self.unwritten_bytes() > 0;
         if self.written >= self.unwritten_bytes() {
             self.outgoing.drain(..mem::take(&mut self.written));
             self.outgoing = trimmed(mem::take(&mut self.outgoing));

@@ -4,6 +4,7 @@
 //! and written once. Either end may dial, and both then use that connection. Delivery is best
 //! effort: what cannot be sent soon is dropped, and the protocol sends it again.
 
+mod accept;
 mod address;
 mod connection;
 mod frame;
@@ -17,10 +18,11 @@ use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::{Moment, codec};
+use ledgerline_security::tls::{self, NodeTls};
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
-use tracing::{debug, info, warn};
+use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, State};
 use self::{hello::Hello, peer::Peer, stream::Stream};
@@ -29,8 +31,6 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Messages for a peer are dropped while this much waits for it.
 const QUEUED_BYTES: usize = 32 << 20;
-/// Connections beyond two for each node. They can only be strangers, yet to say hello.
-const STRANGERS: usize = 256;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest between two looks at the timers.
@@ -51,7 +51,10 @@ pub struct Network<M> {
     me: NodeId,
     registry: Registry,
     listener: TcpListener,
+    tls: Option<NodeTls>,
     has_callers: bool,
+    /// Callers wait until then.
+    next_accept: Moment,
     /// A connection's key is its token.
     connections: Slab<Connection>,
     /// By node.
@@ -70,6 +73,7 @@ pub struct Network<M> {
 impl<M: Serialize + DeserializeOwned> Network<M> {
     pub fn new(
         listener: std::net::TcpListener,
+        tls: Option<NodeTls>,
         topology: Arc<Topology>,
         me: NodeId,
         registry: Registry,
@@ -90,7 +94,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             me,
             registry,
             listener,
+            tls,
             has_callers: false,
+            next_accept: Moment::default(),
             connections: Slab::new(),
             ready: Vec::new(),
             to_flush: Vec::new(),
@@ -122,7 +128,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 && self.serve(key).map_err(|why| self.close(key, &why)).unwrap_or(false)
         });
         self.ready = ready;
-        if mem::take(&mut self.has_callers) {
+        if self.has_callers && self.next_accept <= now {
             self.accept();
         }
         self.arrivals.drain(..)
@@ -160,7 +166,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         if self.timers_due <= now {
             self.run_timers();
         }
-        if self.ready.is_empty() && self.arrivals.is_empty() { self.timers_due } else { now }
+        let due =
+            if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
+        if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 
     /// The connection to send on. Given two, both ends pick the one that the lower node dialled:
@@ -186,14 +194,21 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connection.write()?;
         }
         let (mut peer, mut greeting) = (connection.peer, None);
-        let result = connection.read(&mut self.scratch, |state, payload| {
+        let result = connection.read(&mut self.scratch, |state, stream, payload| {
             if let (State::Greeted, Some(from)) = (state, peer) {
                 let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
                 arrivals.push(Arrival::Message(from, codec::decode(payload).map_err(malformed)?));
             } else {
                 let ours = Hello::new(topology, self.fingerprint, self.me, peer);
                 let theirs = Hello::decode(payload).map_err(Closed::Refused)?;
-                peer = Some(theirs.check(&ours, topology).map_err(Closed::Refused)?);
+                let node = theirs.check(&ours, topology).map_err(Closed::Refused)?;
+                if !stream.may_be(&identity(topology, node)) {
+                    let name = &topology.node(node).name;
+                    return Err(Closed::Refused(format!(
+                        "its certificate is not that of {name:?}"
+                    )));
+                }
+                peer = Some(node);
                 greeting = Some(theirs);
             }
             Ok(())
@@ -236,27 +251,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         self.to_flush.push(node);
     }
 
-    fn accept(&mut self) {
-        loop {
-            match self.listener.accept() {
-                Ok(_) if self.connections.len() >= 2 * self.peers.len() + STRANGERS => {}
-                Ok((socket, remote)) => {
-                    if let Err(error) = Stream::new(socket).and_then(|s| self.add(s, remote, None))
-                    {
-                        debug!(%remote, %error, "a caller left at once");
-                    }
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                Err(error) => {
-                    // Probably out of descriptors. The next turn tries again.
-                    self.has_callers = true;
-                    return self.warn(format_args!("cannot accept a peer: {error}"));
-                }
-            }
-        }
-    }
-
     fn dial_if_due(&mut self, node: NodeId) {
         let peer = &mut self.peers[usize::from(node.0)];
         if peer.dial_due().is_some_and(|due| due <= self.now) {
@@ -266,7 +260,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 peer.back_off(self.now);
                 return self.schedule_dial(node);
             };
-            match Stream::dial(remote).and_then(|stream| self.add(stream, remote, Some(node))) {
+            let stream = self.session(Some(node)).and_then(|tls| Stream::dial(remote, tls));
+            match stream.and_then(|stream| self.add(stream, remote, Some(node))) {
                 Ok(key) => self.peers[usize::from(node.0)].dialled = Some(key),
                 Err(error) => {
                     self.peers[usize::from(node.0)].try_other_address();
@@ -275,6 +270,19 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             }
         }
         self.schedule_dial(node);
+    }
+
+    /// With the node that is being dialled, or else with a caller.
+    fn session(&self, to: Option<NodeId>) -> io::Result<Option<rustls::Connection>> {
+        let Some(tls) = &self.tls else { return Ok(None) };
+        let session = match to.map(|node| identity(&self.topology, node).try_into()) {
+            Some(name) => {
+                let name = name.map_err(io::Error::other)?;
+                rustls::ClientConnection::new(tls.dial.clone(), name).map(Into::into)
+            }
+            None => rustls::ServerConnection::new(tls.accept.clone()).map(Into::into),
+        };
+        session.map(Some).map_err(io::Error::other)
     }
 
     fn add(
@@ -298,7 +306,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     fn close(&mut self, key: usize, why: &Closed) {
         let Connection { peer, remote, state, .. } = self.connections.remove(key);
-        if !matches!(why, Closed::Io(_)) {
+        if why.is_refusal() {
             self.warn(format_args!("refused the peer at {remote}: {why}"));
         }
         let Some(node) = peer else { return };
@@ -339,7 +347,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             let deadline = match connection.state {
                 State::Dialling => connection.since + DIAL_TIMEOUT,
                 // A paused process says no hello, but will read what we sent when it wakes.
-                State::AwaitingHello if connection.peer.is_none() => {
+                // With TLS nothing has been sent, and whatever listens there may be an impostor.
+                State::AwaitingHello if connection.peer.is_none() || self.tls.is_some() => {
                     connection.since + HELLO_TIMEOUT
                 }
                 State::AwaitingHello | State::Greeted => continue,
@@ -368,4 +377,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+fn identity(topology: &Topology, node: NodeId) -> String {
+    tls::identity(&topology.file().id, &topology.node(node).name)
 }

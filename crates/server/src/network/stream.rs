@@ -1,8 +1,10 @@
-//! A non-blocking byte stream to another node. Nothing above this module knows that it is TCP.
+//! A non-blocking byte stream to another node. Nothing above this module knows that it is TCP,
+//! and whether it is in TLS shows only in whom the other end can be believed to be.
 
 use std::io::{self, Read, Write};
 use std::{net::SocketAddr, time::Duration};
 
+use ledgerline_security::tls;
 use mio::{Interest, Registry, Token, net::TcpStream};
 
 use crate::os;
@@ -11,48 +13,110 @@ use crate::os;
 /// long. Giving up early, and dialling again, notices at once.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub struct Stream(TcpStream);
+/// TLS may hold back most of one record, and give it up along with the next read's.
+const RECORD_BYTES: usize = 32 << 10;
+
+pub struct Stream {
+    socket: Socket,
+    tls: Option<Box<rustls::Connection>>,
+}
+
+struct Socket {
+    tcp: TcpStream,
+    /// It takes nothing until an event says that there is room.
+    blocked: bool,
+}
 
 impl Stream {
-    pub fn dial(address: SocketAddr) -> io::Result<Self> {
-        Self::new(TcpStream::connect(address)?)
+    pub fn dial(address: SocketAddr, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        Self::new(TcpStream::connect(address)?, tls)
     }
 
-    pub fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        os::limit_unacknowledged((&socket).into(), UNACKNOWLEDGED_TIMEOUT)?;
-        Ok(Self(socket))
+    pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        tcp.set_nodelay(true)?;
+        os::limit_unacknowledged((&tcp).into(), UNACKNOWLEDGED_TIMEOUT)?;
+        Ok(Self { socket: Socket { tcp, blocked: true }, tls: tls.map(Box::new) })
     }
 
     /// Events are edge-triggered, and end when the stream is dropped.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.0, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn handle_writable(&mut self) {
+        self.socket.blocked = false;
     }
 
     /// Whether a dial has succeeded yet.
     pub fn is_open(&self) -> io::Result<bool> {
-        self.0.take_error()?.map_or(Ok(self.0.peer_addr().is_ok()), Err)
+        self.socket.tcp.take_error()?.map_or(Ok(self.socket.tcp.peer_addr().is_ok()), Err)
     }
 
-    /// Returns less than a full buffer only if nothing more has arrived. That spares the caller a
-    /// second read just to hear so. The end of the stream is an error.
-    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.0.read(buffer) {
-            Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
-            result => or_nothing_yet(result),
+    /// Whether the other end may go by this identity. Without TLS, anyone may.
+    pub fn may_be(&self, identity: &str) -> bool {
+        let chain = self.tls.as_ref().map(|tls| tls.peer_certificates().unwrap_or_default());
+        chain.is_none_or(|chain| tls::is_for(chain, identity))
+    }
+
+    /// Returns the bytes put at the start of `buffer`, and whether more may have arrived. That
+    /// spares the caller a second read just to hear that nothing has. The end is an error.
+    pub fn read(&mut self, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
+        let Some(tls) = &mut self.tls else { return self.socket.read(buffer, is_ending) };
+        // Left to itself, rustls would make a system call for every 4 KiB.
+        let (plain, sealed) = buffer.split_at_mut((buffer.len() + RECORD_BYTES) / 2);
+        let (count, more) = self.socket.read(sealed, is_ending)?;
+        let (mut sealed, mut opened) = (&sealed[..count], 0);
+        while !sealed.is_empty() {
+            if tls.read_tls(&mut sealed)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let state = tls.process_new_packets().map_err(|error| {
+                // The alert lets the other end tell its operator why.
+                let _ = tls.write_tls(&mut self.socket.tcp);
+                io::Error::new(io::ErrorKind::InvalidData, error)
+            })?;
+            let ready = state.plaintext_bytes_to_read();
+            tls.reader().read_exact(&mut plain[opened..opened + ready])?;
+            opened += ready;
         }
+        Ok((opened, more))
     }
 
-    /// Takes less than everything only if an event will say when there is room again.
+    /// Takes less than everything only if an event will come. Call it after every event, even with
+    /// no bytes, because TLS may have some of its own to send.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Self { socket, tls } = self;
         let mut taken = 0;
-        while taken < bytes.len() {
-            match or_nothing_yet(self.0.write(&bytes[taken..]))? {
-                0 => break,
-                count => taken += count,
+        while !socket.blocked {
+            match tls {
+                Some(tls) if tls.wants_write() => drop(socket.write(|tcp| tls.write_tls(tcp))?),
+                _ if taken == bytes.len() => break,
+                Some(tls) if tls.is_handshaking() => break,
+                Some(tls) => taken += tls.writer().write(&bytes[taken..])?,
+                None => taken += socket.write(|tcp| tcp.write(&bytes[taken..]))?,
             }
         }
         Ok(taken)
+    }
+}
+
+impl Socket {
+    /// An end that has arrived behind the data raises no event of its own.
+    fn read(&mut self, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
+        let count = match self.tcp.read(buffer) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            result => or_nothing_yet(result)?,
+        };
+        Ok((count, count == buffer.len() || (is_ending && count > 0)))
+    }
+
+    fn write(
+        &mut self,
+        write: impl FnOnce(&mut TcpStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        let count = or_nothing_yet(write(&mut self.tcp))?;
+        self.blocked = count == 0;
+        Ok(count)
     }
 }
 

@@ -29,6 +29,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
     };
     let file = ClusterFile {
         id: "test".into(),
+        security: None,
         retention: Retention::default(),
         catalog: names.clone(),
         decision_groups: vec![names.clone()],
@@ -49,7 +50,8 @@ fn address(listener: &TcpListener) -> String {
 impl End {
     fn new(file: &ClusterFile, me: NodeId, listener: TcpListener) -> Self {
         let (sleeper, topology) = (Sleeper::new().unwrap(), Topology::new(file.clone()).unwrap());
-        let network = Network::new(listener, topology.into(), me, sleeper.registry().unwrap());
+        let network =
+            Network::new(listener, None, topology.into(), me, sleeper.registry().unwrap());
         Self { network: network.unwrap(), sleeper, arrivals: Vec::new() }
     }
 

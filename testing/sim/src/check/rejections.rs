@@ -51,6 +51,7 @@ pub fn check(setup: &Setup, history: &History, snapshots: &Snapshots) -> Result<
             Ask::Lookup(_) | Ask::Resolve(_) => None,
         };
         let has_cause = match rejection {
+            Rejection::Unauthenticated | Rejection::Forbidden(_) => false,
             Rejection::IdReused => id.is_some_and(|id| history.contents[&id].len() > 1),
             Rejection::IdExpired => id.is_some_and(|id| {
                 id.unix_ms() + retention.outcomes_s * 1000 <= unix_ms(heard.at + setup.pace.skew)

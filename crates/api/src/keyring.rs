@@ -1,0 +1,119 @@
+//! The tokens that this node accepts, by their hashes.
+//!
+//! Some are in the cluster file, and work before there is a catalog and while it is down. The rest
+//! are in the catalog's registry, of which each coordinator keeps a copy. A request never waits
+//! for that copy and never causes it to be fetched, so guessing tokens makes no work for the node.
+
+use std::{collections::HashMap, time::Duration};
+
+use axum::http::{HeaderMap, header::AUTHORIZATION};
+use ledgerline_model::access::{Grant, Permission};
+use ledgerline_model::{NodeId, Rejection, Topology};
+use ledgerline_protocol::{Registry, Request, Response};
+use ledgerline_security::{Token, app_id};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::NodeHandle;
+use crate::caller::{Caller, Refusal};
+
+/// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
+pub const REGISTRY_PREFIX: &str = "token/";
+
+const FETCH_INTERVAL: Duration = Duration::from_millis(250);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A new token is handed out this long after it was registered. So a copy that was asked for more
+/// recently has every token that anyone holds, and only such a copy may call a token unknown.
+pub const SETTLING: Duration = Duration::from_secs(1);
+/// An older copy no longer lets anyone at data. This bounds how long a revoked token can work.
+const LEASE: Duration = Duration::from_secs(10);
+
+pub struct Keyring {
+    /// `None` on a cluster without authentication.
+    fixed: Option<HashMap<String, Caller>>,
+    /// `None` on a node that knows only the fixed tokens.
+    copy: Option<watch::Sender<Copy>>,
+}
+
+#[derive(Default)]
+struct Copy {
+    /// Every change made before this instant is in it.
+    asked: Option<Instant>,
+    callers: HashMap<String, Caller>,
+}
+
+/// The hash of the token that came with a request, if one did.
+#[derive(Clone, Default)]
+pub struct Bearer(Option<String>);
+
+impl Bearer {
+    pub fn of(headers: &HeaderMap) -> Self {
+        let value = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let bearer = value.and_then(|value| value.split_once(' '));
+        let bearer = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        Self(bearer.and_then(|(_, token)| Some(token.parse::<Token>().ok()?.hash())))
+    }
+}
+
+impl Keyring {
+    pub fn new(topology: &Topology, me: NodeId) -> Self {
+        let Some(security) = &topology.file().security else {
+            return Self { fixed: None, copy: None };
+        };
+        let only = |it| Caller { permissions: Some([it].into()), ..Caller::default() };
+        let is_coordinator = topology.is_coordinator(me);
+        let operator = match is_coordinator {
+            true => Some(&security.root_token),
+            false => security.passes.get(&topology.node(me).name),
+        };
+        let mut fixed = HashMap::new();
+        fixed.extend(operator.map(|hash| (hash.clone(), Caller::default())));
+        // Every store node is shown this one, so it must not share the root token's ids.
+        let metrics = Caller { app: app_id(""), ..only(Permission::Metrics) };
+        fixed.insert(security.metrics_token.clone(), metrics);
+        Self { fixed: Some(fixed), copy: is_coordinator.then(watch::Sender::default) }
+    }
+
+    pub fn identify(&self, Bearer(hash): &Bearer) -> Result<Caller, Refusal> {
+        let Some(fixed) = &self.fixed else { return Ok(Caller::default()) };
+        let hash = hash.as_ref().ok_or(Rejection::Unauthenticated)?;
+        if let Some(caller) = fixed.get(hash) {
+            return Ok(caller.clone());
+        }
+        let copy = self.copy.as_ref().ok_or(Rejection::Unauthenticated)?.borrow();
+        let age = copy.asked.map_or(Duration::MAX, |asked| asked.elapsed());
+        match copy.callers.get(hash) {
+            Some(caller) => Ok(Caller { unverified: age >= LEASE, ..caller.clone() }),
+            None if age < SETTLING => Err(Rejection::Unauthenticated.into()),
+            None => Err(Refusal::Unverified),
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.copy.as_ref().is_none_or(|copy| copy.borrow().asked.is_some())
+    }
+
+    /// Keeps the copy up to date, for ever.
+    pub async fn follow(&self, node: &NodeHandle) {
+        let Some(copy) = &self.copy else { return };
+        loop {
+            let asked = Instant::now();
+            if let Response::Registry(registry) = node.call(Request::Registry, FETCH_TIMEOUT).await
+            {
+                let callers = grants(&registry).map(|(hash, Grant { app, permissions })| {
+                    let (app, permissions) = (app_id(&app), Some(permissions.into()));
+                    (hash.into(), Caller { app, permissions, unverified: false })
+                });
+                copy.send_replace(Copy { asked: Some(asked), callers: callers.collect() });
+            }
+            sleep_until(asked + FETCH_INTERVAL).await;
+        }
+    }
+}
+
+/// Each token's hash and grant. One that this version cannot understand allows nothing.
+pub fn grants(registry: &Registry) -> impl Iterator<Item = (&str, Grant)> {
+    registry.iter().filter_map(|(name, value)| {
+        Some((name.strip_prefix(REGISTRY_PREFIX)?, serde_json::from_slice(value).ok()?))
+    })
+}

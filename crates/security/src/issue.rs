@@ -1,0 +1,98 @@
+//! Makes a cluster's keys.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::{collections::BTreeSet, io::Write, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::Topology;
+use ledgerline_model::cluster::{NodeEntry, Security};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::pki_types::ServerName;
+use time::{Duration, OffsetDateTime};
+
+use crate::{Keys, Token, tls};
+
+const LIFETIME: Duration = Duration::days(3650);
+/// A host whose clock is behind must not find its certificate to be from the future.
+const BACKDATED: Duration = Duration::days(7);
+
+/// Fills `keys`, which must not exist yet, and returns what the cluster file should say.
+///
+/// Given the operator's own `authority`, it writes a signing request in place of each certificate.
+/// Otherwise it makes an authority, whose key is never written down, and so can never be stolen.
+pub fn issue(topology: &Topology, keys: &Keys, authority: Option<String>) -> Result<Security> {
+    let (id, nodes) = (&topology.file().id, &topology.file().nodes);
+    let names: BTreeSet<_> = nodes.iter().map(|node| node.name.to_lowercase()).collect();
+    ensure!(names.len() == nodes.len(), "certificates cannot tell names apart by case alone");
+    let wanted = nodes.iter().map(|node| node_params(id, node)).collect::<Result<Vec<_>>>()?;
+    let (authority, issuer) = match authority {
+        Some(theirs) => {
+            ensure!(!theirs.contains("PRIVATE KEY"), "give the authority without its private key");
+            tls::roots(&theirs)?;
+            (theirs, None)
+        }
+        None => {
+            let mut params = params(&format!("Ledgerline {id}"), Vec::new())?;
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages = vec![KeyCertSign];
+            let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+            (issuer.pem(), Some(issuer))
+        }
+    };
+
+    DirBuilder::new().mode(0o700).create(&keys.0).with_context(|| format!("{:?}", keys.0))?;
+    write(&keys.authority(), &authority)?;
+    for (NodeEntry { name, .. }, mut params) in nodes.iter().zip(wanted) {
+        let (key, path) = (KeyPair::generate()?, keys.certificate(name));
+        write(&keys.private_key(name), &key.serialize_pem())?;
+        if let Some(issuer) = &issuer {
+            params.use_authority_key_identifier_extension = true;
+            write(&path, &params.signed_by(&key, issuer)?.pem())?;
+        } else {
+            write(&path.with_extension("csr"), &params.serialize_request(&key)?.pem()?)?;
+        }
+    }
+
+    let (root, metrics) = (Token::generate(), Token::generate());
+    write(&keys.root_token(), &(root.reveal() + "\n"))?;
+    write(&keys.metrics_token(), &(metrics.reveal() + "\n"))?;
+    let stores = topology.nodes().filter(|&node| !topology.is_coordinator(node));
+    let names = stores.map(|node| &topology.node(node).name);
+    Ok(Security {
+        authority,
+        root_token: root.hash(),
+        metrics_token: metrics.hash(),
+        passes: names.map(|name| (name.clone(), root.pass_for(name).hash())).collect(),
+    })
+}
+
+/// Nodes check the identity. The host is for clients that know only an address.
+fn node_params(cluster_id: &str, node: &NodeEntry) -> Result<CertificateParams> {
+    let identity = tls::identity(cluster_id, &node.name);
+    ServerName::try_from(identity.as_str()).with_context(|| identity.clone())?;
+    let host = node.api.rsplit_once(':').map_or(node.api.as_str(), |(host, _)| host);
+    let mut names = vec![identity, host.trim_matches(['[', ']']).into()];
+    if host == "127.0.0.1" {
+        names.push("localhost".into());
+    }
+    let mut params = params(&node.name, names)?;
+    params.key_usages = vec![DigitalSignature];
+    params.extended_key_usages = vec![ServerAuth, ClientAuth];
+    Ok(params)
+}
+
+fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams> {
+    let (mut params, now) = (CertificateParams::new(names)?, OffsetDateTime::now_utc());
+    params.distinguished_name.push(DnType::CommonName, subject);
+    (params.not_before, params.not_after) = (now - BACKDATED, now + LIFETIME);
+    Ok(params)
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("writing {}", path.display()))
+}

@@ -1,0 +1,16 @@
+//! Who a node or a caller is. `docs/security.md` has the threat model.
+//!
+//! The cluster file is the root of trust, and holds no secret: it has the authority's certificate
+//! and the hashes of the first tokens. The secrets are in a directory of [`Keys`]. A node proves
+//! who it is with a certificate for its [`tls::identity`], and a caller with a [`Token`].
+
+#[cfg(feature = "issue")]
+mod issue;
+mod keys;
+pub mod tls;
+mod token;
+
+#[cfg(feature = "issue")]
+pub use issue::issue;
+pub use keys::Keys;
+pub use token::{Token, app_id};
