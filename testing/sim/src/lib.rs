@@ -5,11 +5,10 @@
 //! [`Sim`] by hand. `docs/testing.md` says how to use both.
 
 mod agenda;
-pub mod check;
 pub mod clients;
 pub mod cluster;
 mod dice;
-pub mod history;
+mod growth;
 mod nemesis;
 pub mod recovery;
 pub mod runner;
@@ -21,7 +20,7 @@ use anyhow::{Context, Result};
 pub use agenda::{Agenda, Time, ms, unix_ms, us};
 use clients::Clients;
 pub use dice::Dice;
-pub use history::History;
+pub use ledgerline_history::History;
 use nemesis::Nemesis;
 pub use setup::{ORDERS, PAYMENTS, Pace, SEATS, Setup, Shape};
 pub use sim::Sim;

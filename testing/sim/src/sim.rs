@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use ledgerline_history::{Ask, Terms, check};
 use ledgerline_model::{
     AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Transaction, TxnId, doc, kv,
     ledger, limits,
@@ -11,8 +12,7 @@ use ledgerline_model::{
 use ledgerline_protocol::{Admin, CommitPlan, ReadPlan, Request, RequestId, Response, TxnKey};
 
 use crate::cluster::Cluster;
-use crate::history::Ask;
-use crate::{Dice, History, Setup, Time, check, ms, recovery, trace, unix_ms};
+use crate::{Dice, History, Setup, Time, ms, recovery, trace, unix_ms};
 
 /// How often [`Sim::wait`] looks.
 const POLL: Duration = ms(100);
@@ -93,7 +93,7 @@ impl Sim {
             Ask::Resolve(id) => Request::Resolve(TxnKey { id: *id, app }),
             Ask::Read(read) => Request::Read(ReadPlan::new(topology, read).expect("it is valid")),
         };
-        let id = self.history.sent(ask, node, self.now());
+        let id = self.history.sent(ask, Some(node), self.now());
         trace!(self.now(), "client -> {node} {id:?} {:?}", self.history.call(id).ask);
         self.cluster.submit(node, id, request, timeout, delay);
         id
@@ -163,7 +163,9 @@ impl Sim {
             other => bail!("{other:?}"),
         };
         self.wait(recovery::PATIENCE, read).context("reading everything")?;
-        check::history(&self.setup, &self.history)
+        let retention = self.setup.topology.file().retention;
+        let terms = Terms { retention, fastest_start_unix_ms: unix_ms(self.setup.pace.skew) };
+        check::history(&terms, &self.history)
     }
 
     /// A read of every partition that any transaction named.

@@ -9,12 +9,12 @@ mod workload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_history::{Ask, RECEIPTS};
 use ledgerline_model::cluster::Retention;
 use ledgerline_model::{Basis, Op, Outcome, Read, ReadRequest, Timestamp, Transaction, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 
 use self::workload::Workload;
-use crate::history::{Ask, RECEIPTS};
 use crate::{Agenda, Dice, Sim, Time, ms, us};
 
 pub struct Clients {

@@ -8,7 +8,7 @@ use ledgerline_protocol::{Admin, Request, RequestId, Response};
 
 use super::host::{Doubt, Input};
 use super::{Cluster, Event};
-use crate::{TRACING, check, ms, trace};
+use crate::{TRACING, growth, ms, trace};
 
 const INSPECT_EVERY: Duration = ms(400);
 /// How long after its timeout a request may be answered: timers are coarse.
@@ -106,7 +106,7 @@ impl Cluster {
     }
 
     fn review(&mut self, node: NodeId, replica: &ReplicaStatus) {
-        if let Err(excess) = check::growth::within_bounds(&self.tuning, replica) {
+        if let Err(excess) = growth::within_bounds(&self.tuning, replica) {
             panic!("node {node}, group {}: {excess}", replica.group);
         }
         let (host, group) = (self.host(node), replica.group);

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
 use ledgerline_protocol::{Admin, RequestId, Response};
 
 use crate::clients::{self, ops};
-use crate::history::Ask;
 use crate::{Sim, ms};
 
 const BOUND: Duration = ms(5_000);
@@ -89,7 +89,7 @@ impl Demand {
             return false;
         }
         let is_answered = matches!(response, Some(Response::Decided(_) | Response::Rejected(_)));
-        if !is_answered && sim.history.call(call).node == self.coordinators[0] {
+        if !is_answered && sim.history.call(call).node == Some(self.coordinators[0]) {
             self.coordinators.rotate_left(1);
         }
         is_answered

@@ -191,8 +191,10 @@ impl<V: Clone> Table<V> {
         end: Timestamp,
     ) -> impl Iterator<Item = &String> {
         let keys = self.0.get(partition).into_iter().flatten();
-        keys.filter(move |(_, versions)| versions.iter().any(|it| start < it.0 && it.0 <= end))
-            .map(|(key, _)| key)
+        keys.filter_map(move |(key, versions)| {
+            let next = versions.get(versions.partition_point(|it| it.0 <= start))?;
+            (next.0 <= end).then_some(key)
+        })
     }
 
     /// What a transaction sees: its own writes, which have no version yet, over the state.

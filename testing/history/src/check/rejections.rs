@@ -8,7 +8,7 @@ use ledgerline_model::{Rejection, Timestamp};
 use ledgerline_protocol::Response;
 
 use crate::history::{Ask, History, Stamp};
-use crate::{Setup, Time, unix_ms};
+use crate::{Terms, Time};
 
 /// How old each snapshot is.
 pub struct Snapshots {
@@ -18,12 +18,12 @@ pub struct Snapshots {
 }
 
 impl Snapshots {
-    pub fn new(setup: &Setup, history: &History) -> Self {
+    pub fn new(terms: &Terms, history: &History) -> Self {
         let taken = history.calls.iter().filter_map(|call| {
             let (request, heard, response) = call.as_read()?;
             request.snapshot.is_none().then_some((response.snapshot, (call.sent.at, heard)))
         });
-        let kept = Duration::from_secs(setup.topology.file().retention.versions_s);
+        let kept = Duration::from_secs(terms.retention.versions_s);
         Self { taken: taken.collect(), kept }
     }
 
@@ -38,8 +38,7 @@ impl Snapshots {
     }
 }
 
-pub fn check(setup: &Setup, history: &History, snapshots: &Snapshots) -> Result<()> {
-    let retention = setup.topology.file().retention;
+pub fn check(terms: &Terms, history: &History, snapshots: &Snapshots) -> Result<()> {
     for call in &history.calls {
         let Some((heard, Response::Rejected(rejection))) = &call.answer else { continue };
         let id = call.ask.id();
@@ -54,7 +53,8 @@ pub fn check(setup: &Setup, history: &History, snapshots: &Snapshots) -> Result<
             Rejection::Unauthenticated | Rejection::Forbidden(_) => false,
             Rejection::IdReused => id.is_some_and(|id| history.contents[&id].len() > 1),
             Rejection::IdExpired => id.is_some_and(|id| {
-                id.unix_ms() + retention.outcomes_s * 1000 <= unix_ms(heard.at + setup.pace.skew)
+                let latest_unix_ms = terms.fastest_start_unix_ms + heard.at.as_millis() as u64;
+                id.unix_ms() + terms.retention.outcomes_s * 1000 <= latest_unix_ms
             }),
             Rejection::SnapshotExpired => match snapshot {
                 Some(snapshot) => snapshots.may_have_expired(snapshot, heard.at),

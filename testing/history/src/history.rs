@@ -24,7 +24,8 @@ pub struct History {
 #[derive(Clone, Debug)]
 pub struct Call {
     pub ask: Ask,
-    pub node: NodeId,
+    /// `None` if that was left to the client library.
+    pub node: Option<NodeId>,
     pub sent: Stamp,
     pub answer: Option<(Stamp, Response)>,
 }
@@ -74,7 +75,7 @@ impl History {
         Ask::Commit { id, content: contents.len() - 1 }
     }
 
-    pub fn sent(&mut self, ask: Ask, node: NodeId, at: Time) -> RequestId {
+    pub fn sent(&mut self, ask: Ask, node: Option<NodeId>, at: Time) -> RequestId {
         let sent = self.stamp(at);
         self.calls.push(Call { ask, node, sent, answer: None });
         RequestId(self.calls.len() as u64 - 1)

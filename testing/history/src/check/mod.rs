@@ -11,12 +11,10 @@
 //! | [`reads`] | A read sees exactly the commits up to its snapshot. The last reads everything. |
 //! | [`refusals`] | A reason for an abort was true at some instant while the client waited. |
 //! | [`rejections`] | Nothing is rejected, or expires, without cause. |
-//! | [`growth`] | Queues and files keep to their bounds. |
 //!
-//! The five-second bound and equal replicas are demanded by [`recovery`](crate::recovery).
+//! The five-second bound and equal replicas are demanded by whoever runs the cluster.
 
 pub mod commits;
-pub mod growth;
 mod model;
 pub mod order;
 pub mod outcomes;
@@ -26,14 +24,14 @@ pub mod rejections;
 
 use anyhow::{Context, Result};
 
-use crate::{History, Setup};
+use crate::{History, Terms};
 
-pub fn history(setup: &Setup, history: &History) -> Result<()> {
+pub fn history(terms: &Terms, history: &History) -> Result<()> {
     let fates = outcomes::check(history).context("one outcome for each id")?;
     let order = order::check(history, &fates).context("real-time order")?;
     let model = commits::check(&order).context("serializable commits")?;
     reads::check(history, &model).context("exact reads")?;
-    let snapshots = rejections::Snapshots::new(setup, history);
+    let snapshots = rejections::Snapshots::new(terms, history);
     refusals::check(history, &fates, &order, &model, &snapshots).context("true refusals")?;
-    rejections::check(setup, history, &snapshots).context("just rejections")
+    rejections::check(terms, history, &snapshots).context("just rejections")
 }

@@ -1,0 +1,153 @@
+//! For each promise, a history that breaks it and the checker that must say so.
+
+use ledgerline_client::{Kv, Ledger};
+use ledgerline_history::{Ask, Script, Terms, check};
+use ledgerline_model::{
+    Answer, Op, Outcome, Read, ReadRequest, Reason, Rejection, Timestamp, Transaction, TxnId,
+    Versioned, kv,
+};
+use ledgerline_protocol::{Response, Unavailable};
+
+const TAKEN: Outcome = Outcome::Aborted { reason: Reason::ConditionFailed, op: Some(0) };
+
+fn committed(at: u64) -> Outcome {
+    Outcome::Committed(Timestamp(at))
+}
+
+/// Takes the seat, pays 10 and counts the sale.
+fn checkout(seat: &str) -> Transaction {
+    Transaction::new(vec![
+        Kv::new("seats").put("A", seat, "sold").if_absent().into(),
+        Ledger::new("payments").transfer("buyer", "gala", 10).into(),
+        Kv::new("seats").add("A", "count", 1).into(),
+    ])
+}
+
+fn value(key: &str, value: impl Into<kv::Value>, version: u64) -> (Read, Answer) {
+    let found = Versioned { value: value.into(), version: Timestamp(version) };
+    (Kv::new("seats").get("A", key), Answer::Value(Some(found)))
+}
+
+fn takings(amount: i64) -> (Read, Answer) {
+    (Ledger::new("payments").balance("gala"), Answer::Balance(Some(amount)))
+}
+
+/// The story begins once a buyer with 25 has bought seat 1, at timestamp 2, under the id given.
+/// Returns the promise that it breaks.
+fn broken_by(story: impl FnOnce(&mut Script, TxnId)) -> Option<String> {
+    let (mut script, payments) = (Script::default(), Ledger::new("payments"));
+    let opening: Vec<Op> = vec![
+        payments.open("mint").overdraft().into(),
+        payments.open("buyer").into(),
+        payments.open("gala").into(),
+        payments.transfer("mint", "buyer", 25).into(),
+    ];
+    script.send(Transaction::new(opening), committed(1));
+    let sale = checkout("1");
+    let id = sale.id;
+    script.send(sale, committed(2));
+    story(&mut script, id);
+    check::history(&Terms::default(), &script.history).err().map(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_breaks(promise: &str, story: impl FnOnce(&mut Script, TxnId)) {
+    assert_eq!(broken_by(story).as_deref(), Some(promise));
+}
+
+#[test]
+fn a_true_history_passes() {
+    let broken = broken_by(|script, sale| {
+        script.send(checkout("1"), TAKEN);
+        script.call(Ask::Resolve(sale), Response::Decided(committed(2)));
+        script.read(2, [value("1", "sold", 2), value("count", 1, 2), takings(10)]);
+    });
+    assert_eq!(broken, None);
+}
+
+#[test]
+fn an_id_with_two_outcomes() {
+    assert_breaks("one outcome for each id", |script, sale| {
+        let cancelled = Outcome::Aborted { reason: Reason::Cancelled, op: None };
+        script.call(Ask::Resolve(sale), Response::Decided(cancelled));
+    });
+}
+
+#[test]
+fn an_outcome_forgotten() {
+    assert_breaks("one outcome for each id", |script, sale| {
+        script.call(Ask::Lookup(sale), Response::Undecided);
+    });
+}
+
+#[test]
+fn a_read_from_before_an_acknowledged_commit() {
+    assert_breaks("real-time order", |script, _| script.read(1, [takings(0)]));
+}
+
+#[test]
+fn a_commit_placed_before_an_earlier_read() {
+    assert_breaks("real-time order", |script, _| {
+        script.read(5, []);
+        script.send(checkout("2"), committed(4));
+    });
+}
+
+#[test]
+fn a_seat_sold_twice() {
+    assert_breaks("serializable commits", |script, _| script.send(checkout("1"), committed(3)));
+}
+
+#[test]
+fn an_overdraft() {
+    assert_breaks("serializable commits", |script, _| {
+        script.send(checkout("2"), committed(3));
+        script.send(checkout("3"), committed(4));
+    });
+}
+
+#[test]
+fn a_seat_seen_without_its_payment() {
+    assert_breaks("exact reads", |script, _| script.read(2, [value("1", "sold", 2), takings(0)]));
+}
+
+#[test]
+fn a_counter_that_misses_an_unknown_which_turned_out_committed() {
+    assert_breaks("exact reads", |script, _| {
+        let sale = checkout("2");
+        let (id, ask) = (sale.id, script.history.add(sale));
+        script.call(ask, Response::Unavailable(Unavailable::TimedOut));
+        script.call(Ask::Resolve(id), Response::Decided(committed(3)));
+        script.read(3, [value("count", 1, 3)]);
+    });
+}
+
+#[test]
+fn an_abort_that_left_its_payment_behind() {
+    assert_breaks("exact reads", |script, _| {
+        script.send(checkout("1"), TAKEN);
+        script.read(2, [takings(20)]);
+    });
+}
+
+#[test]
+fn a_free_seat_called_taken() {
+    assert_breaks("true refusals", |script, _| script.send(checkout("2"), TAKEN));
+}
+
+#[test]
+fn a_buyer_with_money_called_short() {
+    assert_breaks("true refusals", |script, _| {
+        let short = Outcome::Aborted { reason: Reason::InsufficientFunds, op: Some(1) };
+        script.send(checkout("2"), short);
+    });
+}
+
+#[test]
+fn a_fresh_snapshot_called_expired() {
+    assert_breaks("just rejections", |script, _| {
+        script.read(2, []);
+        let again = ReadRequest { snapshot: Some(Timestamp(2)), reads: Vec::new() };
+        script.call(Ask::Read(again), Response::Rejected(Rejection::SnapshotExpired));
+    });
+}
