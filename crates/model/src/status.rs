@@ -55,6 +55,7 @@ pub struct StorageStats {
     /// Its count is the number of writes to the log.
     pub log_syncs: Histogram,
     pub checkpoints: u64,
+    pub merges: u64,
     pub snapshots_installed: u64,
     /// Sizes now.
     pub log_disk_bytes: u64,

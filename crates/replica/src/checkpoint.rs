@@ -98,6 +98,7 @@ impl Replica {
 
     pub(crate) fn handle_merged(&mut self, written: Written) {
         if self.table.adopt(written) {
+            self.stats.merges += 1;
             let Manifest { position, state, .. } = &self.checkpoints.latest.manifest;
             self.record_checkpoint(*position, state.clone());
         }

@@ -57,6 +57,7 @@ impl Labelled<'_> {
         self.counter("log_bytes", "Bytes written to the log", storage.log_bytes);
         self.histogram("log_sync_seconds", "Forced writes of the log", &storage.log_syncs);
         self.counter("checkpoints", "Checkpoints taken", storage.checkpoints);
+        self.counter("merges", "Merges of the table's runs", storage.merges);
         self.counter("snapshots_installed", "Snapshots received", storage.snapshots_installed);
         self.gauge("log_disk_bytes", "The size of the log's files", storage.log_disk_bytes);
         self.gauge("table_disk_bytes", "The size of the table's files", storage.table_disk_bytes);
