@@ -15,6 +15,8 @@ enum Task {
     Test(Rest),
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
     Sim(Rest),
+    /// Break real processes under load: --seed N, --seconds N, --shape S
+    Chaos(Rest),
     /// Plant known mistakes in a scratch copy, and show that a test catches each
     Plant {
         /// Files in testing/planted, without their ending [default: all]
@@ -38,6 +40,10 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test(rest) => cargo("test --workspace --no-fail-fast", &rest.arguments),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
+        Task::Chaos(rest) => {
+            cargo("build --release -p ledgerline", &[])?;
+            cargo("run --release -p ledgerline-chaos --", &rest.arguments)
+        }
         Task::Plant { names } => plant::run(root(), &names),
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {

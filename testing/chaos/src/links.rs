@@ -1,0 +1,131 @@
+//! The network between the nodes, which can be cut without root.
+//!
+//! Each node's address in the cluster file is a proxy's. The proxy learns from the hello who has
+//! dialled, and from then on obeys the cuts between those two, each direction on its own.
+//! Clients reach the nodes directly, so they can still put questions to a leader that is cut off.
+
+use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_protocol::codec;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::{runtime::Runtime, sync::watch, task::JoinHandle};
+
+/// From the first node to the second.
+pub type Link = (NodeId, NodeId);
+type Cuts = HashMap<Link, Cut>;
+
+/// What becomes of the bytes that meet a cut.
+#[derive(Clone, Copy, Debug)]
+pub enum Cut {
+    /// Silence. They arrive, late, once it is healed.
+    Hold,
+    /// Silence. They never arrive, and their connection closes once it is healed.
+    Lose,
+    /// Their connection closes at once, as if the other node had died.
+    Reset,
+}
+
+pub struct Links {
+    runtime: Runtime,
+    topology: Arc<Topology>,
+    cuts: watch::Sender<Cuts>,
+    listeners: HashMap<NodeId, JoinHandle<()>>,
+}
+
+impl Links {
+    /// `topology` says where the nodes really listen.
+    pub fn new(runtime: Runtime, topology: Arc<Topology>) -> Self {
+        Self { runtime, topology, cuts: watch::Sender::default(), listeners: HashMap::new() }
+    }
+
+    /// Gives the node a new address. The one that it had refuses connections from now on.
+    pub fn listen_for(&mut self, to: NodeId) -> io::Result<SocketAddr> {
+        let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+        let address = listener.local_addr()?;
+        let (topology, cuts) = (self.topology.clone(), self.cuts.subscribe());
+        let accept = async move {
+            loop {
+                match listener.accept().await {
+                    Ok((caller, _)) => {
+                        tokio::spawn(relay(caller, to, topology.clone(), cuts.clone()));
+                    }
+                    Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        if let Some(old) = self.listeners.insert(to, self.runtime.spawn(accept)) {
+            old.abort();
+        }
+        Ok(address)
+    }
+
+    /// Exactly these are cut from now on.
+    pub fn set_cuts(&self, cuts: impl Iterator<Item = (Link, Cut)>) {
+        self.cuts.send_replace(cuts.collect());
+    }
+}
+
+async fn relay(
+    mut caller: TcpStream,
+    to: NodeId,
+    topology: Arc<Topology>,
+    mut cuts: watch::Receiver<Cuts>,
+) -> io::Result<()> {
+    let (hello, name) = read_hello(&mut caller).await?;
+    let from = topology.node_named(&name).ok_or(io::ErrorKind::InvalidData)?;
+    pass((from, to), &mut cuts).await?;
+    let mut callee = TcpStream::connect(&topology.node(to).peer).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    callee.write_all(&hello).await?;
+    let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+    tokio::select! {
+        ended = pump(from_caller, to_callee, (from, to), cuts.clone()) => ended,
+        ended = pump(from_callee, to_caller, (to, from), cuts) => ended,
+    }
+}
+
+/// The first frame, and the name of its sender.
+async fn read_hello(caller: &mut TcpStream) -> io::Result<(Vec<u8>, String)> {
+    const HEADER_BYTES: usize = 8;
+    let mut frame = vec![0; HEADER_BYTES];
+    caller.read_exact(&mut frame).await?;
+    frame.resize(HEADER_BYTES + usize::from(u16::from_le_bytes([frame[0], frame[1]])), 0);
+    caller.read_exact(&mut frame[HEADER_BYTES..]).await?;
+    let (_version, _cluster, _fingerprint, name): (u32, &str, u64, String) =
+        codec::decode(&frame[HEADER_BYTES..]).map_err(io::Error::other)?;
+    Ok((frame, name))
+}
+
+async fn pump(
+    mut source: ReadHalf<'_>,
+    mut sink: WriteHalf<'_>,
+    link: Link,
+    mut cuts: watch::Receiver<Cuts>,
+) -> io::Result<()> {
+    let mut buffer = vec![0; 64 << 10];
+    loop {
+        let read = source.read(&mut buffer).await;
+        // The end of the stream waits here too: nobody hears of a death behind a cut.
+        pass(link, &mut cuts).await?;
+        match read? {
+            0 => return Ok(()),
+            count => sink.write_all(&buffer[..count]).await?,
+        }
+    }
+}
+
+/// Waits until the link is whole. An error means that the connection must close.
+async fn pass(link: Link, cuts: &mut watch::Receiver<Cuts>) -> io::Result<()> {
+    let Some(cut) = cuts.borrow().get(&link).copied() else { return Ok(()) };
+    if !matches!(cut, Cut::Reset) {
+        cuts.wait_for(|cuts| !cuts.contains_key(&link)).await.map_err(io::Error::other)?;
+    }
+    match cut {
+        Cut::Hold => Ok(()),
+        Cut::Lose | Cut::Reset => Err(io::ErrorKind::ConnectionReset.into()),
+    }
+}

@@ -1,0 +1,39 @@
+//! `cargo xtask chaos`.
+
+use std::{env, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::Parser;
+use ledgerline_chaos::Plan;
+use ledgerline_local::Shape;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Break a local cluster under load, and check everything that its clients were told
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask chaos")]
+struct Args {
+    /// Chooses the faults and the requests, though not their timing [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// For how long new faults begin
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// small, medium, brambleway, or like groups=6,seats=4,orders=2
+    #[arg(long, default_value_t)]
+    shape: Shape,
+    /// The `ledgerline` command to test [default: the one beside this program]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+}
+
+fn main() -> Result<()> {
+    let Args { seed, seconds, shape, binary } = Args::parse();
+    ledgerline_chaos::run(&Plan {
+        binary: binary.unwrap_or(env::current_exe()?.with_file_name("ledgerline")),
+        seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
+        duration: Duration::from_secs(seconds),
+        shape,
+    })
+}
