@@ -3,8 +3,8 @@
 use ledgerline_client::{Kv, Ledger};
 use ledgerline_history::{Ask, Script, Terms, check};
 use ledgerline_model::{
-    Answer, Op, Outcome, Read, ReadRequest, Reason, Rejection, Timestamp, Transaction, TxnId,
-    Versioned, kv,
+    Answer, Op, Outcome, Page, Read, ReadRequest, Reason, Rejection, Timestamp, Transaction, TxnId,
+    Versioned, kv, limits,
 };
 use ledgerline_protocol::{Response, Unavailable};
 
@@ -128,6 +128,26 @@ fn an_abort_that_left_its_payment_behind() {
         script.send(checkout("1"), TAKEN);
         script.read(2, [takings(20)]);
     });
+}
+
+#[test]
+fn a_page_that_ends_early_unless_it_is_full_and_says_where_to_go_on() {
+    let broken_by_page = |count: usize, next: Option<&str>| {
+        broken_by(|script, _| {
+            let (seats, text) = (Kv::new("seats"), "x".repeat(limits::PAGE_BYTES / 4));
+            let keys = ["a", "b", "c", "d", "e"];
+            let puts = keys.map(|key| seats.put("B", key, &text).into());
+            script.send(Transaction::new(puts.into()), committed(3));
+            let (value, version) = (kv::Value::Text(text), Timestamp(3));
+            let items = keys.map(|key| kv::Item { key: key.into(), value: value.clone(), version });
+            let page = Page { items: items[..count].into(), next: next.map(Into::into) };
+            script.read(3, [(seats.scan("B").into(), Answer::Values(page))]);
+        })
+    };
+    assert_eq!(broken_by_page(4, Some("d")), None);
+    for (count, next) in [(3, Some("c")), (4, None), (4, Some("e"))] {
+        assert_eq!(broken_by_page(count, next).as_deref(), Some("exact reads"));
+    }
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! left a trace, and that every counter is the sum of its committed additions.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::Timestamp;
+use ledgerline_model::{Answer, Query, Timestamp, kv, limits};
+use ledgerline_protocol::codec;
 
 use super::model::Model;
 use crate::History;
@@ -16,7 +17,7 @@ pub fn check(history: &History, model: &Model) -> Result<()> {
         ensure!(request.snapshot.is_none_or(|asked| asked == snapshot), "wrong snapshot: {call:?}");
         ensure!(request.reads.len() == response.results.len(), "answers are missing: {call:?}");
         for (read, answer) in request.reads.iter().zip(&response.results) {
-            let expected = model.answer(&read.query, snapshot);
+            let expected = model.answer(&as_far_as_answered(&read.query, answer), snapshot);
             ensure!(
                 expected.admits(answer),
                 "{read:?} at {snapshot}, sent at {:?}\n     got {answer:?}\nexpected {expected:?}",
@@ -28,4 +29,17 @@ pub fn check(history: &History, model: &Model) -> Result<()> {
         ensure!(is_stale || !response.stale, "called stale, though nothing changed: {call:?}");
     }
     Ok(())
+}
+
+/// A page may end before its limit, but only if it is as large as a page may be, and its cursor
+/// skips nothing.
+fn as_far_as_answered(query: &Query, answer: &Answer) -> Query {
+    let mut query = query.clone();
+    if let (Query::Kv(kv::Query::Scan { limit, .. }), Answer::Values(page)) = (&mut query, answer)
+        && page.next.as_ref() == page.items.last().map(|last| &last.key)
+        && codec::encode(page).len() >= limits::PAGE_BYTES
+    {
+        *limit = (page.items.len() as u32).min(*limit);
+    }
+    query
 }
