@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, sync::Arc, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use fastrand::Rng;
 use ledgerline_client::Client;
 use ledgerline_history::check;
@@ -55,7 +55,12 @@ pub fn run(plan: &Plan) -> Result<()> {
     let dir = TempDir::with_prefix("ledgerline-chaos-")?.keep();
     say!("chaos {title}, in {}", dir.display());
     let result = Run::start(plan, &dir).and_then(|run| run.live(*duration));
-    result.with_context(|| format!("chaos {title} failed; see {}", dir.display()))?;
+    if let Err(error) = result {
+        // It may quote megabytes.
+        let problem = format!("{error:#}");
+        fs::write(dir.join("failure.txt"), &problem)?;
+        bail!("chaos {title} failed; see {}\n{problem:.3000}", dir.display());
+    }
     say!("passed");
     Ok(fs::remove_dir_all(dir)?)
 }
