@@ -5,7 +5,10 @@ use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use ledgerline_model::access::{Grant, TokenEntry};
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks};
-use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, status::NodeStatus};
+use ledgerline_model::{
+    GroupId, Invalid, NodeId, Rejection,
+    status::{LockHolder, NodeStatus},
+};
 use serde::{Deserialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::sync::OnceCell;
 use tower::ServiceExt;
@@ -146,6 +149,11 @@ pub struct NodeClient {
 impl NodeClient {
     pub async fn status(&self) -> Result<NodeStatus, Error> {
         self.ask(Method::GET, "/v1/node").await
+    }
+
+    /// Oldest first. Only a shard's leader has any.
+    pub async fn locks(&self, limit: u32) -> Result<Vec<LockHolder>, Error> {
+        self.ask(Method::GET, &format!("/v1/node/locks?limit={limit}")).await
     }
 
     /// Declares that this replica's empty disk is new rather than lost. The group forms once all

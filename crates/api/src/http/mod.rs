@@ -29,6 +29,7 @@ pub fn routes(api: &Api) -> Router<Api> {
     let mut for_monitors = Router::new().route("/v1/node", get(operate::node));
     let mut for_admins = Router::new()
         .route("/v1/node/drain", post(operate::drain))
+        .route("/v1/node/locks", get(operate::node_locks))
         .route("/v1/node/groups/{group}/bootstrap", post(operate::bootstrap))
         .route("/v1/node/groups/{group}/vouch", post(operate::vouch))
         .route("/v1/node/groups/{group}/digest", get(operate::digest));

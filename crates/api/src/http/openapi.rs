@@ -20,6 +20,7 @@ use super::{metrics, operate, problem, tokens};
         operate::status,
         operate::locks,
         operate::node,
+        operate::node_locks,
         operate::drain,
         operate::bootstrap,
         operate::vouch,

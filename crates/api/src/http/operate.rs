@@ -6,7 +6,10 @@ use axum::http::{StatusCode, Uri};
 use axum::{Json, extract::State};
 use futures_util::future::join_all;
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks, ShardLock};
-use ledgerline_model::{Group, GroupId, Invalid, NodeId, limits, status::NodeStatus};
+use ledgerline_model::{
+    Group, GroupId, Invalid, NodeId, limits,
+    status::{LockHolder, NodeStatus},
+};
 use ledgerline_protocol::{Admin, Request, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -59,16 +62,37 @@ pub async fn status(State(api): State<Api>) -> Json<ClusterStatus> {
     responses((status = 200, description = "`locks`, oldest first, and `silent`.", body = Object)),
 )]
 pub async fn locks(State(api): State<Api>, uri: Uri) -> Result<Json<Locks>, Problem> {
-    let limit = number_in_query(&uri, "limit")?.unwrap_or(LOCKS_DEFAULT);
-    if !(1..=LOCKS).contains(&limit) {
-        return Err(Invalid::new("limit", format!("must be from 1 to {LOCKS}")).into());
-    }
+    let limit = locks_limit(&uri)?;
     let leaders = match api.node.call(Request::Leaders, STATUS_TIMEOUT).await {
         Response::Leaders(leaders) => leaders,
         other => return Err(other.into()),
     };
     let shards = api.topology.shards().iter().map(|it| (it, leaders[usize::from(it.id.0)]));
     Ok(Json(api.locks_of(shards.collect(), limit).await))
+}
+
+/// Who holds keys on this node
+///
+/// Only a shard's leader has any. It answers even if no coordinator can reach it.
+#[utoipa::path(get, path = "/v1/node/locks",
+    params(("limit" = Option<u32>, Query, minimum = 1, maximum = 1000, nullable = false)),
+    responses((status = 200, description = "Holders and waiters, oldest first.", body = [Object])),
+)]
+pub async fn node_locks(
+    State(api): State<Api>,
+    uri: Uri,
+) -> Result<Json<Vec<LockHolder>>, Problem> {
+    match api.ask_me(Admin::Locks { limit: locks_limit(&uri)? }).await {
+        Response::Locks(holders) => Ok(Json(holders)),
+        other => Err(other.into()),
+    }
+}
+
+fn locks_limit(uri: &Uri) -> Result<u32, Problem> {
+    match number_in_query(uri, "limit")?.unwrap_or(LOCKS_DEFAULT) {
+        limit @ 1..=LOCKS => Ok(limit),
+        _ => Err(Invalid::new("limit", format!("must be from 1 to {LOCKS}")).into()),
+    }
 }
 
 /// This node
