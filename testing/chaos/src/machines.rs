@@ -25,7 +25,7 @@ pub struct Machines {
 
 #[derive(Clone, Copy, Default)]
 pub struct Machine {
-    pub power: Power,
+    power: Power,
     /// Its disk was old, empty or without a witness, and it has not been seen sound since.
     in_doubt: bool,
     /// Its disk has a flipped byte, which it may not have come across yet.
@@ -35,7 +35,7 @@ pub struct Machine {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Power {
+enum Power {
     #[default]
     Off,
     On,
@@ -102,14 +102,19 @@ impl Machines {
         members.filter(move |&member| member != node)
     }
 
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.machine(node).power == Power::On
+    }
+
     pub fn is_broken(&self, node: NodeId) -> bool {
-        self.machine(node).power != Power::On
+        !self.is_running(node)
             || self.partitions.iter().any(|partition| partition.around == Some(node))
     }
 
     /// Whether some node works only in part. It may go on leading a group that it cannot serve.
     pub fn has_partial_cut(&self) -> bool {
-        self.partitions.iter().any(|partition| !partition.is_total)
+        let partial = self.partitions.iter().filter(|partition| !partition.is_total);
+        partial.flat_map(|partition| partition.around).any(|node| self.is_running(node))
     }
 
     pub fn start(&mut self, node: NodeId) -> Result<()> {
@@ -146,7 +151,7 @@ impl Machines {
     }
 
     pub fn pause(&mut self, node: NodeId) {
-        if self.machine(node).power == Power::On {
+        if self.is_running(node) {
             self.cluster.pause(node);
             self.machine_mut(node).power = Power::Paused;
         }

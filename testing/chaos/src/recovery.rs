@@ -1,17 +1,17 @@
 //! What the cluster owes once it is healed. The load goes on meanwhile.
 
 use std::time::{Duration, Instant};
-use std::{collections::BTreeSet, fmt, fs};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use ledgerline_client::Client;
-use ledgerline_model::status::{NodeStatus, Standing};
+use ledgerline_model::status::{LockHolder, NodeStatus, Standing};
 use ledgerline_model::{Group, NodeId, Outcome, Transaction, TxnId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use crate::machines::{Machines, Power};
+use crate::machines::Machines;
 use crate::recorder::{self, Way};
 use crate::{say, workload::Workload};
 
@@ -19,6 +19,8 @@ pub const BOUND: Duration = Duration::from_secs(5);
 /// For things that are promised, but not by any time.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY: Duration = Duration::from_millis(200);
+/// The most that a node will list.
+const LOCKS: u32 = 1_000;
 const WAY: Way = Way { via: None, timeout: Duration::from_secs(1) };
 
 pub struct Demand<'a> {
@@ -29,14 +31,15 @@ pub struct Demand<'a> {
 
 /// The clock starts once the healed nodes are listening, as the promise does: "once a coordinator
 /// majority and the affected stores can reach each other".
+#[derive(Default)]
 pub struct Recovery {
     /// How long the nodes took to open their disks, before the clock started.
     pub starting: Duration,
-    unsettled: usize,
+    pub unsettled: usize,
     /// Until every id that was sent before the clock started had its outcome.
-    outcomes: Duration,
+    pub outcomes: Duration,
     /// Until a new transaction had committed in every shard. Not demanded with a partial cut.
-    serving: Duration,
+    pub serving: Duration,
     /// Until, after both of those, no such id held a key or waited for one.
     pub total: Duration,
 }
@@ -59,7 +62,7 @@ impl Demand<'_> {
         let watch = async {
             sleep(BOUND).await;
             self.keep_evidence().await?;
-            insist(self.machines, async |_| -> Result<Recovery> { Err(anyhow!("still waiting")) })
+            insist(self.machines, async || -> Result<Recovery> { Err(anyhow!("still waiting")) })
                 .await
         };
         tokio::select! {
@@ -86,7 +89,7 @@ impl Demand<'_> {
             return Ok(());
         }
         let recorder = &self.workload.recorder;
-        let commit = async |_| {
+        let commit = async || {
             let canary = recorder.enter(Transaction::new(self.workload.canary()));
             match recorder.commit(Way { timeout: BOUND, ..WAY }, &canary).await {
                 Some(Outcome::Committed(_)) => Ok(()),
@@ -96,29 +99,30 @@ impl Demand<'_> {
         insist(self.machines, commit).await
     }
 
-    /// Asks one coordinator after another, because each may be unable to reach some leader.
+    /// Asks the replicas themselves, because a leader may be one that no coordinator can reach.
     async fn free_keys(&self, before_unix_ms: u64) -> Result<()> {
-        const LIMIT: u32 = 1_000;
-        let topology = self.machines.topology();
-        let mut coordinators = topology.coordinators().to_vec();
-        coordinators.retain(|&node| !self.machines.is_broken(node));
-        let names = topology.shards().iter().map(|shard| shard.name.as_str());
-        let uncleared = std::cell::RefCell::new(BTreeSet::from_iter(names));
-        let ask = async |turn: usize| {
-            let all =
-                self.operator.via(coordinators[turn % coordinators.len()]).locks(LIMIT).await?;
-            let is_old = |id: TxnId| id.unix_ms() < before_unix_ms;
-            let old = Vec::from_iter(all.locks.iter().filter(|it| is_old(it.holder.transaction)));
-            let mut uncleared = uncleared.borrow_mut();
-            uncleared.retain(|shard| {
-                all.locks.len() == LIMIT as usize
-                    || all.silent.iter().any(|silent| silent == shard)
-                    || old.iter().any(|lock| lock.shard == *shard)
-            });
-            ensure!(uncleared.is_empty(), "{uncleared:?} are silent or hold {:?}", old.first());
-            Ok(())
+        let settled = Instant::now();
+        let is_free = async |node| {
+            let leads = async || {
+                let replica = status(self.operator, self.machines, node).await?.replicas.remove(0);
+                anyhow::Ok(replica.serving.then_some(replica.term))
+            };
+            let (led, since_settled) = (leads().await?, settled.elapsed());
+            let locks = self.operator.node(node).locks(LOCKS).await?;
+            let name = self.machines.name(node);
+            check_locks(&locks, before_unix_ms, since_settled).with_context(|| name.to_owned())?;
+            anyhow::Ok(led.is_some() && led == leads().await?)
         };
-        insist(self.machines, ask).await
+        let free_shard = async |shard: &Group| {
+            let ask = async || {
+                let running = shard.members.into_iter().filter(|&it| self.machines.is_running(it));
+                let leading = try_join_all(running.map(is_free)).await?;
+                ensure!(leading.contains(&true), "{} has no leader", shard.name);
+                Ok(())
+            };
+            insist(self.machines, ask).await
+        };
+        try_join_all(self.machines.topology().shards().iter().map(free_shard)).await.map(drop)
     }
 
     /// The state of every node at the moment when the bound was missed.
@@ -131,6 +135,19 @@ impl Demand<'_> {
         say!("  LATE: see {}", path.display());
         Ok(())
     }
+}
+
+/// No id from before the heal may be among the locks. If the list was cut short, what is left out
+/// must be too young to be one: taken since all of those were settled, and not inherited from an
+/// earlier leader, which would make it as old as the first.
+fn check_locks(locks: &[LockHolder], before_unix_ms: u64, since_settled: Duration) -> Result<()> {
+    let old = locks.iter().find(|lock| lock.transaction.unix_ms() < before_unix_ms);
+    ensure!(old.is_none(), "still there: {old:?}");
+    if let Some(last) = locks.get(LOCKS as usize - 1) {
+        let is_young = last.age_ms < locks[0].age_ms.min(since_settled.as_millis() as u64);
+        ensure!(is_young, "there are too many old locks to list");
+    }
+    Ok(())
 }
 
 impl fmt::Display for Recovery {
@@ -148,15 +165,15 @@ impl fmt::Display for Recovery {
 
 pub async fn all_listening(operator: &Client, machines: &Machines) -> Result<()> {
     let nodes = machines.topology().nodes();
-    let running = nodes.filter(|&node| machines.machine(node).power == Power::On);
-    let listening = |node| insist(machines, async move |_| status(operator, machines, node).await);
+    let running = nodes.filter(|&node| machines.is_running(node));
+    let listening = |node| insist(machines, async move || status(operator, machines, node).await);
     try_join_all(running.map(listening)).await.map(drop)
 }
 
 /// With no operator's help.
 pub async fn all_sound(operator: &Client, machines: &Machines) -> Result<Vec<NodeStatus>> {
     let sound = |node| {
-        insist(machines, async move |_| {
+        insist(machines, async move || {
             let status = status(operator, machines, node).await?;
             let standings = Vec::from_iter(status.replicas.iter().map(|it| &it.standing));
             let is_sound = standings.iter().all(|standing| **standing == Standing::Sound);
@@ -219,13 +236,13 @@ async fn digest(operator: &Client, group: &Group, node: NodeId) -> Result<(u64, 
 }
 
 /// Begins a new try at short intervals, without giving up on the earlier ones, until one succeeds.
-async fn insist<T>(machines: &Machines, attempt: impl AsyncFn(usize) -> Result<T>) -> Result<T> {
+async fn insist<T>(machines: &Machines, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     let (deadline, mut tries) = (Instant::now() + PATIENCE, FuturesUnordered::new());
-    let (mut ticks, mut turns) = (interval(RETRY), 0..);
+    let mut ticks = interval(RETRY);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            _ = ticks.tick() => tries.extend(turns.next().map(|turn| attempt(turn))),
+            _ = ticks.tick() => tries.push(attempt()),
             Some(result) = tries.next() => {
                 if result.is_ok() || Instant::now() > deadline {
                     return result;
@@ -245,5 +262,32 @@ async fn in_turn<T>(machines: &Machines, attempt: impl AsyncFn() -> Result<T>) -
             result => return result,
         }
         sleep(RETRY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::status::LockState;
+
+    use super::*;
+
+    fn lock(made_unix_ms: u64, age_ms: u64) -> LockHolder {
+        let transaction = TxnId::from_parts(made_unix_ms, 0);
+        LockHolder { transaction, state: LockState::Voted, age_ms, keys: Vec::new() }
+    }
+
+    #[test]
+    fn keys_are_free_only_if_no_old_id_can_be_holding_one() {
+        let are_free = |locks: &[_]| check_locks(locks, 100, Duration::from_millis(50)).is_ok();
+        assert!(are_free(&[lock(100, 70)]));
+        assert!(!are_free(&[lock(100, 70), lock(99, 1)]));
+
+        let cut_short = |first_age_ms, last_age_ms| {
+            [vec![lock(100, first_age_ms); LOCKS as usize - 1], vec![lock(100, last_age_ms)]]
+                .concat()
+        };
+        assert!(are_free(&cut_short(70, 40)));
+        assert!(!are_free(&cut_short(70, 60)));
+        assert!(!are_free(&cut_short(40, 40)));
     }
 }

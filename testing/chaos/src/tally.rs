@@ -117,3 +117,20 @@ impl fmt::Display for Tally {
         write!(f, "  slowest start of a node {start:.2?}, slowest sync {sync:.2?}")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_late_recovery_fails_the_run() {
+        let mut tally = Tally::default();
+        for (total_ms, passes) in [(5_000, true), (5_001, false), (20, false)] {
+            tally.add_recovery(&Recovery {
+                total: Duration::from_millis(total_ms),
+                ..Recovery::default()
+            });
+            assert_eq!(tally.check_bound().is_ok(), passes);
+        }
+    }
+}
