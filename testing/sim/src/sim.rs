@@ -27,32 +27,34 @@ pub struct Sim {
 }
 
 impl Sim {
-    /// Starts a cluster, bootstraps it, and waits until every node is ready.
-    pub fn formed(setup: Setup, mut dice: Dice) -> Result<Self> {
+    /// Starts every node on an empty disk.
+    pub fn new(setup: Setup, mut dice: Dice) -> Self {
         let cluster = Cluster::new(&setup, dice.fork());
-        let (history, unsettled) = Default::default();
-        let mut sim = Self { setup, cluster, history, unsettled, dice };
-        let topology = sim.setup.topology.clone();
-        sim.bootstrap();
-        sim.wait(ms(5_000), |sim| {
-            let mut nodes = topology.nodes();
-            match nodes.find(|&node| !sim.cluster.status(node).is_some_and(|it| it.ready)) {
-                Some(node) => bail!("node {node} is not ready"),
-                None => Ok(()),
-            }
-        })?;
-        Ok(sim)
+        Self { setup, cluster, history: History::default(), unsettled: BTreeSet::new(), dice }
     }
 
-    /// Tells every replica that its empty disk is new.
-    fn bootstrap(&mut self) {
-        for group in self.setup.topology.clone().groups() {
+    pub fn formed(setup: Setup, dice: Dice) -> Result<Self> {
+        let mut sim = Self::new(setup, dice);
+        sim.bootstrap().map(|()| sim)
+    }
+
+    /// Tells every replica that its empty disk is new, and waits until every node is ready.
+    pub fn bootstrap(&mut self) -> Result<()> {
+        let topology = self.setup.topology.clone();
+        for group in topology.groups() {
             for node in group.members {
                 self.cluster.admin(node, Admin::Bootstrap(group.id));
                 let gap = self.dice.within(ms(5));
                 self.run_for(gap);
             }
         }
+        self.wait(ms(5_000), |sim| {
+            let mut nodes = topology.nodes();
+            match nodes.find(|&node| !sim.cluster.status(node).is_some_and(|it| it.ready)) {
+                Some(node) => bail!("node {node} is not ready"),
+                None => Ok(()),
+            }
+        })
     }
 
     pub fn now(&self) -> Time {

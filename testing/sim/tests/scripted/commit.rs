@@ -1,0 +1,103 @@
+//! Two-phase commit, with its messages late or lost.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::{Condition, NodeId, kv};
+use ledgerline_protocol::{Admin, Response};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::history::Ask;
+use ledgerline_sim::ms;
+
+use crate::{C0, C1, C2, PAYMENTS, SEATS, Script};
+
+fn locks(script: &mut Script, node: NodeId) -> usize {
+    match script.cluster.admin(node, Admin::Locks { limit: 10 }) {
+        Some(Response::Locks(locks)) => locks.len(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_stage_request_that_its_abort_overtook_holds_nothing() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("Stage("));
+    let call = script.begin(C0, vec![ops::take("block", "1", "ann")]);
+    let id = script.history.call(call).ask.id().expect("it is a commit");
+    script.call(C0, Ask::Resolve(id), ms(100));
+
+    script.release();
+    script.run_for(ms(15));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the late request holds the seat");
+    script.finish()
+}
+
+#[test]
+fn a_branch_that_only_checks_survives_a_failover() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Voted"));
+    let is_free = ops::kv("block", "1", kv::Change::Check, Some(Condition::Absent));
+    script.begin(C0, vec![is_free, ops::open("ann", false)]);
+    script.cluster.crash(SEATS[0]);
+    let seats = script.group_of(SEATS[0]);
+    script.await_leader(seats)?;
+
+    // This must wait for the first, which has its vote from the seats and is about to commit.
+    script.begin(C0, vec![ops::take("block", "1", "bob")]);
+    script.release();
+    script.run_for(ms(100));
+    script.finish()
+}
+
+#[test]
+fn an_outcome_is_kept_for_a_shard_that_is_away() -> Result<()> {
+    let mut script = Script::forgetful(1);
+    script.hold(|(_, to), message| to == PAYMENTS[0] && message.contains("Finish("));
+    script.commit(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
+    script.lose_held();
+    PAYMENTS.iter().for_each(|&node| script.cluster.crash(node));
+    script.run_for(ms(10_000));
+    script.finish()
+}
+
+#[test]
+fn an_outcome_is_kept_until_its_finish_is_in_the_log() -> Result<()> {
+    let mut script = Script::forgetful(1);
+    // The leader of payments hears of the commit, but from then on cannot replicate anything.
+    let mut has_heard = false;
+    script.hold(move |(from, to), message| {
+        has_heard |= to == PAYMENTS[0] && message.contains("Finish(");
+        has_heard && from == PAYMENTS[0] && message.contains("MsgAppend,")
+    });
+    script.commit(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
+    script.run_for(ms(10_000));
+    script.cluster.crash(PAYMENTS[0]);
+    script.lose_held();
+    script.run_for(ms(2_000));
+    script.finish()
+}
+
+#[test]
+fn a_shard_leader_that_cannot_reach_the_coordinators_still_frees_its_keys() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("Finish("));
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.lose_held();
+    script.cut(&SEATS[..1], &[C0, C1, C2]);
+    ensure!(locks(&mut script, SEATS[0]) == 1);
+    script.run_for(ms(5_000));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
+    script.finish()
+}
+
+#[test]
+fn a_request_that_committed_is_not_rejected_when_its_id_expires() -> Result<()> {
+    let mut script = Script::forgetful(1);
+    script.hold(|_, message| message.contains("Decided(Committed"));
+    let receipt = |id: &str| ops::put("receipts-0", id, "0");
+    let id = script.new_id(0);
+    let ops = vec![receipt(&id.to_string())];
+    let ask = script.history.add(ledgerline_model::Transaction { id, ops, basis: None });
+    let response = script.call(C0, ask, ms(5_000));
+    ensure!(matches!(response, Some(Response::Unavailable(_))), "it was told {response:?}");
+    script.lose_held();
+    script.finish()
+}

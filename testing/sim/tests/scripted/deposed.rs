@@ -1,0 +1,79 @@
+//! A leader sleeps through the election of another, wakes up, and is asked a question.
+
+use anyhow::Result;
+use ledgerline_model::{GroupId, NodeId, Op, Read, ReadRequest, Topology, Transaction, kv};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::history::Ask;
+use ledgerline_sim::{Setup, Shape, ms};
+
+use crate::{C0, C2, SEATS, Script};
+
+/// Runs `meanwhile` under a new leader, and then wakes the old one, which knows of nothing.
+fn behind_its_back<T>(
+    script: &mut Script,
+    (leader, group): (NodeId, GroupId),
+    meanwhile: impl FnOnce(&mut Script) -> Result<T>,
+) -> Result<T> {
+    assert_eq!(script.cluster.leader(group), Some(leader));
+    let members = script.setup.topology.group(group).members;
+    script.cut(&[leader], &members);
+    script.cluster.pause(leader);
+    script.await_leader(group)?;
+    let result = meanwhile(script);
+    script.cluster.resume(leader, ms(60_000));
+    result
+}
+
+fn read(reads: Vec<Read>) -> Ask {
+    Ask::Read(ReadRequest { snapshot: None, reads })
+}
+
+#[test]
+fn a_shard_leader_answers_no_read() -> Result<()> {
+    let mut script = Script::new();
+    // So that this coordinator never hears of the new leader.
+    script.cut(&[C0], &SEATS[1..]);
+    let seats = (SEATS[0], script.group_of(SEATS[0]));
+    behind_its_back(&mut script, seats, |it| it.commit(C2, vec![ops::take("block", "1", "ann")]))?;
+    script.call(C0, read(vec![ops::get("block", "1")]), ms(100));
+    script.finish()
+}
+
+#[test]
+fn a_shard_leader_refuses_nothing() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { decision_groups: 2, ..Shape::default() }));
+    let decide_at = |script: &mut Script, node, op: Op| loop {
+        let id = script.new_id(0);
+        let topology = &script.setup.topology;
+        if topology.group(topology.decision_group_of(id)).members[0] == node {
+            let ask = script.history.add(Transaction { id, ops: vec![op], basis: None });
+            return script.call(node, ask, ms(300));
+        }
+    };
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.cut(&[C0], &SEATS[1..]);
+    let seats = (SEATS[0], script.group_of(SEATS[0]));
+    let refund = ops::kv("block", "1", kv::Change::Delete, None);
+    behind_its_back(&mut script, seats, |script| Ok(decide_at(script, C2, refund)))?;
+    decide_at(&mut script, C0, ops::take("block", "1", "bob"));
+    script.finish()
+}
+
+#[test]
+fn a_decision_leader_calls_no_id_undecided() -> Result<()> {
+    let mut script = Script::new();
+    let decision = (C2, script.setup.topology.decision_groups()[0].id);
+    behind_its_back(&mut script, decision, |it| it.commit(C0, vec![ops::put("block", "1", "")]))?;
+    let id = *script.history.contents.keys().next().expect("one has committed");
+    script.call(C2, Ask::Lookup(id), ms(100));
+    script.finish()
+}
+
+#[test]
+fn a_catalog_leader_issues_no_timestamp() -> Result<()> {
+    let mut script = Script::new();
+    let catalog = (C0, Topology::CATALOG);
+    behind_its_back(&mut script, catalog, |it| it.commit(C2, vec![ops::put("block", "1", "")]))?;
+    script.call(C0, read(vec![ops::get("block", "1")]), ms(100));
+    script.finish()
+}

@@ -1,0 +1,135 @@
+//! Disks that fail, forget or lie.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{NodeId, Transaction};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::Doubt;
+use ledgerline_sim::cluster::drive::Operation;
+use ledgerline_sim::cluster::network::both_ways;
+use ledgerline_sim::{Setup, ms};
+use ledgerline_storage::Lane;
+
+use crate::{C0, C1, SEATS, Script, forgetful};
+
+fn standing(script: &mut Script, node: NodeId) -> Option<Standing> {
+    let group = script.group_of(node);
+    script.cluster.replica(node, group).map(|replica| replica.standing)
+}
+
+/// The pages of a failed sync can still be read, even by the next process, but are not on the disk.
+#[test]
+fn a_failed_sync_is_never_believed() -> Result<()> {
+    let mut script = Script::new();
+    for node in SEATS {
+        script.cluster.host(node).drive.state().trap = Some((Operation::Sync, 0));
+    }
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.commit(C0, vec![ops::take("block", "2", "bob")])?;
+    SEATS.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.finish()
+}
+
+#[test]
+fn a_bad_frame_in_mid_log_is_not_its_end() -> Result<()> {
+    let (mut script, [a, b, c]) = (Script::new(), SEATS);
+    let seats = script.group_of(a);
+    script.cluster.crash(c);
+    script.commit(C0, vec![ops::take("block", "1", "the only copies")])?;
+    script.commit(C0, vec![ops::take("block", "2", "a later frame")])?;
+    script.run_for(ms(100));
+    for node in [a, b] {
+        script.cluster.cut_power(node);
+        let host = script.cluster.host(node);
+        host.doubt(seats, Doubt::Harmed);
+        for file in host.drive.state().directory(seats).files.values() {
+            let mut content = file.content();
+            let found = content.bytes.array_windows().position(|text| text == b"the only copies");
+            found.into_iter().for_each(|offset| content.flip_bit(offset, 0));
+        }
+    }
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(5_000));
+    ensure!(script.cluster.leader(seats).is_none(), "the shard serves without a commit");
+    ensure!(matches!(standing(&mut script, a), Some(Standing::Suspect { lost: true, .. })));
+    Ok(())
+}
+
+/// An entry is replicated on the word of a disk that has been rolled back, after one of the other
+/// replicas has told that disk that there is no such entry.
+#[test]
+fn one_round_of_questions_is_not_enough() -> Result<()> {
+    let (mut script, [leader, forgetter, slow]) = (Script::new(), SEATS);
+    let seats = script.group_of(leader);
+    let backup = script.cluster.host(forgetter).drive.state().directory(seats).copy();
+    script.cluster.stall(leader, &[Lane::Log]);
+    script.hold(move |link, _| link == (leader, slow));
+    script.begin(C0, vec![ops::take("block", "1", "ann")]);
+
+    // Only the forgetter has synced the entry. It loses it, and hears from the slow replica.
+    script.cluster.crash(forgetter);
+    script.cluster.swap_files(forgetter, seats, backup);
+    script.cut(&[forgetter], &[leader]);
+    script.cluster.start(forgetter);
+    script.run_for(ms(60));
+    // Now that one syncs it too, which makes two, and applies it.
+    script.cut(&[forgetter], &[slow]);
+    script.release();
+    script.run_for(ms(100));
+    // The leader has not synced it, so it does not mention it either. Then it loses it.
+    script.hold(move |link, message| link == (leader, forgetter) && message.contains("MsgAppend,"));
+    script.cluster.network.mend(&both_ways(&[forgetter], &[leader]));
+    script.run_for(ms(100));
+    script.cluster.crash(leader);
+    script.cluster.hold = None;
+    script.cluster.stall(leader, &[]);
+    script.cut(&[leader], &[slow]);
+    script.cluster.start(leader);
+    script.run_for(ms(3_000));
+    script.finish()
+}
+
+#[test]
+fn a_replica_that_says_it_is_sound_can_be_restarted_without_help() -> Result<()> {
+    let (mut script, [_, rebooted, away]) = (Script::new(), SEATS);
+    script.cluster.cut_power(rebooted);
+    script.cluster.host(rebooted).disk_delay = ms(300);
+    script.cluster.start(rebooted);
+    while standing(&mut script, rebooted) != Some(Standing::Sound) {
+        ensure!(script.now() < ms(5_000), "it never became sound");
+        script.run_for(ms(1));
+    }
+    script.cluster.stall(rebooted, &[Lane::Log]);
+    script.cluster.crash(rebooted);
+    script.cluster.stall(rebooted, &[]);
+    script.cluster.crash(away);
+    script.cluster.start(rebooted);
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.finish()
+}
+
+/// Every snapshot is out of date by the time that it has been copied whole.
+#[test]
+fn a_follower_does_not_chase_snapshots_for_ever() -> Result<()> {
+    let mut setup: Setup = forgetful(4);
+    setup.tuning.chunk_bytes = 256;
+    let mut script = Script::with(setup);
+    let decision = script.setup.topology.decision_groups()[0].id;
+    script.cluster.crash(C1);
+    for _ in 0..50 {
+        let (id, ops) = (script.new_id(3_600_000), vec![ops::put("block", "1", "")]);
+        let ask = script.history.add(Transaction { id, ops, basis: None });
+        script.call(C0, ask, ms(1_000));
+    }
+    script.cluster.host(C1).disk_delay = ms(60);
+    script.cluster.start(C1);
+    script.run_for(ms(15_000));
+    let mut installed = || {
+        script.run_for(ms(5_000));
+        let replica = script.cluster.replica(C1, decision).context("it is down");
+        replica.map(|replica| replica.storage.snapshots_installed)
+    };
+    let (earlier, later) = (installed()?, installed()?);
+    ensure!(earlier > 0 && later == earlier, "{earlier} snapshots, and then {later}");
+    script.finish()
+}

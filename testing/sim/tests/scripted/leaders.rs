@@ -1,0 +1,98 @@
+//! Forming groups, electing leaders, and finding them.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_protocol::Admin;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::Cluster;
+use ledgerline_sim::cluster::network::Weather;
+use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
+use ledgerline_storage::Lane;
+
+use crate::{C0, SEATS, Script};
+
+#[test]
+fn a_bootstrap_that_was_interrupted_can_be_repeated() -> Result<()> {
+    for seed in 0..300 {
+        let mut dice = Dice::new(seed);
+        let shape = Shape { shards: [1, 0, 0], ..Shape::default() };
+        let mut sim = Sim::new(Setup::steady(shape), dice.fork());
+        sim.cluster.network.weather = Weather::random(&mut dice);
+        for _ in 0..dice.scale(1, 64) {
+            let group = dice.pick(sim.setup.topology.groups());
+            let node = dice.pick(&group.members);
+            match dice.u32(..8) {
+                0 => dice.pick(&[Cluster::crash, Cluster::cut_power])(&mut sim.cluster, node),
+                1 => sim.cluster.host(node).drive.state().fuse = Some(dice.u32(..12)),
+                2 | 3 => sim.cluster.start(node),
+                _ => drop(sim.cluster.admin(node, Admin::Bootstrap(group.id))),
+            }
+            sim.run_for(dice.span(ms(1), ms(100)));
+        }
+        sim.cluster.heal();
+        sim.setup.topology.nodes().for_each(|node| sim.cluster.start(node));
+        sim.bootstrap().and_then(|()| sim.finish()).with_context(|| format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+/// By the third time, both followers have been found slow not long before.
+#[test]
+fn a_leader_whose_disk_stalls_hands_over_every_time() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    for _ in 0..4 {
+        let leader = script.await_leader(seats)?;
+        script.cluster.stall(leader, &[Lane::Log]);
+        script.commit(C0, vec![ops::put("block", "1", "")])?;
+        script.cluster.stall(leader, &[]);
+        script.run_for(ms(200));
+    }
+    script.finish()
+}
+
+/// Nothing can be replicated without the leader's own disk, so it never sees itself outvoted.
+#[test]
+fn a_stalled_leader_hands_over_though_a_follower_needs_a_snapshot_from_it() -> Result<()> {
+    let (mut script, [leader, _, behind]) = (Script::forgetful(60), SEATS);
+    script.cluster.crash(behind);
+    for _ in 0..5 {
+        script.commit(C0, vec![ops::put("block", "1", "")])?;
+        script.run_for(ms(100));
+    }
+    script.cluster.stall(leader, &[Lane::Log, Lane::Checkpoint]);
+    script.cluster.start(behind);
+    script.commit(C0, vec![ops::put("block", "1", "")])?;
+    script.finish()
+}
+
+#[test]
+fn a_replica_can_stand_for_election_straight_after_a_snapshot() -> Result<()> {
+    let (mut script, [leader, _, behind]) = (Script::forgetful(60), SEATS);
+    script.cluster.crash(behind);
+    script.commit(C0, vec![ops::put("block", "1", "")])?;
+    script.run_for(ms(200));
+    script.cluster.start(behind);
+    script.run_for(ms(300));
+    let seats = script.group_of(leader);
+    let replica = script.cluster.replica(behind, seats).context("it is down")?;
+    ensure!(replica.storage.snapshots_installed == 1, "the script has lost track of the protocol");
+    script.cut(&[behind], &SEATS);
+    script.run_for(ms(2_000));
+    script.finish()
+}
+
+#[test]
+fn a_new_leader_is_found_though_its_announcement_is_lost_and_clients_are_impatient() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("Leads("));
+    script.cluster.crash(SEATS[0]);
+    let seats = script.group_of(SEATS[0]);
+    script.await_leader(seats)?;
+    script.lose_held();
+    let mut attempts = (0..10).map(|_| {
+        let ask = script.transaction(vec![ops::put("block", "1", "")]);
+        format!("{:?}", script.call(C0, ask, ms(200)))
+    });
+    ensure!(attempts.any(|response| response.contains("Committed")), "nothing commits");
+    script.finish()
+}

@@ -1,0 +1,115 @@
+//! Races that are too narrow to leave to chance, and bugs that seeds found, each told as a story.
+//!
+//! A seed's schedule drifts whenever the code changes; a script does not. Every script ends with
+//! [`Sim::finish`], which heals the cluster and puts its whole history through the checkers.
+
+mod commit;
+mod deposed;
+mod disks;
+mod growth;
+mod leaders;
+
+use std::ops::{Deref, DerefMut};
+
+use anyhow::{Context, Result, bail};
+use ledgerline_model::cluster::Retention;
+use ledgerline_model::{GroupId, NodeId, Op, Outcome};
+use ledgerline_node::Message;
+use ledgerline_protocol::{RequestId, Response, Tuning};
+use ledgerline_sim::cluster::network::{Link, both_ways};
+use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
+
+/// The coordinators. At first `C0` leads the catalog and `C2` the first decision group.
+const C0: NodeId = NodeId(0);
+const C1: NodeId = NodeId(1);
+const C2: NodeId = NodeId(2);
+/// The replicas of the one shard of seats, and of payments. At first the first of each leads.
+const SEATS: [NodeId; 3] = [NodeId(3), NodeId(4), NodeId(5)];
+const PAYMENTS: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
+
+struct Script(Sim);
+
+impl Script {
+    fn new() -> Self {
+        Self::with(Setup::steady(Shape::default()))
+    }
+
+    /// A cluster that keeps outcomes and versions for so long, and checkpoints all the time.
+    fn forgetful(seconds: u64) -> Self {
+        Self::with(forgetful(seconds))
+    }
+
+    fn with(setup: Setup) -> Self {
+        Self(Sim::formed(setup, Dice::new(0)).expect("nothing is wrong yet"))
+    }
+
+    /// For a coordinator, the catalog.
+    fn group_of(&self, node: NodeId) -> GroupId {
+        self.setup.topology.groups_of(node).next().expect("every node has a group").id
+    }
+
+    fn await_leader(&mut self, group: GroupId) -> Result<NodeId> {
+        self.wait(ms(2_000), |sim| sim.cluster.leader(group).context("nobody leads"))
+    }
+
+    /// Sends a transaction, and lets it get as far as it can in a few round trips.
+    fn begin(&mut self, via: NodeId, ops: Vec<Op>) -> RequestId {
+        let ask = self.transaction(ops);
+        let call = self.send(via, ask, ms(10_000));
+        self.run_for(ms(15));
+        call
+    }
+
+    fn commit(&mut self, via: NodeId, ops: Vec<Op>) -> Result<()> {
+        let ask = self.transaction(ops);
+        match self.call(via, ask, ms(5_000)) {
+            Some(Response::Decided(Outcome::Committed(_))) => Ok(()),
+            other => bail!("expected a commit, not {other:?}"),
+        }
+    }
+
+    fn cut(&mut self, these: &[NodeId], those: &[NodeId]) {
+        self.cluster.network.cut(&both_ways(these, those));
+    }
+
+    /// Holds back the messages for which `picks` is true, given their link and their debug text.
+    fn hold(&mut self, mut picks: impl FnMut(Link, &str) -> bool + 'static) {
+        let sieve = move |link, message: &Message| picks(link, &format!("{message:?}"));
+        self.cluster.hold = Some(Box::new(sieve));
+    }
+
+    /// Stops holding, and delivers what was held.
+    fn release(&mut self) {
+        for (link, bytes) in self.lose_held() {
+            self.cluster.release(link, bytes);
+        }
+    }
+
+    /// Stops holding. What was held never arrives.
+    fn lose_held(&mut self) -> Vec<(Link, Vec<u8>)> {
+        self.cluster.hold = None;
+        assert!(!self.cluster.held.is_empty(), "the script has lost track of the protocol");
+        std::mem::take(&mut self.cluster.held)
+    }
+}
+
+fn forgetful(seconds: u64) -> Setup {
+    let retention = Retention { outcomes_s: seconds, versions_s: seconds };
+    let setup = Setup::steady(Shape { retention, ..Shape::default() });
+    let tuning = Tuning { checkpoint_log_bytes: 1, catch_up_bytes: 1, ..setup.tuning };
+    Setup { tuning, ..setup }
+}
+
+impl Deref for Script {
+    type Target = Sim;
+
+    fn deref(&self) -> &Sim {
+        &self.0
+    }
+}
+
+impl DerefMut for Script {
+    fn deref_mut(&mut self) -> &mut Sim {
+        &mut self.0
+    }
+}

@@ -1,0 +1,22 @@
+//! Every seed that ever failed, and a few hundred others.
+
+use ledgerline_sim::runner;
+
+fn assert_all_pass(seeds: &[u64]) {
+    let threads = std::thread::available_parallelism().unwrap();
+    let report = runner::run_seeds(seeds, threads, 5);
+    let replay = "replay one with `cargo xtask sim --seed N --trace`";
+    assert!(report.failures.is_empty(), "{replay}: {:#?}", report.failures);
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let lines = include_str!("regressions.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
+    assert_all_pass(&Vec::from_iter(seeds));
+}
+
+#[test]
+fn ordinary_seeds_pass() {
+    assert_all_pass(&Vec::from_iter(1_000_000..1_000_200));
+}
