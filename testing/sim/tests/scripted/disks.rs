@@ -1,16 +1,16 @@
 //! Disks that fail, forget or lie.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ledgerline_model::status::Standing;
 use ledgerline_model::{NodeId, Transaction};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Doubt;
 use ledgerline_sim::cluster::drive::Operation;
 use ledgerline_sim::cluster::network::both_ways;
-use ledgerline_sim::{Setup, ms};
+use ledgerline_sim::ms;
 use ledgerline_storage::Lane;
 
-use crate::{C0, C1, SEATS, Script, forgetful};
+use crate::{C0, C1, C2, SEATS, Script, forgetful};
 
 fn standing(script: &mut Script, node: NodeId) -> Option<Standing> {
     let group = script.group_of(node);
@@ -111,7 +111,7 @@ fn a_replica_that_says_it_is_sound_can_be_restarted_without_help() -> Result<()>
 /// Every snapshot is out of date by the time that it has been copied whole.
 #[test]
 fn a_follower_does_not_chase_snapshots_for_ever() -> Result<()> {
-    let mut setup: Setup = forgetful(4);
+    let mut setup = forgetful(4);
     setup.tuning.chunk_bytes = 256;
     let mut script = Script::with(setup);
     let decision = script.setup.topology.decision_groups()[0].id;
@@ -123,13 +123,11 @@ fn a_follower_does_not_chase_snapshots_for_ever() -> Result<()> {
     }
     script.cluster.host(C1).disk_delay = ms(60);
     script.cluster.start(C1);
-    script.run_for(ms(15_000));
-    let mut installed = || {
-        script.run_for(ms(5_000));
-        let replica = script.cluster.replica(C1, decision).context("it is down");
-        replica.map(|replica| replica.storage.snapshots_installed)
-    };
-    let (earlier, later) = (installed()?, installed()?);
-    ensure!(earlier > 0 && later == earlier, "{earlier} snapshots, and then {later}");
+    script.wait(ms(15_000), |sim| {
+        let mut applied = |node| sim.cluster.replica(node, decision).map(|it| it.applied_index);
+        let (follower, leader) = (applied(C1), applied(C2));
+        ensure!(follower == leader, "it is at {follower:?} of {leader:?}");
+        Ok(())
+    })?;
     script.finish()
 }

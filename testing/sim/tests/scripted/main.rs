@@ -2,6 +2,7 @@
 //!
 //! A seed's schedule drifts whenever the code changes; a script does not. Every script ends with
 //! [`Sim::finish`], which heals the cluster and puts its whole history through the checkers.
+//! With `SIM_TRACE=1`, a script that fails prints every event.
 
 mod commit;
 mod deposed;
@@ -17,7 +18,7 @@ use ledgerline_model::{GroupId, NodeId, Op, Outcome};
 use ledgerline_node::Message;
 use ledgerline_protocol::{RequestId, Response, Tuning};
 use ledgerline_sim::cluster::network::{Link, both_ways};
-use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
+use ledgerline_sim::{Dice, Setup, Shape, Sim, TRACING, ms};
 
 /// The coordinators. At first `C0` leads the catalog and `C2` the first decision group.
 const C0: NodeId = NodeId(0);
@@ -40,6 +41,7 @@ impl Script {
     }
 
     fn with(setup: Setup) -> Self {
+        TRACING.set(std::env::var_os("SIM_TRACE").is_some());
         Self(Sim::formed(setup, Dice::new(0)).expect("nothing is wrong yet"))
     }
 
