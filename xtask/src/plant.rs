@@ -120,6 +120,7 @@ impl Catcher {
             .args(rest.split(' '))
             .current_dir(tree)
             .env("CARGO_TARGET_DIR", tree.join("target"))
+            .env("CARGO_INCREMENTAL", "1")
             .env("RUST_BACKTRACE", "0")
             .output()?;
         let printed = String::from_utf8_lossy(&output.stdout);
