@@ -2,6 +2,7 @@
 
 mod compare;
 mod plant;
+mod python;
 
 use std::{ffi::OsString, path::Path, process::Command};
 
@@ -13,6 +14,10 @@ use clap::Parser;
 enum Task {
     /// Run every test
     Test(Rest),
+    /// Run only the tests written in Python: the Python client, console, alerts and documents
+    Pytest(Rest),
+    /// Install what those tests need in .venv
+    Setup,
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
     Sim(Rest),
     /// Break real processes under load: --seed N, --seconds N, --shape S
@@ -38,7 +43,13 @@ struct Rest {
 
 fn main() -> Result<()> {
     match Task::parse() {
-        Task::Test(rest) => cargo("test --workspace --no-fail-fast", &rest.arguments),
+        Task::Test(rest) => {
+            let rust = cargo("test --workspace --no-fail-fast", &rest.arguments);
+            // Arguments pick out some of the Rust tests.
+            rust.and(if rest.arguments.is_empty() { python::test(&[]) } else { Ok(()) })
+        }
+        Task::Pytest(rest) => python::test(&rest.arguments),
+        Task::Setup => python::set_up(),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
         Task::Chaos(rest) => {
             cargo("build --release -p ledgerline", &[])?;
@@ -48,7 +59,8 @@ fn main() -> Result<()> {
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {
             cargo("fmt --all --check", &[])?;
-            cargo("clippy --workspace --all-targets -- -D warnings", &[])
+            cargo("clippy --workspace --all-targets -- -D warnings", &[])?;
+            python::lint()
         }
     }
 }

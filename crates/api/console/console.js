@@ -17,6 +17,7 @@ const PHASES = [
   ["sync", "Disk sync", "One forced write of a log, on any node"],
   ["read", "Snapshot read", "From arrival to answer"],
 ];
+const WORK = { catalog: "timestamps", decision: "decisions", shard: "branches" };
 const STANDINGS = { silent: "bad", suspect: "warn", catching_up: "warn", sound: "sound" };
 
 const $ = (selector) => document.querySelector(selector);
@@ -144,7 +145,7 @@ function draw(overview) {
     { name: "/ s", number: ([, n]) => count(rate(n)) },
     { name: "", bar: ([, n]) => n },
   ], "None in the last second.");
-  drawLocks(overview.locks.locks);
+  drawLocks(overview.locks);
   drawGroups(groups, rate);
 }
 
@@ -177,13 +178,16 @@ function drawLocks(locks) {
   const link = ({ transaction }) =>
     element("button", { className: "id", onclick: () => lookUp(transaction) }, transaction);
   const colours = { in_doubt: "bad", waiting: "warn" };
-  const key = ([partition, name]) => (name ? `${partition} › ${name}` : partition);
+  const keys = (pairs) => pairs.map(([partition, key], index) => {
+    if (!key) return partition;
+    return partition === pairs[index - 1]?.[0] ? key : `${partition} › ${key}`;
+  });
   drawTable($("#locks"), locks, [
     { name: "Transaction", show: link },
     { name: "State", show: ({ state }) => span(colours[state] ?? "", words(state)) },
     { name: "Age, ms", number: (lock) => count(lock.age_ms) },
     { name: "Shard", show: (lock) => lock.shard },
-    { name: "Keys", show: (lock) => code(lock.keys.map(key).join(", ")) },
+    { name: "Keys", show: (lock) => code(keys(lock.keys).join(", ")) },
   ], "Nothing is in doubt, and nobody waits for a key.");
 }
 
@@ -201,7 +205,7 @@ function drawGroups(groups, rate) {
     { name: "Replicas", show: replicas },
     { name: "Term", number: (group) => count(group.term) },
     { name: "Lag", number: (group) => count(group.lag) },
-    { name: "Work / s", number: (group) => count(rate(group.work)) },
+    { name: "Work / s", number: (group) => `${count(rate(group.work))} ${WORK[group.kind]}` },
     { name: "Sync p99, ms", number: (group) => ms(group.sync.p99_ms) },
     { name: "Waiting", number: (group) => count(group.waiters) },
     { name: "In doubt", number: (group) => count(group.in_doubt) },
@@ -211,6 +215,9 @@ function drawGroups(groups, rate) {
 /** A column has a `name`, and one of `show`, `number` and `bar` to turn a row into its cell. */
 function drawTable(table, rows, columns, ifEmpty) {
   const line = (cells) => element("tr", {}, ...cells);
+  const selection = getSelection();
+  // Someone is copying from it.
+  if (!selection.isCollapsed && table.contains(selection.anchorNode)) return;
   if (!rows.length) {
     return table.replaceChildren(line([element("th", {}, ifEmpty)]));
   }
@@ -239,7 +246,7 @@ function drawChart(holder, first, second) {
   const shown = samples.filter(({ at }) => now - at <= CHART_SECONDS * 1000);
   const highest = Math.max(2, ...shown.flatMap((it) => [it[first] ?? 0, it[second] ?? 0]));
   const power = 10 ** Math.floor(Math.log10(highest));
-  const ceiling = power * [1, 2, 4, 6, 8, 10].find((step) => step * power >= highest);
+  const ceiling = power * [1, 1.2, 1.6, 2, 4, 6, 8, 10].find((step) => step * power >= highest);
   const x = (ago) => right - ((right - left) * ago) / CHART_SECONDS;
   const y = (value) => bottom - ((bottom - top) * value) / ceiling;
 

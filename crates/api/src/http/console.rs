@@ -3,16 +3,17 @@
 //! However many consoles ask, a coordinator surveys the cluster at most once in [`FRESH_FOR`], and
 //! not at all while none is open. Rates and quantiles are the difference between two surveys.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, time::Duration};
 
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
 use bytes::Bytes;
-use ledgerline_model::overview::{ClusterStatus, GroupStatus, Locks};
+use ledgerline_model::overview::{ClusterStatus, GroupStatus, ShardLock};
 use ledgerline_model::status::{
-    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, Work,
+    DecisionStats, Histogram, LockState, NodeStatus, ReplicaStatus, ShardStats, Standing, Work,
 };
 use ledgerline_model::{Group, NodeId, Reason, Topology};
 use serde::Serialize;
@@ -24,7 +25,9 @@ use crate::Api;
 const FRESH_FOR: Duration = Duration::from_millis(900);
 /// An average over longer than this would not be "now".
 const COMPARABLE_FOR: Duration = Duration::from_secs(5);
-const LOCKS_SHOWN: u32 = 12;
+const SHARDS_ASKED: usize = 3;
+const LOCKS_ASKED: u32 = 300;
+const LOCKS_SHOWN: usize = 20;
 const PARTITIONS_SHOWN: usize = 8;
 
 /// The page shows keys, which anyone may have written. None of them may become code.
@@ -82,14 +85,28 @@ impl Survey {
             seconds: earlier.map(|it| (began - it.began).as_secs_f64()),
             ..Overview::new(&api.topology, &status, earlier.map(|it| &it.status))
         };
-        // A lock that nobody waits for, and that is not in doubt, is gone before it is drawn.
-        let troubled = (api.topology.groups().iter().zip(&overview.groups))
-            .filter(|(_, row)| row.waiters > 0 || row.status.in_doubt > 0)
-            .map(|(shard, row)| (shard, row.leader));
-        overview.locks = api.locks_of(troubled.collect(), LOCKS_SHOWN).await;
+        overview.locks = contended_locks(api, &overview.groups).await;
         let overview = serde_json::to_vec(&overview).expect("it is JSON").into();
         Self { number, began, status, overview }
     }
+}
+
+/// Those in doubt, those that wait, and those that are waited for. Any other is gone before it is
+/// drawn. Only the worst shards are asked, so the cost does not grow with the cluster.
+async fn contended_locks(api: &Api, rows: &[GroupRow]) -> Vec<ShardLock> {
+    let trouble = |row: &GroupRow| (row.status.in_doubt, row.waiters);
+    let mut shards: Vec<_> = api.topology.groups().iter().zip(rows).collect();
+    shards.retain(|(_, row)| trouble(row) > (0, 0));
+    shards.sort_by_key(|(_, row)| Reverse(trouble(row)));
+    let worst = shards.into_iter().take(SHARDS_ASKED).map(|(shard, row)| (shard, row.leader));
+    let all = api.locks_of(worst.collect(), LOCKS_ASKED).await.locks;
+
+    let waiters = all.iter().filter(|lock| lock.holder.state == LockState::Waiting);
+    let wanted: BTreeSet<_> = waiters.flat_map(|lock| &lock.holder.keys).collect();
+    let matters = |ShardLock { holder, .. }: &&ShardLock| {
+        holder.state == LockState::InDoubt || holder.keys.iter().any(|key| wanted.contains(key))
+    };
+    all.iter().filter(matters).take(LOCKS_SHOWN).cloned().collect()
 }
 
 /// Counts and timings are of the last `seconds`. Without an earlier survey, they are empty.
@@ -105,7 +122,7 @@ struct Overview {
     timings: BTreeMap<&'static str, Timing>,
     hottest: Vec<HotPartition>,
     groups: Vec<GroupRow>,
-    locks: Locks,
+    locks: Vec<ShardLock>,
 }
 
 #[derive(Serialize)]

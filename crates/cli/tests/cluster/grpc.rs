@@ -142,3 +142,23 @@ async fn transact_repeats_its_body_until_no_conflict_remains() {
     assert!(matches!(rejected, Err(Rejection::Invalid(bad)) if bad.field == "ops[0].amount"));
     assert_eq!(cluster.get(payments().balance("a")).await, Answer::Balance(None));
 }
+
+#[tokio::test]
+async fn transact_does_not_report_the_refusal_of_what_a_stale_read_asked_for() {
+    let cluster = Cluster::small().await;
+    cluster.open_accounts([("ada".to_owned(), 0)]).await;
+    let take_seat_by_balance = async |txn: &mut ledgerline_client::Interactive| {
+        let seat = number(&txn.read(vec![payments().balance("ada")]).await?[0]);
+        if seat == 0 {
+            let rival = seats().put("p", "0", "bob").into();
+            cluster.commit(vec![rival, payments().transfer("bank", "ada", 1).into()]).await;
+        }
+        txn.push(seats().put("p", seat.to_string(), "ada").if_absent());
+        Ok::<_, Error>(seat)
+    };
+    let (verdict, seat) = cluster.client.transact(&take_seat_by_balance).await.unwrap();
+    committed(verdict);
+    assert_eq!(seat, 1);
+    let (verdict, _) = cluster.client.transact(&take_seat_by_balance).await.unwrap();
+    assert_eq!(verdict, Verdict::Aborted { reason: Reason::ConditionFailed, op: Some(0) });
+}

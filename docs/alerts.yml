@@ -1,0 +1,77 @@
+# Example alert rules for Prometheus. They expect a job named `ledgerline` that scrapes /metrics
+# on every node. The thresholds are starting points. docs/guide.md says what to do about each.
+groups:
+  - name: ledgerline
+    rules:
+      - alert: LedgerlineGroupHasNoLeader
+        # The second half keeps the alert up when the last of a group's replicas goes silent.
+        expr: >
+          max by (group) (max_over_time(ledgerline_leader[1d]) >= 0)
+          unless max by (group) (ledgerline_leader) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} has no leader. `ledgerline status` says what it waits for."
+
+      - alert: LedgerlineTransactionsInDoubt
+        # Locks clear within 5 s once a shard can reach a majority of the coordinators.
+        expr: max by (group) (ledgerline_in_doubt) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} holds keys with no known decision. See `ledgerline locks`."
+
+      - alert: LedgerlineSheddingLoad
+        expr: sum by (group) (rate(ledgerline_shed_total[1m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} turns requests away: too many are in flight."
+
+      - alert: LedgerlineAbortingForLackOfService
+        # Losing a race for a seat is ordinary business, and is not counted.
+        expr: >
+          sum(rate(ledgerline_aborted_total{reason=~"busy|unavailable"}[1m]))
+          > 0.01 * sum(rate(ledgerline_transaction_seconds_count[1m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of transactions end as busy or unavailable.
+
+      - alert: LedgerlineSlowTransactions
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(ledgerline_transaction_seconds_bucket[1m])))
+          > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "p99 is {{ $value | humanizeDuration }}. The console shows in which phase."
+
+      - alert: LedgerlineSlowDisk
+        expr: >
+          histogram_quantile(0.99,
+            sum by (instance, le) (rate(ledgerline_log_sync_seconds_bucket[1m]))) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes {{ $value | humanizeDuration }} to sync its log."
+
+      - alert: LedgerlineNodeDown
+        expr: up{job="ledgerline"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Its groups cannot lose another replica."
+
+      - alert: LedgerlineReplicaNotSound
+        expr: ledgerline_sound == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with {{ $labels.group }}."
+
+      - alert: LedgerlineLeadersChanging
+        expr: max by (group) (changes(ledgerline_term[10m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.group }} keeps electing leaders: look at its network and disks."

@@ -1,0 +1,35 @@
+# A Python client that cannot mislead, and a console that costs little
+
+## "Unknown" is not an error
+
+**Problem.** A caller who takes "unknown" for a failure charges the buyer again. Python does not
+make anyone look at a returned value, and people write `except Error`.
+
+**Options.** Return a three-way verdict, as the Rust client does: without `must_use`, a dropped
+abort looks like a sale. Raise everything from one base class: the natural handler then catches
+"unknown" too.
+
+**Chosen.** Only a commit returns. Whatever changed nothing is an `Error`. `OutcomeUnknown` is
+outside that family, so code that has not thought about it stops, with the id in the message.
+`resolve` and `lookup` end in the same three ways, and a rejection of theirs is "unknown" too.
+
+**A wrong guess.** We assumed that a stale interactive transaction always ends in `conflict`. Eight
+racing refunds in the example shop's test showed otherwise: the seats' shard is asked first, and
+said `condition_failed` before the orders' shard had seen the stale read. That is true of the data,
+but the body would not have asked, had it read afresh. Asking every shard before refusing would
+undo early validation, so `transact`, in both clients, repeats its reads after such a refusal and
+runs again if they are stale. It costs one read, and only on a refusal.
+
+## The console's cost
+
+**Problem.** `/v1/status` asks every node and returns every histogram. A page that polled it would
+multiply that by the number of open tabs, during the incident that made people open them.
+
+**Chosen.** `/v1/overview` keeps the last survey for 0.9 s and takes the next under a lock, so a
+coordinator surveys about once a second at most, and never while no console is open. It sends
+differences and quantiles instead of histograms. `/v1/status` stays uncached, because tools that
+wait for a leader need the truth. Consoles on different coordinators do not share a survey.
+
+**A wrong guess.** The first page listed the oldest locks. Under load those were healthy holders a
+few milliseconds old, and the waiters were off the end of the list. It now shows only those in
+doubt, those that wait, and those that are waited for, from the three worst shards.

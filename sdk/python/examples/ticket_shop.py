@@ -1,0 +1,126 @@
+"""A ticket shop: hold seats for a while, check out, get a refund.
+
+    source dev-cluster/env
+    python sdk/python/examples/ticket_shop.py
+
+A seat's key is absent if it is free, "held ORDER UNTIL" or "sold ORDER". No timer frees an expired
+hold: the next buyer writes over it. So the shop's clock decides who *may* take a seat, and a
+wrong clock can be unfair, but only conditions decide who *has* it, so it is never sold twice.
+"""
+
+import secrets
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ledgerline import ABSENT, Aborted, Client, Documents, Equals, Kv, Ledger, Transaction
+
+seats, payments, orders = Kv("seats"), Ledger("payments"), Documents("orders")
+
+
+class Refused(Exception):
+    """Something to tell the buyer. Nothing has changed."""
+
+
+@dataclass(frozen=True)
+class Hold:
+    order: str
+    block: str
+    numbers: Sequence[str]
+    until: float
+
+    @property
+    def mark(self) -> str:
+        return f"held {self.order} {self.until}"
+
+
+def is_expired(mark: str) -> bool:
+    return mark.startswith("held ") and float(mark.split()[-1]) <= time.time()
+
+
+class Shop:
+    """Sells one event's seats. Any method may raise `OutcomeUnknown`: see docs/guide.md."""
+
+    def __init__(self, client: Client, event: str, price: int) -> None:
+        self.client, self.event, self.price = client, event, price
+
+    def hold(self, block: str, numbers: Sequence[str], seconds: float) -> Hold:
+        """Takes all of the seats or none."""
+        hold = Hold(secrets.token_hex(8), f"{self.event}/{block}", numbers, time.time() + seconds)
+
+        def take(txn: Transaction) -> None:
+            for seat in txn.read_all(*(seats.get(hold.block, number) for number in numbers)):
+                if seat and not is_expired(seat.value):
+                    raise Refused(f"seat {block}{seat.key} is taken")
+            txn.write(*(seats.put(hold.block, number, hold.mark) for number in numbers))
+
+        self.client.transact(take)
+        return hold
+
+    def checkout(self, hold: Hold, buyer: str) -> None:
+        """Seats, payment and order in one request. A late buyer succeeds if nobody else came."""
+        total, sold = self.price * len(hold.numbers), f"sold {hold.order}"
+        order = {"state": "paid", "block": hold.block, "seats": hold.numbers, "total": total}
+        try:
+            self.client.commit(
+                *(seats.put(hold.block, n, sold, if_=Equals(hold.mark)) for n in hold.numbers),
+                payments.transfer(buyer, self.event, total, memo=hold.order),
+                orders.put(buyer, hold.order, order, if_=ABSENT),
+            )
+        except Aborted as abort:
+            if abort.reason == "condition_failed":
+                raise Refused("the seats are no longer on hold") from abort
+            if abort.reason == "insufficient_funds":
+                raise Refused("there is not enough money") from abort
+            raise
+
+    def refund(self, buyer: str, order_id: str) -> int:
+        """Frees the seats and pays back. Of two refunds at once, one finds the order changed."""
+
+        def undo(txn: Transaction) -> int:
+            found = txn.read(orders.get(buyer, order_id))
+            if found is None or found.value["state"] != "paid":
+                raise Refused("there is no such paid order")
+            order, ours = found.value, Equals(f"sold {order_id}")
+            txn.write(
+                *(seats.delete(order["block"], number, if_=ours) for number in order["seats"]),
+                payments.transfer(self.event, buyer, order["total"], memo=f"refund {order_id}"),
+                orders.patch(buyer, order_id, {"state": "refunded"}),
+            )
+            return int(order["total"])
+
+        return self.client.transact(undo)
+
+
+def main() -> None:
+    # Fresh names, so that this can run again on the same cluster.
+    run = secrets.token_hex(3)
+    bank, event, ada, bob = (f"{name}-{run}" for name in ("bank", "gala", "ada", "bob"))
+    with Client() as client:
+        client.commit(
+            payments.open(bank, overdraft=True),
+            *(payments.open(account) for account in (event, ada, bob)),
+            *(payments.transfer(bank, buyer, 10_000) for buyer in (ada, bob)),
+        )
+        shop = Shop(client, event, price=4_500)
+
+        hers = shop.hold("A", ["11", "12"], seconds=3)
+        print("Ada holds A11 and A12 for three seconds.")
+        try:
+            shop.hold("A", ["12", "13"], seconds=600)
+        except Refused as refusal:
+            print(f"Bob wants A12 and A13, but {refusal}.")
+        time.sleep(3)
+        his = shop.hold("A", ["12", "13"], seconds=600)
+        shop.checkout(his, bob)
+        print(f"Ada's hold ran out. Bob buys, and has {client.read(payments.balance(bob))} left.")
+        try:
+            shop.checkout(hers, ada)
+        except Refused as refusal:
+            print(f"Ada pays nothing: {refusal}.")
+        print(f"Bob is refunded {shop.refund(bob, his.order)}.")
+        print("His account:", [entry.amount for entry in client.scan(payments.entries(bob))])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,57 @@
+"""All-or-nothing updates across independent data stores.
+
+A `Kv`, `Ledger` or `Documents` describes operations and reads. A `Client` or an `AsyncClient`
+sends them. A commit returns `Committed`, or raises an `Error` if it changed nothing, or raises
+`OutcomeUnknown` if it may have.
+"""
+
+from ._async import AsyncClient, AsyncTransaction
+from ._calls import Results, new_id
+from ._outcomes import Aborted, Committed, Error, OutcomeUnknown, Reason, Rejected, Unavailable
+from ._stores import (
+    ABSENT,
+    PRESENT,
+    Condition,
+    Documents,
+    Entry,
+    Equals,
+    Item,
+    Json,
+    Kv,
+    Ledger,
+    Op,
+    Page,
+    Read,
+    Version,
+)
+from ._sync import Client, Transaction
+
+__all__ = [
+    "ABSENT",
+    "PRESENT",
+    "Aborted",
+    "AsyncClient",
+    "AsyncTransaction",
+    "Client",
+    "Committed",
+    "Condition",
+    "Documents",
+    "Entry",
+    "Equals",
+    "Error",
+    "Item",
+    "Json",
+    "Kv",
+    "Ledger",
+    "Op",
+    "OutcomeUnknown",
+    "Page",
+    "Read",
+    "Reason",
+    "Rejected",
+    "Results",
+    "Transaction",
+    "Unavailable",
+    "Version",
+    "new_id",
+]

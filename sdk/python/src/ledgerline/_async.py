@@ -1,0 +1,110 @@
+"""The asyncio client."""
+
+import asyncio
+import os
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any, TypeVar, cast
+
+import httpx
+
+from ._calls import Call, Cluster, Interactive, Pages, Reply, Results, Retries, Send
+from ._outcomes import Aborted, Committed
+from ._stores import Op, Page, Read
+
+T = TypeVar("T")
+
+# Further requests queue here, because the pool's own queue takes quadratic time.
+CONNECTIONS = 20
+
+
+class AsyncClient:
+    """`Client`, for asyncio.
+
+    A commit whose task is cancelled may still take effect. Give it an `id` to be able to ask.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 10.0,
+    ) -> None:
+        self._cluster = Cluster(urls, token, ca_file, timeout)
+        self._http = httpx.AsyncClient(**self._cluster.http_options)
+        self._places = asyncio.Semaphore(CONNECTIONS)
+
+    async def commit(self, *ops: Op, id: str | None = None) -> Committed:
+        return await self._run(self._cluster.commit(ops, id))
+
+    async def transact(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T:
+        retries = Retries(self._cluster.timeout)
+        while True:
+            transaction = AsyncTransaction(self)
+            try:
+                value = await body(transaction)
+                await self._run(transaction._commit())
+                return value
+            except Aborted as abort:
+                await asyncio.sleep(retries.pause_after(abort))
+
+    async def read(self, read: Read[T], *, snapshot: str | None = None) -> T:
+        return cast(T, (await self.read_all(read, snapshot=snapshot))[0])
+
+    async def read_all(self, *reads: Read[Any], snapshot: str | None = None) -> Results:
+        return await self._run(self._cluster.read(reads, snapshot))
+
+    async def scan(self, read: Read[Page[T]], *, snapshot: str | None = None) -> AsyncIterator[T]:
+        pages = Pages(self._cluster, read, snapshot)
+        while pages.more:
+            for item in await self._run(pages.next()):
+                yield item
+
+    async def lookup(self, id: str) -> Committed:
+        return await self._run(self._cluster.lookup(id))
+
+    async def resolve(self, id: str) -> Committed:
+        return await self._run(self._cluster.resolve(id))
+
+    async def close(self) -> None:
+        await self._http.aclose()
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _run(self, call: Call[T]) -> T:
+        reply: Reply = None
+        # A call's time starts with its first step, so none is lost in this queue.
+        async with self._places:
+            while True:
+                try:
+                    step = call.send(reply)
+                except StopIteration as end:
+                    return cast(T, end.value)
+                if not isinstance(step, Send):
+                    await asyncio.sleep(step)
+                    continue
+                try:
+                    reply = await self._http.request(**vars(step))
+                except httpx.RequestError as failure:
+                    reply = failure
+
+
+class AsyncTransaction(Interactive):
+    """`Transaction`, for asyncio."""
+
+    def __init__(self, client: AsyncClient) -> None:
+        super().__init__(client._cluster)
+        self._client = client
+        self._turn = asyncio.Lock()
+
+    async def read(self, read: Read[T]) -> T:
+        return cast(T, (await self.read_all(read))[0])
+
+    async def read_all(self, *reads: Read[Any]) -> Results:
+        async with self._turn:
+            return await self._client._run(self._read(reads))

@@ -1,0 +1,296 @@
+"""What each call does, without any I/O, so that both clients follow the same rules.
+
+A call is a generator. It yields a `Send` and is given the response or the failure, or it yields
+a number of seconds to sleep.
+"""
+
+import copy
+import os
+import random
+import secrets
+import ssl
+import time
+import uuid
+from collections.abc import Generator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
+from urllib.parse import quote
+
+import httpx
+
+from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable
+from ._stores import Json, Op, Page, Read
+
+T = TypeVar("T")
+
+# How long the first coordinator has before the next is asked. It doubles with each silence.
+PATIENCE = 1.0
+LONGEST_SERVER_TIMEOUT = 60.0
+# The cluster gets this share of the time that is left, so that its last word can still arrive.
+SERVER_SHARE = 0.9
+EXPIRED = 410
+ID_REUSED = 422
+
+
+@dataclass(frozen=True)
+class Send:
+    method: str
+    url: str
+    json: Json
+    timeout: float
+
+
+Reply: TypeAlias = httpx.Response | httpx.RequestError | None
+Call: TypeAlias = Generator[Send | float, Reply, T]
+
+
+def new_id() -> str:
+    """A fresh transaction id: a UUIDv7. Save it before `commit(id=...)` to survive a crash."""
+    unix_ms = time.time_ns() // 1_000_000
+    random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
+    return str(uuid.UUID(int=unix_ms << 80 | 7 << 76 | 0b10 << 62 | random_bits))
+
+
+class Results(list[Any]):
+    """One answer for each read, in order, all as of `snapshot`.
+
+    `stale` says that a snapshot was named, and that a read would already answer differently.
+    """
+
+    snapshot: str
+    stale: bool
+
+
+def back_off(tries: int) -> float:
+    return random.uniform(0, 0.005 * 2 ** min(tries, 6))
+
+
+class Retries:
+    """Paces new tries, each under a new id. Only an abort, which is final, allows one."""
+
+    def __init__(self, timeout: float) -> None:
+        self._deadline, self._tries = time.monotonic() + timeout, 0
+
+    def pause_after(self, abort: Aborted) -> float:
+        self._tries += 1
+        pause = back_off(self._tries)
+        if not abort.transient or time.monotonic() + pause > self._deadline:
+            raise abort
+        return pause
+
+
+@dataclass
+class Exchange:
+    """One request, sent to one coordinator after another until there is an answer."""
+
+    status: int | None = None
+    body: Json = None
+    # A send that had no answer may have arrived all the same.
+    unanswered: bool = False
+    failure: str = "no answer came before the timeout"
+
+    def rejection(self) -> Rejected | None:
+        if self.status is None or self.status in (200, 409):
+            return None
+        return Rejected(self.status, self.body["detail"], self.body.get("field"))
+
+    def outcome(self, id: str) -> Committed:
+        if self.status is None:
+            raise OutcomeUnknown(id, self.failure)
+        match self.body.get("outcome"):
+            case "committed":
+                return Committed(id, self.body["timestamp"])
+            case "aborted":
+                raise Aborted(id, self.body["reason"], self.body.get("op"))
+            case _:
+                raise OutcomeUnknown(id, self.body["detail"])
+
+
+class Cluster:
+    """Where the coordinators are, and the calls that can be made of them."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None,
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None,
+        timeout: float,
+    ) -> None:
+        urls = urls or os.environ.get("LEDGERLINE_URLS") or os.environ.get("LEDGERLINE_URL")
+        if not urls:
+            raise ValueError(
+                "pass the coordinators' URLs, or set LEDGERLINE_URLS. "
+                "After `ledgerline dev --dir DIR`, `source DIR/env` does that"
+            )
+        token = (token or os.environ.get("LEDGERLINE_TOKEN", "")).strip()
+        ca_file = ca_file or os.environ.get("LEDGERLINE_CA")
+        # Credentials never travel in the clear just because a scheme was left out.
+        scheme = "https://" if token or ca_file else "http://"
+        given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
+        self._urls = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
+        self._favourite = random.randrange(len(self._urls))
+        self.timeout = timeout
+        self.http_options: dict[str, Any] = {
+            "headers": {"Authorization": f"Bearer {token}"} if token else {},
+            "verify": ssl.create_default_context(cafile=ca_file or None),
+            "trust_env": False,
+        }
+
+    def commit(self, ops: Sequence[Op], id: str | None) -> Call[Committed]:
+        if id is not None:
+            return (yield from self.commit_once(ops, {}, id))
+        retries = Retries(self.timeout)
+        while True:
+            try:
+                return (yield from self.commit_once(ops, {}))
+            except Aborted as abort:
+                pause = retries.pause_after(abort)
+            yield pause
+
+    def commit_once(
+        self, ops: Sequence[Op], basis: dict[str, Json], given_id: str | None = None
+    ) -> Call[Committed]:
+        id = new_id() if given_id is None else given_id
+        # Every resend must have the same content, whatever the caller does to its documents.
+        body = copy.deepcopy({"id": id, "ops": [op.json for op in ops], **basis})
+        exchange = yield from self._exchange("POST", "/v1/transactions", body)
+        rejection = exchange.rejection()
+        if rejection:
+            # A rejection speaks only of the send that it answers. An earlier one, ours or the
+            # caller's, may have committed before the id or the snapshot expired. But if other
+            # content has the id, none of them can.
+            earlier = exchange.unanswered or (given_id is not None and rejection.status == EXPIRED)
+            if not earlier or rejection.status == ID_REUSED:
+                raise rejection
+        if exchange.status is None and not exchange.unanswered and given_id is None:
+            raise Unavailable(exchange.failure)
+        return exchange.outcome(id)
+
+    def lookup(self, id: str) -> Call[Committed]:
+        return self._ask_about(id, "GET", "")
+
+    def resolve(self, id: str) -> Call[Committed]:
+        return self._ask_about(id, "POST", "/resolve")
+
+    def _ask_about(self, id: str, method: str, verb: str) -> Call[Committed]:
+        # Even a rejection leaves the outcome unknown: an `Error` would be taken for an abort.
+        path = f"/v1/transactions/{quote(id, safe='')}{verb}"
+        return (yield from self._exchange(method, path, None)).outcome(id)
+
+    def read(self, reads: Sequence[Read[Any]], snapshot: str | None) -> Call[Results]:
+        body = {"snapshot": snapshot, "reads": [read.json for read in reads]}
+        exchange = yield from self._exchange("POST", "/v1/reads", body)
+        if exchange.status != 200:
+            raise exchange.rejection() or Unavailable(exchange.failure)
+        answers = zip(reads, exchange.body["results"], strict=True)
+        results = Results(read.decode(answer) for read, answer in answers)
+        results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]
+        return results
+
+    def _exchange(self, method: str, path: str, body: Json) -> Call[Exchange]:
+        exchange, deadline = Exchange(), time.monotonic() + self.timeout
+        patience, tries, first = PATIENCE, 0, self._favourite
+        while (left := deadline - time.monotonic()) > 0:
+            index = (first + tries) % len(self._urls)
+            url, wait = self._urls[index], min(left, patience)
+            timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
+            if body is None:
+                reply = yield Send(method, f"{url}{path}?timeout_ms={timeout_ms}", None, wait)
+            else:
+                reply = yield Send(method, url + path, body | {"timeout_ms": timeout_ms}, wait)
+
+            if isinstance(reply, httpx.Response):
+                exchange.body = _answer_in(reply)
+                if exchange.body and reply.status_code < 500:
+                    exchange.status, self._favourite = reply.status_code, index
+                    return exchange
+                failure = (exchange.body or {}).get("detail", f"HTTP {reply.status_code}")
+            else:
+                failure = f"{type(reply).__name__} {reply}".strip()
+            unsent = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+            exchange.unanswered |= not isinstance(reply, unsent)
+            exchange.failure = f"{url}: {failure}"
+            if isinstance(reply, httpx.TimeoutException):
+                patience *= 2
+            tries += 1
+            yield back_off(tries)
+        return exchange
+
+
+def _answer_in(response: httpx.Response) -> dict[str, Json] | None:
+    """None for what a proxy may have written, which says nothing about the request's fate."""
+    try:
+        body = response.json()
+    except ValueError:
+        return None
+    ours = isinstance(body, dict) and body.keys() & {"outcome", "results", "detail"}
+    return body if ours else None
+
+
+class Pages(Generic[T]):
+    """The pages of a scan, all as of the first one's snapshot."""
+
+    def __init__(self, cluster: Cluster, read: Read[Page[T]], snapshot: str | None) -> None:
+        self._cluster, self._read, self._snapshot = cluster, read, snapshot
+        self.more = True
+
+    def next(self) -> Call[list[T]]:
+        results = yield from self._cluster.read([self._read], self._snapshot)
+        page: Page[T] = results[0]
+        self._read = replace(self._read, json={**self._read.json, "after": page.next})
+        self._snapshot, self.more = results.snapshot, page.next is not None
+        return page.items
+
+
+class Interactive:
+    """What an interactive transaction has read and means to write. The servers keep nothing."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._snapshot: str | None = None
+        self._reads: list[Read[Any]] = []
+        self._ops: list[Op] = []
+        self._doomed = False
+
+    def write(self, *ops: Op) -> None:
+        """Nothing is sent until the commit, so this transaction's own reads do not see them."""
+        self._ops += ops
+
+    def _read(self, reads: Sequence[Read[Any]]) -> Call[Results]:
+        try:
+            results = yield from self._cluster.read(reads, self._snapshot)
+        except Rejected as rejection:
+            self._stop_after(rejection)
+        if results.stale:
+            self._stop()
+        self._snapshot = results.snapshot
+        self._reads += reads
+        return results
+
+    def _commit(self) -> Call[None]:
+        # The body may have caught the abort, and gone on without the answer.
+        if self._doomed:
+            self._stop()
+        if self._ops:
+            basis = {"snapshot": self._snapshot, "reads": [read.json for read in self._reads]}
+            try:
+                yield from self._cluster.commit_once(self._ops, basis)
+            except Rejected as rejection:
+                self._stop_after(rejection)
+            except Aborted as abort:
+                # One store may refuse an operation before another has found the reads stale.
+                # Such a refusal is of what the body would no longer ask for.
+                if self._reads and not abort.transient:
+                    with suppress(Unavailable):
+                        yield from self._read(list(self._reads))
+                raise
+
+    def _stop_after(self, rejection: Rejected) -> NoReturn:
+        if rejection.status == EXPIRED and rejection.field == "snapshot":
+            self._stop()
+        raise rejection
+
+    def _stop(self) -> NoReturn:
+        self._doomed = True
+        raise Aborted(None, "conflict", None)

@@ -1,0 +1,76 @@
+"""How a call ends."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+Reason = Literal[
+    "condition_failed",
+    "insufficient_funds",
+    "out_of_bounds",
+    "unknown_account",
+    "wrong_type",
+    "conflict",
+    "busy",
+    "unavailable",
+    "cancelled",
+]
+
+
+@dataclass(frozen=True)
+class Committed:
+    """Final. Timestamps sort, as text, in commit order."""
+
+    id: str
+    timestamp: str
+
+
+class Error(Exception):
+    """The call changed nothing."""
+
+
+class Aborted(Error):
+    """Final. `op` is the index of the operation to blame, if one is.
+
+    `id` is None for an interactive transaction that was stopped before anything was sent.
+    """
+
+    def __init__(self, id: str | None, reason: Reason, op: int | None) -> None:
+        super().__init__(id, reason, op)
+        self.id, self.reason, self.op = id, reason, op
+
+    @property
+    def transient(self) -> bool:
+        """Whether a new try is worth it. The other reasons are true of committed data."""
+        return self.reason in ("conflict", "busy", "unavailable", "cancelled")
+
+    def __str__(self) -> str:
+        return self.reason if self.op is None else f"{self.reason}, in ops[{self.op}]"
+
+
+class Rejected(Error):
+    """Asking again would not help. `field` is the path of the field at fault, if one is."""
+
+    def __init__(self, status: int, detail: str, field: str | None) -> None:
+        super().__init__(status, detail, field)
+        self.status, self.detail, self.field = status, detail, field
+
+    def __str__(self) -> str:
+        return self.detail
+
+
+class Unavailable(Error):
+    """A read had no answer in time, or a transaction could not be sent at all."""
+
+
+class OutcomeUnknown(Exception):
+    """The transaction may have committed, or may yet. `resolve(id)` settles it.
+
+    This is not an `Error`, so that no handler of failures can take it for one.
+    """
+
+    def __init__(self, id: str, detail: str) -> None:
+        super().__init__(id, detail)
+        self.id, self.detail = id, detail
+
+    def __str__(self) -> str:
+        return f"transaction {self.id} may have committed, so resolve it: {self.detail}"

@@ -1,0 +1,200 @@
+"""Descriptions of operations and reads. Nothing here talks to a cluster."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, Generic, Literal, TypeAlias, TypeVar
+
+T = TypeVar("T")
+
+Json: TypeAlias = Any
+"""Whatever the `json` module can write."""
+
+ABSENT: Literal["absent"] = "absent"
+PRESENT: Literal["present"] = "present"
+
+
+@dataclass(frozen=True)
+class Equals:
+    """The key exists and has this value."""
+
+    value: Json
+
+
+@dataclass(frozen=True)
+class Version:
+    """The key was last changed by the commit with this timestamp."""
+
+    timestamp: str
+
+
+Condition: TypeAlias = Literal["absent", "present"] | Equals | Version
+
+
+@dataclass(frozen=True)
+class Item(Generic[T]):
+    """A key, its value or document, and the timestamp of the commit that last changed it."""
+
+    key: str
+    value: T
+    version: str
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One line of an account's history. A debit's amount is negative."""
+
+    transaction: str
+    timestamp: str
+    amount: int
+    counterparty: str
+    memo: str | None
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    """Pass `next` as `after` to go on. A short page may still have one; the last has none."""
+
+    items: list[T]
+    next: str | None
+
+
+@dataclass(frozen=True)
+class Op:
+    """One operation of a transaction, as the HTTP API takes it."""
+
+    json: Mapping[str, Json]
+
+
+@dataclass(frozen=True)
+class Read(Generic[T]):
+    """A question whose answer is a `T`."""
+
+    json: Mapping[str, Json]
+    decode: Callable[[Json], T]
+
+
+class _Store:
+    def __init__(self, name: str) -> None:
+        self.name = name
+
+    def _json(self, op: str, **fields: Json) -> dict[str, Json]:
+        given = {name: value for name, value in fields.items() if value is not None}
+        return {"op": op, "store": self.name, **given}
+
+    def _change(self, op: str, partition: str, key: str, if_: Condition | None, **rest: Json) -> Op:
+        json = self._json(op, partition=partition, key=key) | rest
+        if isinstance(if_, Equals):
+            json["if"] = {"equals": if_.value}
+        elif isinstance(if_, Version):
+            json["if"] = {"version": if_.timestamp}
+        elif if_ is not None:
+            json["if"] = if_
+        return Op(json)
+
+
+def _item(key: str, field: str) -> Callable[[Json], Item[Any] | None]:
+    return lambda it: None if it["version"] is None else Item(key, it[field], it["version"])
+
+
+def _items(field: str) -> Callable[[Json], Page[Item[Any]]]:
+    return _page(lambda it: Item(it["key"], it[field], it["version"]))
+
+
+def _page(decode: Callable[[Json], T]) -> Callable[[Json], Page[T]]:
+    return lambda page: Page([decode(item) for item in page["items"]], page["next"])
+
+
+class Kv(_Store):
+    """A key-value store: strings and bounded counters, ordered by key within a partition."""
+
+    def put(self, partition: str, key: str, value: str, *, if_: Condition | None = None) -> Op:
+        return self._change("kv.put", partition, key, if_, value=value)
+
+    def delete(self, partition: str, key: str, *, if_: Condition | None = None) -> Op:
+        return self._change("kv.delete", partition, key, if_)
+
+    def check(self, partition: str, key: str, *, if_: Condition) -> Op:
+        """Changes nothing: the operation is its condition."""
+        return self._change("kv.check", partition, key, if_)
+
+    def add(
+        self,
+        partition: str,
+        key: str,
+        delta: int,
+        *,
+        min: int | None = None,
+        max: int | None = None,
+    ) -> Op:
+        """Adds to a counter, within bounds on the result. A missing key counts as 0."""
+        return Op(self._json("kv.add", partition=partition, key=key, delta=delta, min=min, max=max))
+
+    def get(self, partition: str, key: str) -> Read[Item[str | int] | None]:
+        return Read(self._json("kv.get", partition=partition, key=key), _item(key, "value"))
+
+    def scan(
+        self, partition: str, *, after: str | None = None, limit: int | None = None
+    ) -> Read[Page[Item[str | int]]]:
+        json = self._json("kv.scan", partition=partition, after=after, limit=limit)
+        return Read(json, _items("value"))
+
+
+class Ledger(_Store):
+    """A ledger: accounts, and transfers that never change once made."""
+
+    def open(self, account: str, *, overdraft: bool = False) -> Op:
+        """Fails if the account exists. Money enters from accounts that may overdraw."""
+        return Op(self._json("ledger.open", account=account, overdraft=overdraft))
+
+    def transfer(self, from_: str, to: str, amount: int, *, memo: str | None = None) -> Op:
+        return Op(self._json("ledger.transfer", to=to, amount=amount, memo=memo) | {"from": from_})
+
+    def balance(self, account: str) -> Read[int | None]:
+        """None for an account that was never opened."""
+        return Read(self._json("ledger.balance", account=account), lambda it: it["balance"])
+
+    def entries(
+        self, account: str, *, after: str | None = None, limit: int | None = None
+    ) -> Read[Page[Entry]]:
+        """The account's history, oldest first."""
+
+        def entry(it: Json) -> Entry:
+            return Entry(
+                it["transaction"], it["timestamp"], it["amount"], it["counterparty"], it["memo"]
+            )
+
+        json = self._json("ledger.entries", account=account, after=after, limit=limit)
+        return Read(json, _page(entry))
+
+
+class Documents(_Store):
+    """A document store: JSON bodies, ordered by key within a partition."""
+
+    def put(self, partition: str, key: str, body: Json, *, if_: Condition | None = None) -> Op:
+        return self._change("doc.put", partition, key, if_, body=body)
+
+    def patch(self, partition: str, key: str, patch: Json, *, if_: Condition | None = None) -> Op:
+        """Applies an RFC 7396 merge patch. Patching a missing document creates it."""
+        return self._change("doc.patch", partition, key, if_, body=patch)
+
+    def delete(self, partition: str, key: str, *, if_: Condition | None = None) -> Op:
+        return self._change("doc.delete", partition, key, if_)
+
+    def check(self, partition: str, key: str, *, if_: Condition) -> Op:
+        """Changes nothing: the operation is its condition."""
+        return self._change("doc.check", partition, key, if_)
+
+    def get(self, partition: str, key: str) -> Read[Item[Json] | None]:
+        return Read(self._json("doc.get", partition=partition, key=key), _item(key, "body"))
+
+    def scan(
+        self,
+        partition: str,
+        *,
+        where: Mapping[str, Json] | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+    ) -> Read[Page[Item[Json]]]:
+        """A document matches `where` if each of those top-level fields is equal in it."""
+        json = self._json("doc.scan", partition=partition, where=where, after=after, limit=limit)
+        return Read(json, _items("body"))

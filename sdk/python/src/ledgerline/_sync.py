@@ -1,0 +1,128 @@
+"""The blocking client."""
+
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar, cast
+
+import httpx
+
+from ._calls import Call, Cluster, Interactive, Pages, Reply, Results, Retries, Send
+from ._outcomes import Aborted, Committed
+from ._stores import Op, Page, Read
+
+T = TypeVar("T")
+
+
+class Client:
+    """Make one and share it between threads.
+
+    `urls` are the coordinators: give them all, and any one may be down. `token` and `ca_file` are
+    for a secure cluster. The defaults are LEDGERLINE_URLS (or LEDGERLINE_URL), LEDGERLINE_TOKEN
+    and LEDGERLINE_CA.
+
+    One try takes at most `timeout` seconds, resends included, and none begins
+    more than `timeout` after the first.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 10.0,
+    ) -> None:
+        self._cluster = Cluster(urls, token, ca_file, timeout)
+        self._http = httpx.Client(**self._cluster.http_options)
+
+    def commit(self, *ops: Op, id: str | None = None) -> Committed:
+        """Makes all of the operations take effect, in order, or none.
+
+        Raises `Aborted`, another `Error`, or `OutcomeUnknown`. Without an `id`, a transient abort
+        is tried again under a new one. With one, the same operations always get the same outcome.
+        """
+        return self._run(self._cluster.commit(ops, id))
+
+    def transact(self, body: Callable[["Transaction"], T]) -> T:
+        """Runs `body`, commits what it wrote, and returns its value. Raises as `commit` does.
+
+        If something that it read has changed, `body` runs again, so it must have no other effects.
+        If it raises, nothing is written.
+        """
+        retries = Retries(self._cluster.timeout)
+        while True:
+            transaction = Transaction(self)
+            try:
+                value = body(transaction)
+                self._run(transaction._commit())
+                return value
+            except Aborted as abort:
+                time.sleep(retries.pause_after(abort))
+
+    def read(self, read: Read[T], *, snapshot: str | None = None) -> T:
+        """Sees every commit acknowledged so far, or else those up to `snapshot`."""
+        return cast(T, self.read_all(read, snapshot=snapshot)[0])
+
+    def read_all(self, *reads: Read[Any], snapshot: str | None = None) -> Results:
+        """Answers reads of any stores as of one instant."""
+        return self._run(self._cluster.read(reads, snapshot))
+
+    def scan(self, read: Read[Page[T]], *, snapshot: str | None = None) -> Iterator[T]:
+        """The items of every page, as of one instant."""
+        pages = Pages(self._cluster, read, snapshot)
+        while pages.more:
+            yield from self._run(pages.next())
+
+    def lookup(self, id: str) -> Committed:
+        """Changes nothing. Raises `Aborted`, or `OutcomeUnknown` if in flight or never seen."""
+        return self._run(self._cluster.lookup(id))
+
+    def resolve(self, id: str) -> Committed:
+        """The final outcome: an id that had none is cancelled, and can never commit.
+
+        Raises `Aborted`, or `OutcomeUnknown` if the cluster cannot say.
+        """
+        return self._run(self._cluster.resolve(id))
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _run(self, call: Call[T]) -> T:
+        reply: Reply = None
+        while True:
+            try:
+                step = call.send(reply)
+            except StopIteration as end:
+                return cast(T, end.value)
+            if not isinstance(step, Send):
+                time.sleep(step)
+                continue
+            try:
+                reply = self._http.request(**vars(step))
+            except httpx.RequestError as failure:
+                reply = failure
+
+
+class Transaction(Interactive):
+    """Reads share one snapshot. One that is already out of date ends this run of the body."""
+
+    def __init__(self, client: Client) -> None:
+        super().__init__(client._cluster)
+        self._client = client
+        # Concurrent first reads would each take a snapshot of their own.
+        self._turn = threading.Lock()
+
+    def read(self, read: Read[T]) -> T:
+        return cast(T, self.read_all(read)[0])
+
+    def read_all(self, *reads: Read[Any]) -> Results:
+        with self._turn:
+            return self._client._run(self._read(reads))
