@@ -57,6 +57,8 @@ pub struct StorageStats {
     pub checkpoints: u64,
     pub merges: u64,
     pub snapshots_installed: u64,
+    /// While this rises, the replica is copying a snapshot and cannot be part of a majority.
+    pub snapshot_bytes_received: u64,
     /// Sizes now.
     pub log_disk_bytes: u64,
     pub table_disk_bytes: u64,

@@ -113,6 +113,7 @@ impl Replica {
         if !wanted {
             return;
         }
+        self.stats.snapshot_bytes_received += bytes.len() as u64;
         let Copy::Fetching(mut partial) =
             mem::replace(&mut self.transfers.copy, Copy::Writing(hash))
         else {

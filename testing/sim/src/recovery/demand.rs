@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
 use ledgerline_protocol::{Admin, RequestId, Response};
 
+use super::PATIENCE;
 use crate::clients::{self, ops};
-use crate::{Sim, ms};
+use crate::{Sim, Time, ms};
 
 const BOUND: Duration = ms(5_000);
 const POLL: Duration = ms(100);
@@ -24,6 +26,9 @@ pub struct Demand {
     resolving: BTreeMap<RequestId, TxnId>,
     canary: Option<RequestId>,
     must_serve: bool,
+    minority: Vec<NodeId>,
+    /// How much of snapshots each replica had received, and when that last rose.
+    copies: BTreeMap<(NodeId, GroupId), (u64, Option<Time>)>,
 }
 
 impl Demand {
@@ -31,11 +36,13 @@ impl Demand {
         let mut coordinators = sim.setup.topology.coordinators().to_vec();
         coordinators.retain(|node| !minority.contains(node));
         let window = sim.setup.tuning.transactions.min(sim.setup.tuning.requests) - 1;
-        Self { coordinators, window, resolving: BTreeMap::new(), canary: None, must_serve }
+        let (resolving, copies, minority) = (BTreeMap::new(), BTreeMap::new(), minority.into());
+        Self { coordinators, window, resolving, canary: None, must_serve, minority, copies }
     }
 
     pub fn meet(mut self, sim: &mut Sim) -> Result<()> {
-        let (deadline, is_throttled) = (sim.now() + BOUND, sim.unsettled.len() > self.window);
+        let (mut deadline, is_throttled) = (sim.now() + BOUND, sim.unsettled.len() > self.window);
+        let latest = sim.now() + PATIENCE;
         while sim.now() < deadline {
             let poll_at = sim.now() + POLL;
             self.ask(sim);
@@ -46,6 +53,9 @@ impl Demand {
             }
             if sim.unsettled.is_empty() && self.is_well(sim).is_ok() {
                 return Ok(());
+            }
+            if self.awaits_a_copy(sim) {
+                deadline = latest.min(deadline + POLL);
             }
         }
         self.is_well(sim).with_context(|| format!("at {deadline:?}"))?;
@@ -93,6 +103,30 @@ impl Demand {
             self.coordinators.rotate_left(1);
         }
         is_answered
+    }
+
+    /// Whether some group's majority depends on a replica that is busy copying a snapshot. That
+    /// takes as long as the disks need for the data, so the clock stops meanwhile.
+    fn awaits_a_copy(&mut self, sim: &mut Sim) -> bool {
+        let mut awaits = false;
+        for group in sim.setup.topology.clone().groups() {
+            let (mut copying, mut usable) = (0, 0);
+            for node in group.members.into_iter().filter(|node| !self.minority.contains(node)) {
+                let Some(replica) = sim.cluster.replica(node, group.id) else { continue };
+                let bytes = replica.storage.snapshot_bytes_received;
+                let copy = self.copies.entry((node, group.id)).or_insert((bytes, None));
+                if bytes != copy.0 {
+                    *copy = (bytes, Some(sim.now()));
+                }
+                if copy.1.is_some_and(|rose_at| sim.now() < rose_at + 2 * POLL) {
+                    copying += 1;
+                } else if replica.standing == Standing::Sound {
+                    usable += 1;
+                }
+            }
+            awaits |= copying > 0 && usable < 2;
+        }
+        awaits
     }
 
     fn is_well(&self, sim: &mut Sim) -> Result<()> {
