@@ -1,5 +1,6 @@
 # Example alert rules for Prometheus. They expect a job named `ledgerline` that scrapes /metrics
-# on every node. The thresholds are starting points. docs/guide.md says what to do about each.
+# on every node, with keys/metrics.token as its bearer token if the cluster is secure.
+# The thresholds are starting points. docs/guide.md says what to do about each.
 groups:
   - name: ledgerline
     rules:
