@@ -103,7 +103,8 @@ impl Api {
     /// `None` if the node is silent. Only a coordinator can ask about another node.
     async fn status_of(&self, node: NodeId) -> Option<NodeStatus> {
         match self.node.call(Request::Admin(node, Admin::Status), STATUS_TIMEOUT).await {
-            Response::Status(status) => Some(*status),
+            Response::Status(status) if self.topology.is_coordinator(node) => Some(*status),
+            Response::Status(status) => Some(*status).filter(NodeStatus::is_fit_for_a_store),
             _ => None,
         }
     }

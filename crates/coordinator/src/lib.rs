@@ -21,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator, Tuning,
+    Clock, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator, Tuning,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
@@ -157,6 +157,7 @@ impl Coordinator {
                     driver.handle_reply(attempt, shard, reply, &mut cx);
                 }
             }
+            (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
             (ToCoordinator::Inquire(inquiry), _) if shard.is_none() || from == inquiry.asker => {
                 if let Some(decider) = find(&mut self.deciders, inquiry.group) {
                     decider.handle_inquiry(from, inquiry, &mut self.shared)?;

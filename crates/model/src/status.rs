@@ -16,6 +16,21 @@ pub struct NodeStatus {
     pub reads: Histogram,
 }
 
+/// Far above any real count, and so far below the largest number that no sum can overflow.
+const PLAUSIBLE: u64 = 1 << 47;
+
+impl NodeStatus {
+    /// Whether a store node could have sent this, so that it can safely be added to others.
+    pub fn is_fit_for_a_store(&self) -> bool {
+        let [ReplicaStatus { storage, work: Work::Shard(stats), .. }] = &self.replicas[..] else {
+            return false;
+        };
+        let counts = [stats.holders, stats.in_doubt, stats.waiters, stats.staged];
+        let times = [&self.reads, &storage.log_syncs, &stats.held, &stats.waited];
+        counts.iter().all(|&count| count < PLAUSIBLE) && times.iter().all(|it| it.is_plausible())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,
@@ -152,7 +167,7 @@ impl Histogram {
         let us = duration.as_micros().min(u128::from(u32::MAX)) as u64;
         let shift = (us | 8).ilog2() - 3;
         *self.bucket(shift as usize * 8 + (us >> shift) as usize) += 1;
-        self.sum_us += us;
+        self.sum_us = self.sum_us.saturating_add(us);
     }
 
     pub fn count(&self) -> u64 {
@@ -185,7 +200,7 @@ impl Histogram {
         for (index, count) in other.counts.iter().enumerate() {
             *self.bucket(index) += count;
         }
-        self.sum_us += other.sum_us;
+        self.sum_us = self.sum_us.saturating_add(other.sum_us);
     }
 
     /// What was recorded after `earlier`, a copy taken from the same histogram.
@@ -195,6 +210,11 @@ impl Histogram {
             counts: self.counts.iter().zip(before).map(|(a, b)| a.saturating_sub(*b)).collect(),
             sum_us: self.sum_us.saturating_sub(earlier.sum_us),
         }
+    }
+
+    fn is_plausible(&self) -> bool {
+        let count = self.counts.iter().fold(0, |sum: u64, count| sum.saturating_add(*count));
+        self.counts.len() <= 8 * u32::BITS as usize && count < PLAUSIBLE
     }
 
     fn bucket(&mut self, index: usize) -> &mut u64 {

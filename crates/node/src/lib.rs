@@ -230,7 +230,9 @@ impl Node {
             (Leads(group, term), Role::Coordinator(coordinator)) if sender_is_in(group) => {
                 coordinator.handle_leads(group, Leader { node: from, term });
             }
-            (Leads(group, term), Role::Store(shard)) if sender_is_in(group) => {
+            (Leads(group, term), Role::Store(shard))
+                if sender_is_in(group) && sender_shard.is_none() =>
+            {
                 shard.handle_new_term(group, term);
             }
             (Request(id, protocol::Request::Admin(_, admin), _), _) if sender_shard.is_none() => {

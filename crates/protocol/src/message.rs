@@ -149,6 +149,11 @@ pub struct Inquiry {
     pub attempts: Vec<(AttemptId, TxnKey)>,
 }
 
+impl Inquiry {
+    /// Each may cost the coordinator a read from its disk, so a longer inquiry is dropped.
+    pub const ATTEMPTS: usize = 4_096;
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Readings {
     pub answers: Vec<Answer>,

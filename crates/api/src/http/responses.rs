@@ -172,6 +172,8 @@ impl From<kv::Value> for KvValue {
 
 impl From<Json> for Document {
     fn from(json: Json) -> Self {
-        Self(RawValue::from_string(json.0).expect("a document is checked before it is stored"))
+        // A document is checked before it is stored, but a store node is not trusted to stop us.
+        let as_text = |_| serde_json::value::to_raw_value(&json.0).expect("a string is JSON");
+        Self(RawValue::from_string(json.0.clone()).unwrap_or_else(as_text))
     }
 }

@@ -12,7 +12,6 @@ pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// By now the leader may be the one replica that is cut off from the coordinators.
 const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
-const ATTEMPTS_PER_INQUIRY: usize = 4_096;
 
 impl Leader {
     pub(super) fn inquire(&mut self, cx: &mut Context) {
@@ -25,7 +24,7 @@ impl Leader {
         }
         let peers = cx.setup.topology.group(cx.replica.group()).members;
         for (group, attempts) in by_group {
-            for attempts in attempts.chunks(ATTEMPTS_PER_INQUIRY) {
+            for attempts in attempts.chunks(Inquiry::ATTEMPTS) {
                 let inquiry = Inquiry { group, asker: cx.setup.me, attempts: attempts.to_vec() };
                 for &peer in peers.iter().filter(|&&peer| needs_help && peer != cx.setup.me) {
                     cx.out.push((peer, ToShard::Inquire(inquiry.clone()).into()));

@@ -1,0 +1,96 @@
+//! A store node that has been taken over can lie about its own shard, and do nothing else.
+
+use std::{cell::RefCell, rc::Rc};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::{Group, Outcome, Term, Timestamp};
+use ledgerline_node::Message;
+use ledgerline_protocol::Message::{Coordinator, Leads, Request, Response, Shard};
+use ledgerline_protocol::{
+    self as protocol, Admin, Decision, Finish, RequestId, Stage, ToCoordinator, ToShard, codec,
+};
+use ledgerline_sim::{Dice, Setup, Sim, clients::Clients, ms, us};
+
+/// What the traitor makes of a message that it has overheard: a copy, and some harmful variants.
+/// A store's own word on a branch, a read or a survey is left out, because that is believed.
+fn forgeries(overheard: Message, own: &Group) -> Vec<Message> {
+    let Message::Protocol(message) = &overheard else { return vec![overheard] };
+    let finish = |attempt, decision| {
+        ToShard::Finish(Finish { attempt, floor: u64::MAX, decision, timed: false }).into()
+    };
+    let variants: Vec<protocol::Message> = match message {
+        Shard(ToShard::Stage(Stage { attempt, .. })) => vec![
+            finish(*attempt, Decision::Commit(Timestamp(1))),
+            finish(*attempt, Decision::Abort),
+            Leads(attempt.group, Term(u64::MAX)),
+        ],
+        Coordinator(ToCoordinator::Stamp { batch, .. }) => {
+            let (batch, term, first) = (*batch, Term(1), Some(Timestamp(1)));
+            vec![ToCoordinator::Stamped { batch, term, first }.into()]
+        }
+        Request(id, _, timeout) => {
+            let drain = protocol::Request::Admin(own.members[0], Admin::Drain);
+            vec![
+                Response(*id, protocol::Response::Decided(Outcome::Committed(Timestamp(1)))),
+                Request(RequestId(1), protocol::Request::Registry, *timeout),
+                Request(RequestId(2), drain, *timeout),
+            ]
+        }
+        Leads(group, _) if *group == own.id => return Vec::new(),
+        Coordinator(
+            ToCoordinator::Reply(..)
+            | ToCoordinator::Readings { .. }
+            | ToCoordinator::Surveyed { .. },
+        ) => return Vec::new(),
+        _ => Vec::new(),
+    };
+    variants.into_iter().map(Message::Protocol).chain([overheard]).collect()
+}
+
+fn betray(seed: u64) -> Result<()> {
+    let mut dice = Dice::new(seed);
+    let mut sim = Sim::formed(Setup::random(&mut dice), dice.fork())?;
+    let own = dice.pick(sim.setup.topology.shards());
+    let traitor = dice.pick(&own.members);
+    let wire = Rc::new(RefCell::new(Vec::new()));
+    let tap = wire.clone();
+    sim.cluster.hold = Some(Box::new(move |link, message| {
+        tap.borrow_mut().push((link, message.clone()));
+        false
+    }));
+
+    let (mut clients, end) = (Clients::new(&mut sim, dice.fork()), sim.now() + ms(1_000));
+    clients.plan(sim.now(), end, &[sim.now()]);
+    let mut forged = 0;
+    while sim.now() < end {
+        let soon = sim.now() + us(50);
+        clients.run_until(&mut sim, soon);
+        for ((from, to), message) in wire.take() {
+            let is_an_answer = matches!(
+                message,
+                Message::Protocol(
+                    Response(..)
+                        | Coordinator(
+                            ToCoordinator::Readings { .. } | ToCoordinator::Stamped { .. }
+                        )
+                )
+            );
+            ensure!(to != traitor || !is_an_answer, "the traitor was told {message:?}");
+            let victims = [from, to].into_iter().filter(|node| !own.members.contains(node));
+            for forgery in forgeries(message, &own) {
+                for victim in victims.clone() {
+                    sim.cluster.release((traitor, victim), codec::encode(&forgery));
+                    forged += 1;
+                }
+            }
+        }
+    }
+    sim.cluster.hold = None;
+    ensure!(forged > 100, "only {forged} forgeries");
+    sim.finish()
+}
+
+#[test]
+fn a_store_node_cannot_decide_finish_stamp_answer_or_read() -> Result<()> {
+    (0..40).try_for_each(|seed| betray(seed).with_context(|| format!("seed {seed}")))
+}
