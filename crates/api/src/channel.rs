@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, mem, time::Duration};
 
-use ledgerline_protocol::{Request, RequestId, Response, Unavailable};
+use ledgerline_protocol::{Request, RequestId, Response, Unavailable, codec};
 use slab::Slab;
 
 /// What may wait for the node's next turn. The node bounds what it has taken.
@@ -16,6 +16,8 @@ const QUEUED_REQUESTS: usize = 32_768;
 const QUEUED_BYTES: usize = 64 << 20;
 /// Further places for status, leaders and tokens: an overloaded node must not look dead.
 const RESERVED_REQUESTS: usize = 1_024;
+/// Once a mailbox holds this much that was read, further reads are answered as overloaded.
+const UNTAKEN_BYTES: usize = 64 << 20;
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
 const GRACE: Duration = Duration::from_millis(250);
 
@@ -147,6 +149,7 @@ pub(crate) struct Mailbox(Arc<Mutex<Mail>>);
 #[derive(Default)]
 struct Mail {
     responses: Vec<(u64, Response)>,
+    read_bytes: usize,
     reader: Option<Waker>,
 }
 
@@ -159,12 +162,20 @@ impl Mailbox {
             return Poll::Pending;
         }
         taken.extend(mail.responses.drain(..));
+        mail.read_bytes = 0;
         Poll::Ready(())
     }
 
     /// Returns the reader, if it is waiting.
-    fn deliver(&self, tag: u64, response: Response) -> Option<Waker> {
+    fn deliver(&self, tag: u64, mut response: Response) -> Option<Waker> {
         let mut mail = lock(&self.0);
+        match &response {
+            Response::Read(_) if mail.read_bytes >= UNTAKEN_BYTES => {
+                response = Response::Unavailable(Unavailable::Overloaded);
+            }
+            Response::Read(read) => mail.read_bytes += codec::encoded_len(read),
+            _ => {}
+        }
         mail.responses.push((tag, response));
         mail.reader.take()
     }
@@ -178,6 +189,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
     use std::task::Wake;
+
+    use ledgerline_model::{Answer, Json, ReadResponse, Timestamp, Versioned};
 
     use super::*;
 
@@ -219,6 +232,21 @@ mod tests {
         handle.submit(&mailbox, letters(5, work()));
         assert_eq!(node.0.load(SeqCst), 2);
         assert!(inbox.drain().all(|(id, ..)| turn.iter().all(|(earlier, _)| *earlier != id)));
+    }
+
+    #[test]
+    fn reads_that_nobody_takes_are_not_kept_without_bound() {
+        let (value, version) = (Json("1".repeat(UNTAKEN_BYTES / 2)), Timestamp(1));
+        let results = vec![Answer::Document(Some(Versioned { value, version }))];
+        let read = Response::Read(ReadResponse { snapshot: version, results, stale: false });
+        let mailbox = Mailbox::default();
+        for _ in 0..2 {
+            (0..3).for_each(|tag| drop(mailbox.deliver(tag, read.clone())));
+            let mut taken = VecDeque::new();
+            let _ = mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut taken);
+            let kept = taken.iter().map(|(_, response)| matches!(response, Response::Read(_)));
+            assert!(kept.eq([true, true, false]));
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! Conversions take their argument by value and move its strings, so each is allocated only once.
 
+pub mod codec;
 mod outcome;
 mod read;
 mod transaction;

@@ -14,6 +14,11 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("our types encode, and a vector has room");
 }
 
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, counter).expect("our types encode")
+}
+
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes)
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use ledgerline_model::{Invalid, Topology, TxnId};
 use ledgerline_proto::pb::{self, reply};
-use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
+use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
 use ledgerline_protocol::{Request, Response, Unavailable};
 use prost::Message;
 use tonic::{Status, Streaming};
@@ -93,7 +93,10 @@ impl Stream for Session {
         let this = &mut *self;
         loop {
             let more_to_read = this.read_calls(context)?;
-            let _ = this.mailbox.poll_take(context, &mut this.ready);
+            // What a slow client has yet to read stays in the mailbox, which bounds it.
+            if this.ready.is_empty() {
+                let _ = this.mailbox.poll_take(context, &mut this.ready);
+            }
             if !this.ready.is_empty() {
                 return Poll::Ready(Some(Ok(this.next_replies())));
             } else if this.calls.is_none() && this.unanswered == 0 {
@@ -106,13 +109,14 @@ impl Stream for Session {
 }
 
 pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Refusal> {
-    let key = |bytes| Ok(caller.key(TxnId::from_bytes(&decode::<pb::IdRequest>(bytes)?.id)?));
+    let key =
+        |bytes: Bytes| Ok(caller.key(TxnId::from_bytes(&decode::<pb::IdRequest>(&bytes[..])?.id)?));
     let request = match call.request {
         Some(Encoded::Commit(bytes)) => {
-            caller.commit(topology, &decode::<pb::CommitRequest>(bytes)?.try_into()?)
+            caller.commit(topology, &decode::<pb::CommitRequest>(&bytes[..])?.try_into()?)
         }
         Some(Encoded::Read(bytes)) => {
-            caller.read(topology, &decode::<pb::ReadRequest>(bytes)?.try_into()?)
+            caller.read(topology, &decode::<pb::ReadRequest>(&bytes[..])?.try_into()?)
         }
         Some(Encoded::Lookup(bytes)) => key(bytes).map(Request::Lookup),
         Some(Encoded::Resolve(bytes)) => key(bytes).map(Request::Resolve),
@@ -122,10 +126,6 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         }
     };
     Ok(Letter { tag: call.tag, request: request?, timeout: timeout(call.timeout_ms)? })
-}
-
-fn decode<M: Message + Default>(bytes: Bytes) -> Result<M, Invalid> {
-    M::decode(&bytes[..]).map_err(|error| Invalid::new("request", error.to_string()))
 }
 
 fn reply_with(response: Response) -> reply::Response {

@@ -1,0 +1,83 @@
+//! Protobuf decoding whose memory is in proportion to its input.
+//!
+//! An empty element takes two bytes on the wire and hundreds once decoded, and limits on a list's
+//! length can only be checked afterwards. So a large message has its fields counted first.
+
+use std::marker::PhantomData;
+
+use bytes::Buf;
+use ledgerline_model::Invalid;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+use prost::{DecodeError, Message};
+use tonic::Status;
+use tonic::codec::{self, DecodeBuf};
+use tonic_prost::ProstEncoder;
+
+/// More than any valid message has. In a request, only the outermost message has lists.
+const FIELDS: usize = 128 << 10;
+
+/// `bytes` must be in one piece.
+pub fn decode<M: Message + Default>(bytes: impl Buf) -> Result<M, Invalid> {
+    let malformed = |error: DecodeError| Invalid::new("request", error.to_string());
+    if bytes.remaining() > 2 * FIELDS && count_fields(bytes.chunk()).map_err(malformed)? > FIELDS {
+        return Err(Invalid::too_large("request", FIELDS, "fields"));
+    }
+    M::decode(bytes).map_err(malformed)
+}
+
+fn count_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
+    let mut count = 0;
+    while !bytes.is_empty() {
+        let (tag, wire_type) = decode_key(&mut bytes)?;
+        skip_field(wire_type, tag, &mut bytes, DecodeContext::default())?;
+        count += 1;
+    }
+    Ok(count)
+}
+
+/// What the generated services use.
+pub struct Codec<T, U>(PhantomData<(T, U)>);
+
+impl<T, U> Default for Codec<T, U> {
+    fn default() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<T: Message + 'static, U: Message + Default + 'static> codec::Codec for Codec<T, U> {
+    type Encode = T;
+    type Decode = U;
+    type Encoder = ProstEncoder<T>;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(Default::default())
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self::default()
+    }
+}
+
+impl<T, U: Message + Default> codec::Decoder for Codec<T, U> {
+    type Item = U;
+    type Error = Status;
+
+    /// A stream's earlier calls are under way, so the status must not read as "nothing changed".
+    fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<U>, Status> {
+        decode(buffer).map(Some).map_err(|invalid| Status::internal(invalid.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb;
+
+    #[test]
+    fn a_list_of_empty_elements_is_refused_before_it_is_built() {
+        let ops = |count| bytes::Bytes::from([2 << 3 | 2, 0].repeat(count));
+        assert_eq!(decode::<pb::CommitRequest>(ops(FIELDS)).unwrap().ops.len(), FIELDS);
+        assert!(decode::<pb::CommitRequest>(ops(FIELDS + 1)).unwrap_err().too_large);
+    }
+}
