@@ -26,10 +26,11 @@ use responses::{Outcome, ReadResults};
 
 pub fn routes(api: &Api) -> Router<Api> {
     let mut for_apps = Router::new();
-    let mut for_monitors = Router::new().route("/v1/node", get(operate::node));
+    let mut for_monitors = Router::new()
+        .route("/v1/node", get(operate::node))
+        .route("/v1/node/locks", get(operate::node_locks));
     let mut for_admins = Router::new()
         .route("/v1/node/drain", post(operate::drain))
-        .route("/v1/node/locks", get(operate::node_locks))
         .route("/v1/node/groups/{group}/bootstrap", post(operate::bootstrap))
         .route("/v1/node/groups/{group}/vouch", post(operate::vouch))
         .route("/v1/node/groups/{group}/digest", get(operate::digest));

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use ledgerline_client::{Client, Documents, Kv, Ledger, Verdict};
+use ledgerline_client::{Client, Credentials, Documents, Kv, Ledger, Verdict};
 use ledgerline_local::LocalCluster;
 use ledgerline_model::status::{ReplicaStatus, ShardStats, Standing, Work};
 use ledgerline_model::{Answer, Group, NodeId, Op, Read, Reason, Timestamp, kv};
@@ -39,9 +39,21 @@ impl Cluster {
     }
 
     pub async fn start(shape: &str) -> Self {
+        Self::launch(shape, Ok).await
+    }
+
+    /// With TLS and tokens. Its client has the root token.
+    pub async fn secure() -> Self {
+        Self::launch("small", LocalCluster::secure).await
+    }
+
+    async fn launch(shape: &str, adjust: fn(LocalCluster) -> anyhow::Result<LocalCluster>) -> Self {
         let turn = CLUSTERS.acquire().await.unwrap();
-        let nodes = LocalCluster::start(BINARY.as_ref(), None, &shape.parse().unwrap()).unwrap();
-        let client = Client::new(nodes.topology().clone()).with_timeout(PATIENCE);
+        let nodes = LocalCluster::prepare(BINARY.as_ref(), None, &shape.parse().unwrap());
+        let nodes = nodes.and_then(adjust).and_then(LocalCluster::launch).unwrap();
+        let credentials =
+            Credentials { token: nodes.keys().read_root_token().ok(), authority: None };
+        let client = Client::new_as(nodes.topology().clone(), credentials).with_timeout(PATIENCE);
         Self { nodes, client, _turn: turn }
     }
 

@@ -1,5 +1,6 @@
 //! The promises, on clusters of real processes, through the public client and commands.
 
+mod access;
 mod anomalies;
 mod audit;
 mod bench;
@@ -8,7 +9,9 @@ mod commands;
 mod faults;
 mod grpc;
 mod harness;
+mod hostile;
 mod http;
 mod large;
 mod on_sale;
 mod sales;
+mod wire;

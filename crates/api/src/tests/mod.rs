@@ -1,5 +1,7 @@
 //! The fronts without a node behind them: what they reject, and that nothing makes them panic.
 
+mod trust;
+
 use std::sync::{Arc, LazyLock};
 
 use axum::body::{Body, to_bytes};

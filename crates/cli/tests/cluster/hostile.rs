@@ -1,0 +1,138 @@
+//! Hostile input costs bounded memory, stops no node and changes no data.
+
+use std::{fs, io::Write, thread};
+
+use ledgerline_client::{Client, Credentials};
+use ledgerline_model::NodeId;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::harness::*;
+use crate::wire::{Wire, connect, response};
+
+const PUT: &str = r#"{"ops": [{"op": "kv.put", "store": "seats", "partition": "A", "key": "1", "value": "eve"}]}"#;
+
+/// A secure cluster, one of its coordinators, and the root token's header.
+async fn target() -> (Cluster, NodeId, String) {
+    let cluster = Cluster::secure().await;
+    let node = cluster.group("catalog").members[0];
+    let bearer = Wire::bearer(&cluster.keys().read_root_token().unwrap());
+    (cluster, node, bearer)
+}
+
+/// A newcomer can still commit through the node, and the seat that was attacked is free.
+async fn assert_unharmed(cluster: &Cluster, node: NodeId) {
+    assert_eq!(cluster.running().len(), cluster.topology().nodes().len());
+    let credentials = Credentials { token: cluster.keys().read_root_token().ok(), authority: None };
+    let client = Client::new_as(cluster.topology().clone(), credentials).with_timeout(PATIENCE);
+    let check = vec![seats().check("A", "1").if_absent().into(), seats().add("A", "n", 1).into()];
+    committed(client.via(node).commit(check).await.unwrap());
+}
+
+/// The most that the node has ever had resident, where the system says.
+fn peak_mib(cluster: &Cluster, node: NodeId) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(node).unwrap()));
+    let line = status.iter().flat_map(|it| it.lines()).find_map(|it| it.strip_prefix("VmHWM:"));
+    line.map_or(0, |kib| kib.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn oversized_endless_and_deep_requests_are_refused() {
+    let (cluster, node, bearer) = target().await;
+    let (wire, commit) = (Wire::to(&cluster, node), "POST /v1/transactions");
+    assert_eq!(wire.call(commit, &bearer, &(PUT.to_owned() + &" ".repeat(5 << 20))).0, 413);
+    assert_eq!(wire.call(commit, &bearer, &PUT.replace("\"eve\"", &"[".repeat(1 << 20))).0, 400);
+    let padding = format!("X: {}\r\n{bearer}", "x".repeat(1 << 20));
+    assert!(matches!(wire.call(commit, &padding, PUT).0, 431 | 0));
+
+    let chunk = format!("10000\r\n{}\r\n", " ".repeat(1 << 16));
+    for (call, headers) in [(commit, &*bearer), (commit, ""), ("GET /healthz", "")] {
+        let head = format!("{call} HTTP/1.1\r\n{headers}Transfer-Encoding: chunked\r\n\r\n");
+        let mut stream = wire.begin(&head);
+        let taken = (0..4_096).take_while(|_| stream.write_all(chunk.as_bytes()).is_ok()).count();
+        assert!(taken < 4_096, "{call} took 256 MiB");
+    }
+    assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unfinished_uploads_share_one_budget_and_slow_callers_are_hung_up_on() {
+    let (cluster, node, bearer) = target().await;
+    let (wire, before) = (Wire::to(&cluster, node), peak_mib(&cluster, node));
+    let head = format!("POST /v1/transactions HTTP/1.0\r\n{bearer}Content-Length: 4194304\r\n\r\n");
+    let (silent, mid_head) = (connect(&wire.address), wire.begin("POST /v1/tran"));
+    let mid_body = wire.begin(&(head.clone() + PUT));
+    let stranger = wire.begin("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n");
+
+    let most = head + PUT + &" ".repeat(4_000_000);
+    let uploads: Vec<_> = (0..250).map(|_| wire.begin(&most)).collect();
+    assert_unharmed(&cluster, node).await;
+    assert!(uploads.into_iter().all(|upload| matches!(response(upload).0, 408 | 429 | 0)));
+    let grown = peak_mib(&cluster, node) - before;
+    assert!(grown < 500, "1,000 MB of uploads took {grown} MiB");
+    assert_eq!([response(silent).0, response(mid_head).0, response(stranger).0], [0, 0, 200]);
+    assert_eq!(response(mid_body).0, 408);
+    assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn floods_and_garbage_on_either_port_keep_nobody_out() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let (cluster, node, _) = target().await;
+    let (entry, before) = (cluster.topology().node(node), peak_mib(&cluster, node));
+    let descriptors = format!("/proc/{}/fd", cluster.pid(node).unwrap());
+    let flood = |address| {
+        let mut random = fastrand::Rng::with_seed(1);
+        let attack = |number: usize| {
+            let (mut socket, mut garbage) = (connect(address), vec![0; 8_192]);
+            random.fill(&mut garbage);
+            // Nothing, noise, or the start of a handshake that promises more.
+            let start = [0x16, 3, 1, 0x40, 0];
+            let _ = socket
+                .write_all(&[&[][..], &garbage, &[&start[..], &garbage].concat()][number % 3]);
+            socket
+        };
+        Vec::from_iter((0..1_800).map(attack))
+    };
+    let sockets = thread::scope(|scope| {
+        [&entry.api, &entry.peer]
+            .map(|port| scope.spawn(|| flood(port)))
+            .map(|it| it.join().unwrap())
+    });
+
+    // Its peers must connect afresh, from behind the flood, before it can commit anything.
+    for peer in cluster.group("seats-0").members {
+        cluster.kill(peer);
+    }
+    cluster.start_all().unwrap();
+    assert_unharmed(&cluster, node).await;
+    assert!(fs::read_dir(descriptors).map_or(0, Iterator::count) < 2 * 512 + 150);
+    assert!(peak_mib(&cluster, node) - before < 200);
+    sockets.into_iter().flatten().for_each(|socket| drop(response(socket)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_web_page_from_elsewhere_cannot_use_a_local_cluster() {
+    let cluster = Cluster::small().await;
+    let node = cluster.group("catalog").members[0];
+    let wire = Wire::to(&cluster, node);
+    let (host, port) = (format!("Host: {}\r\n", wire.address), wire.address.rsplit(':').next());
+    let rebound = format!("evil.example:{}", port.unwrap());
+    for headers in [
+        format!("{host}Origin: https://evil.example\r\n"),
+        format!("{host}Origin: null\r\n"),
+        format!("{host}Origin: http://127.0.0.1:1\r\nSec-Fetch-Site: same-site\r\n"),
+        format!("{host}Sec-Fetch-Site: cross-site\r\nSec-Fetch-Dest: iframe\r\n"),
+        format!("Host: {rebound}\r\nOrigin: http://{rebound}\r\n"),
+        format!("Host: {rebound}\r\n"),
+    ] {
+        assert_eq!(wire.call("POST /v1/transactions", &headers, PUT).0, 403, "{headers}");
+        assert_eq!(wire.call("GET /v1/status", &headers, "").0, 403, "{headers}");
+    }
+    let link = format!("{host}Sec-Fetch-Site: cross-site\r\nSec-Fetch-Dest: document\r\n");
+    assert_eq!(wire.call("GET /", &link, "").0, 200);
+    assert_eq!(wire.call("POST /v1/transactions", &link, PUT).0, 403);
+    assert_unharmed(&cluster, node).await;
+    let own = format!("{host}Origin: http://{}\r\n", wire.address);
+    assert_eq!(wire.call("GET /v1/status", &own, "").0, 200);
+}

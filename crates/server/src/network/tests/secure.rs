@@ -1,0 +1,85 @@
+//! The same networks in TLS, and those who try to join them.
+
+use ledgerline_security::{Keys, issue};
+
+use super::*;
+
+/// What each node of the cluster holds, and the new authority that it is from.
+fn certify(file: &ClusterFile) -> ([NodeTls; 3], String) {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = Keys(dir.path().join("keys"));
+    let security = issue(&Topology::new(file.clone()).unwrap(), &keys, None).unwrap();
+    let load = |name| NodeTls::load(&security.authority, &file.id, name, &keys).unwrap();
+    (["a", "b", "c"].map(load), security.authority)
+}
+
+fn end(file: &ClusterFile, me: NodeId, listener: TcpListener, tls: &NodeTls) -> End {
+    let mut end = End::new(file, me, listener);
+    end.network.tls = Some(tls.clone());
+    end
+}
+
+#[test]
+fn messages_of_every_size_cross_and_a_leaver_is_heard_out() {
+    let (file, [a, b, _]) = cluster();
+    let ([of_a, of_b, _], _) = certify(&file);
+    let (mut a, mut b) = (end(&file, A, a, &of_a), end(&file, B, b, &of_b));
+    let texts = [0, 1, 16 << 10, SCRATCH_BYTES, 3, 20 << 20, 5].map(|length| "x".repeat(length));
+    for text in &texts {
+        a.network.send(B, text);
+        b.network.send(A, text);
+    }
+    run_until([&mut a, &mut b], |[a, b]| a.heard_from(B).len() + b.heard_from(A).len() == 14);
+    assert!(a.heard_from(B) == texts && b.heard_from(A) == texts);
+
+    b.network.send(A, &"last".into());
+    b.turn();
+    drop(b);
+    run_until([&mut a], |[a]| a.arrivals.contains(&Arrival::Gone(B)));
+    assert_eq!(a.heard_from(B).last(), Some(&"last"));
+}
+
+#[test]
+fn only_a_nodes_own_certificate_speaks_or_listens_for_it() {
+    let (file, _) = cluster();
+    let (([of_a, _, of_c], authority), ([_, foreign, _], _)) = (certify(&file), certify(&file));
+    let nothing = tls::caller(&authority).unwrap().client_auth_cert_resolver;
+    // These trust the real authority, so that it is not they who break off.
+    let showing = |shown: Option<&NodeTls>| {
+        let (mut dial, mut accept) = ((*of_c.dial).clone(), (*of_c.accept).clone());
+        dial.client_auth_cert_resolver =
+            shown.map_or(nothing.clone(), |it| it.dial.client_auth_cert_resolver.clone());
+        accept.cert_resolver = shown.unwrap_or(&foreign).accept.cert_resolver.clone();
+        Some(NodeTls { dial: dial.into(), accept: accept.into(), ..of_c.clone() })
+    };
+    for impostor in [showing(Some(&of_c)), showing(Some(&foreign)), showing(None), None] {
+        for dialler in [A, B] {
+            let (mut file, [a, b, _]) = cluster();
+            file.nodes[usize::from(dialler.0)].peer = "127.0.0.1:1".into();
+            let (mut a, mut b) = (end(&file, A, a, &of_a), End::new(&file, B, b));
+            b.network.tls.clone_from(&impostor);
+            a.network.send(B, &"secret".into());
+            b.network.send(A, &"vote".into());
+            run_until([&mut a, &mut b], |[a, _]| a.has_refused());
+            b.turn();
+            assert!(a.heard_from(B).is_empty() && a.heard_from(C).is_empty());
+            assert!(b.heard_from(A).is_empty());
+        }
+    }
+}
+
+#[test]
+fn idle_strangers_are_bounded_and_keep_no_peer_out() {
+    os::raise_open_file_limit();
+    let (mut file, [a, b, _]) = cluster();
+    file.nodes[1].peer = "127.0.0.1:1".into();
+    let ([of_a, of_b, _], _) = certify(&file);
+    let (mut a, mut b) = (end(&file, A, a, &of_a), end(&file, B, b, &of_b));
+    let stranger = |_| TcpStream::connect(&file.nodes[0].peer).unwrap();
+    let _strangers: Vec<_> = (0..accept::STRANGERS + 100).map(stranger).collect();
+    b.network.send(A, &"vote".into());
+    run_until([&mut a, &mut b], |[a, _]| {
+        assert!(a.network.connections.len() <= accept::STRANGERS + 3);
+        a.heard_from(B) == ["vote"]
+    });
+}
