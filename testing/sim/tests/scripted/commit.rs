@@ -1,10 +1,10 @@
 //! Two-phase commit, with its messages late or lost.
 
 use anyhow::{Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::{Condition, NodeId, kv};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::history::Ask;
 use ledgerline_sim::ms;
 
 use crate::{C0, C1, C2, PAYMENTS, SEATS, Script};

@@ -1,9 +1,9 @@
 //! A leader sleeps through the election of another, wakes up, and is asked a question.
 
 use anyhow::Result;
+use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, Op, Read, ReadRequest, Topology, Transaction, kv};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::history::Ask;
 use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C2, SEATS, Script};

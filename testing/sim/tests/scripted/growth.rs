@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, ReadRequest, kv};
 use ledgerline_protocol::Tuning;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::history::Ask;
 use ledgerline_sim::{Dice, Setup, ms};
 
 use crate::{C0, C1, C2, SEATS, Script, forgetful};
