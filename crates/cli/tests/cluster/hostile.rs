@@ -88,8 +88,8 @@ async fn floods_and_garbage_on_either_port_keep_nobody_out() {
             random.fill(&mut garbage);
             // Nothing, noise, or the start of a handshake that promises more.
             let start = [0x16, 3, 1, 0x40, 0];
-            let _ = socket
-                .write_all(&[&[][..], &garbage, &[&start[..], &garbage].concat()][number % 3]);
+            let _ =
+                socket.write_all([&[][..], &garbage, &[&start[..], &garbage].concat()][number % 3]);
             socket
         };
         Vec::from_iter((0..1_800).map(attack))
