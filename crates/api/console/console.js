@@ -90,7 +90,7 @@ function describeOutcome({ outcome, timestamp, reason, op }) {
   if (outcome === "aborted") {
     return [span("bad", "aborted"), `: ${words(reason)}`, op == null ? "" : `, in ops[${op}]`];
   }
-  return [span("warn", "unknown"), ": it is in flight, or was never seen. It may still commit."];
+  return [span("warn", "unknown"), ": it is in flight, or was never seen from this application. It may still commit."];
 }
 
 // Drawing

@@ -8,9 +8,9 @@ use std::{collections::HashMap, time::Duration};
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use ledgerline_model::access::{Grant, Permission};
-use ledgerline_model::{NodeId, Rejection, Topology};
+use ledgerline_model::{AppId, NodeId, Rejection, Topology};
 use ledgerline_protocol::{Registry, Request, Response};
-use ledgerline_security::{Token, app_id};
+use ledgerline_security::{APP_HEADER, Token, app_id};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -42,16 +42,22 @@ struct Copy {
     callers: HashMap<String, Caller>,
 }
 
-/// The hash of the token that came with a request, if one did.
-#[derive(Clone, Default)]
-pub struct Bearer(Option<String>);
+/// Who a request says that it is from.
+#[derive(Clone)]
+pub struct Bearer {
+    /// Of its token, if it has one.
+    hash: Option<String>,
+    on_behalf_of: Option<AppId>,
+}
 
 impl Bearer {
     pub fn of(headers: &HeaderMap) -> Self {
         let value = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let bearer = value.and_then(|value| value.split_once(' '));
         let bearer = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        Self(bearer.and_then(|(_, token)| Some(token.parse::<Token>().ok()?.hash())))
+        let hash = bearer.and_then(|(_, token)| Some(token.parse::<Token>().ok()?.hash()));
+        let app = headers.get(APP_HEADER).map(|name| String::from_utf8_lossy(name.as_bytes()));
+        Self { hash, on_behalf_of: app.map(|name| app_id(&name)) }
     }
 }
 
@@ -74,9 +80,18 @@ impl Keyring {
         Self { fixed: Some(fixed), copy: is_coordinator.then(watch::Sender::default) }
     }
 
-    pub fn identify(&self, Bearer(hash): &Bearer) -> Result<Caller, Refusal> {
+    pub fn identify(&self, bearer: &Bearer) -> Result<Caller, Refusal> {
+        let caller = self.holder_of(bearer.hash.as_ref())?;
+        match bearer.on_behalf_of.filter(|&app| app != caller.app && self.fixed.is_some()) {
+            // It could as well create a token for that application.
+            Some(app) => caller.may_administer().map(|()| Caller { app, ..caller }),
+            None => Ok(caller),
+        }
+    }
+
+    fn holder_of(&self, hash: Option<&String>) -> Result<Caller, Refusal> {
         let Some(fixed) = &self.fixed else { return Ok(Caller::default()) };
-        let hash = hash.as_ref().ok_or(Rejection::Unauthenticated)?;
+        let hash = hash.ok_or(Rejection::Unauthenticated)?;
         if let Some(caller) = fixed.get(hash) {
             return Ok(caller.clone());
         }

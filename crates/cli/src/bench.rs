@@ -105,7 +105,7 @@ fn enrol(local: &LocalCluster) -> Result<Credentials> {
     let grant = Grant { app: "bench".into(), permissions };
     crate::block_on(async {
         let (token, _) = Client::new_as(topology.clone(), root).create_token(&grant).await?;
-        Ok(Credentials { token: Some(token), authority: None })
+        Ok(Credentials { token: Some(token), ..Default::default() })
     })
 }
 

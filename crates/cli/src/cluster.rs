@@ -6,7 +6,7 @@ use std::{fs, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
-use ledgerline_security::Keys;
+use ledgerline_security::{Keys, ROOT_APP};
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
@@ -26,6 +26,9 @@ pub struct IdentityArg {
     /// The authority to trust [default: the cluster file's]
     #[arg(long, env = "LEDGERLINE_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// Use this application's transaction ids instead of the token's own. Needs `admin`
+    #[arg(long, value_name = "NAME")]
+    as_app: Option<String>,
 }
 
 impl ClusterArg {
@@ -38,6 +41,20 @@ impl ClusterArg {
         let topology = self.load()?;
         let credentials = self.identity.credentials(&self.cluster, &topology)?;
         Ok(Client::new_as(topology, credentials))
+    }
+
+    /// For asking about an id. An operator who meant an application's, and was told of the root
+    /// token's own, would take a committed sale for a cancelled one.
+    pub fn client_of_an_app(&self) -> Result<Client> {
+        let topology = self.load()?;
+        let Credentials { token, app, .. } = self.identity.credentials(&self.cluster, &topology)?;
+        let root = topology.file().security.as_ref().map(|security| &security.root_token);
+        ensure!(
+            app.is_some() || token.is_none_or(|token| Some(&token.hash()) != root),
+            "each application has its own ids. Say whose this is: --as-app NAME, or --as-app \
+             {ROOT_APP} if it was sent with the root token"
+        );
+        self.client()
     }
 }
 
@@ -54,7 +71,8 @@ impl IdentityArg {
                 .context("this cluster needs a token: set LEDGERLINE_TOKEN")?,
         };
         let read = |path| fs::read_to_string(path).with_context(|| format!("reading {path:?}"));
-        Ok(Credentials { token: Some(token), authority: self.ca.as_ref().map(read).transpose()? })
+        let authority = self.ca.as_ref().map(read).transpose()?;
+        Ok(Credentials { token: Some(token), authority, app: self.as_app.clone() })
     }
 }
 

@@ -63,12 +63,13 @@ pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
 }
 
 pub fn lookup(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
-    let found = crate::block_on(async { Ok(common.cluster.client()?.lookup(id).await) })?;
+    let found = crate::block_on(async { Ok(common.cluster.client_of_an_app()?.lookup(id).await) })?;
     common.tell_found(id, found)
 }
 
 pub fn resolve(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
-    let found = crate::block_on(async { Ok(common.cluster.client()?.resolve(id).await) })?;
+    let found =
+        crate::block_on(async { Ok(common.cluster.client_of_an_app()?.resolve(id).await) })?;
     common.tell_found(id, found.map(Some))
 }
 

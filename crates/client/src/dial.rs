@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use http::{HeaderMap, HeaderValue, header::AUTHORIZATION};
+use http::{HeaderMap, HeaderName, HeaderValue, header::AUTHORIZATION};
 use ledgerline_model::{Invalid, NodeId, Rejection, Topology};
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
-use ledgerline_security::{Token, tls};
+use ledgerline_security::{APP_HEADER, Token, tls};
 use tokio::time::{sleep, timeout};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, metadata::MetadataMap};
@@ -22,6 +22,8 @@ pub struct Credentials {
     pub token: Option<Token>,
     /// The certificate, in PEM, of the authority to trust. A cluster file has its own.
     pub authority: Option<String>,
+    /// Whose transaction ids to use, if not the token's own. It takes the permission `admin`.
+    pub app: Option<String>,
 }
 
 /// One node, and how to call it. Every connection is made here.
@@ -29,13 +31,14 @@ pub struct Credentials {
 pub struct Dialler {
     address: String,
     tls: Option<(ClientTlsConfig, Option<Token>)>,
+    app: Option<String>,
 }
 
 impl Dialler {
     /// `address` is `host:port` or a URL. The certificate must be for that host.
-    pub fn seed(address: &str, Credentials { token, authority }: &Credentials) -> Self {
+    pub fn seed(address: &str, Credentials { token, authority, app }: &Credentials) -> Self {
         let tls = authority.as_ref().map(|authority| (trusting(authority), token.clone()));
-        Self { address: address.into(), tls }
+        Self { address: address.into(), tls, app: app.clone() }
     }
 
     /// The certificate must be that very node's.
@@ -50,12 +53,15 @@ impl Dialler {
             let identity = tls::identity(&file.id, &entry.name);
             (config.domain_name(identity), credentials.token.as_ref().map(shown))
         });
-        Self { address: entry.api.clone(), tls }
+        Self { address: entry.api.clone(), tls, app: credentials.app.clone() }
     }
 
     pub async fn connect(&self) -> Result<Channel, Error> {
-        let Self { address, tls } = self;
+        let Self { address, tls, app } = self;
         let invalid = |field, problem: String| Rejection::from(Invalid::new(field, problem));
+        if app.as_ref().is_some_and(|app| !app.bytes().all(|byte| byte.is_ascii_graphic())) {
+            return Err(invalid("app", "is not an application's name".into()).into());
+        }
         let url = match (tls, address.split_once("://")) {
             (None, None) => format!("http://{address}"),
             (Some(_), None) => format!("https://{address}"),
@@ -83,7 +89,9 @@ impl Dialler {
             value.set_sensitive(true);
             (AUTHORIZATION, value)
         };
-        token.map(header).into_iter().collect()
+        let app = self.app.as_ref().and_then(|app| app.try_into().ok());
+        let app = app.map(|app| (HeaderName::from_static(APP_HEADER), app));
+        token.map(header).into_iter().chain(app).collect()
     }
 
     pub fn request<T>(&self, message: T) -> tonic::Request<T> {
@@ -96,6 +104,10 @@ impl Dialler {
 pub fn refusal(status: Status) -> Error {
     match status.code() {
         Code::Unauthenticated => Rejection::Unauthenticated.into(),
+        Code::PermissionDenied => {
+            let (field, problem) = status.message().split_once(": ").unwrap_or(("token", ""));
+            Rejection::Forbidden(Invalid::new(field, problem)).into()
+        }
         _ => Error::unavailable(status),
     }
 }

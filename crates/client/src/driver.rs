@@ -10,7 +10,7 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{NodeId, Rejection, Topology, limits};
+use ledgerline_model::{NodeId, Topology, limits};
 use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{self as proto, Encoded};
 use slab::Slab;
@@ -203,9 +203,10 @@ impl Driver {
         for (place, flight) in &mut self.flights {
             let due = match flight.state {
                 State::Waiting { until } => until <= self.now,
-                State::Sent { link, stream, .. } if self.links[link].was_refused(stream) => {
-                    overdue
-                        .push((place, Some(Response::Rejected(Rejection::Unauthenticated.into()))));
+                State::Sent { link, stream, .. }
+                    if let Some(why) = self.links[link].refusal_of(stream) =>
+                {
+                    overdue.push((place, Some(Response::Rejected(why.clone().into()))));
                     continue;
                 }
                 State::Sent { link, stream, at } => {

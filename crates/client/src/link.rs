@@ -36,8 +36,8 @@ pub struct Link {
     /// Counts the streams opened, so that a call knows whether its own is still there.
     opened: u32,
     trusted: bool,
-    /// The last stream that was turned away for its token, and so had none of its calls read.
-    refused: Option<u32>,
+    /// The last stream that was rejected as it opened, and so had none of its calls read.
+    refused: Option<(u32, Rejection)>,
     sweeps_since_probe: u32,
     /// `None` unless a probe is waiting for a sign of life.
     silent_sweeps: Option<u32>,
@@ -67,8 +67,8 @@ impl Link {
         self.stream.as_ref().map(|_| self.opened)
     }
 
-    pub fn was_refused(&self, stream: u32) -> bool {
-        self.refused == Some(stream)
+    pub fn refusal_of(&self, stream: u32) -> Option<&Rejection> {
+        self.refused.as_ref().filter(|(refused, _)| *refused == stream).map(|(_, why)| why)
     }
 
     /// It has not broken or fallen silent since it last spoke.
@@ -102,8 +102,8 @@ impl Link {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let next = ready!(stream.replies.poll_next_unpin(context));
         let Some(Ok(pb::Replies { replies })) = next else {
-            if next == Some(Err(Rejection::Unauthenticated.into())) {
-                self.refused = Some(self.opened);
+            if let Some(Err(Error::Rejected(why))) = next {
+                self.refused = Some((self.opened, why));
             }
             self.close();
             return Poll::Ready(None);

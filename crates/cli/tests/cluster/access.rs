@@ -29,7 +29,7 @@ fn theft() -> Vec<Op> {
 }
 
 fn client_with(cluster: &Cluster, token: Option<Token>) -> Client {
-    let credentials = Credentials { token, authority: None };
+    let credentials = Credentials { token, ..Default::default() };
     Client::new_as(cluster.topology().clone(), credentials).with_timeout(PATIENCE)
 }
 
@@ -146,6 +146,13 @@ async fn an_applications_ids_are_its_own_whichever_of_its_tokens_it_uses() {
     assert_eq!(rotated.lookup(sale.id).await, Ok(Some(outcome)));
     assert_eq!(rival.lookup(sale.id).await, Ok(Some(cancelled)));
     assert_eq!(cluster.client.lookup(sale.id).await, Ok(None));
+
+    let (id, spy) = (sale.id.to_string(), enrol(&cluster, "rival", "monitor").0.reveal());
+    let resolve = |more: &[&str]| cluster.run(&[&["resolve", &id], more].concat());
+    assert!(resolve(&[]).unwrap_err().to_string().contains("--as-app NAME"));
+    assert!(resolve(&["--as-app", "shop"]).unwrap().contains("committed"));
+    let refusal = resolve(&["--as-app", "shop", "--token", &spy]).unwrap_err();
+    assert!(refusal.to_string().contains("needs the permission `admin`"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -197,7 +204,7 @@ async fn what_a_store_node_is_shown_is_of_no_use_elsewhere() {
     let mut file = cluster.topology().file().clone();
     file.nodes[usize::from(coordinator.0)].api = cluster.topology().node(store).api.clone();
     let misled = ledgerline_model::Topology::new(file).unwrap();
-    let credentials = Credentials { token: Some(root), authority: None };
+    let credentials = Credentials { token: Some(root), ..Default::default() };
     let error = Client::new_as(misled.into(), credentials.clone()).node(coordinator).status().await;
     assert!(error.unwrap_err().to_string().contains("certificate"));
     let foreign = issue(cluster.topology(), &Keys(cluster.dir().join("foreign")), None).unwrap();

@@ -52,7 +52,7 @@ impl Cluster {
         let nodes = LocalCluster::prepare(BINARY.as_ref(), None, &shape.parse().unwrap());
         let nodes = nodes.and_then(adjust).and_then(LocalCluster::launch).unwrap();
         let credentials =
-            Credentials { token: nodes.keys().read_root_token().ok(), authority: None };
+            Credentials { token: nodes.keys().read_root_token().ok(), ..Default::default() };
         let client = Client::new_as(nodes.topology().clone(), credentials).with_timeout(PATIENCE);
         Self { nodes, client, _turn: turn }
     }

@@ -22,7 +22,8 @@ async fn target() -> (Cluster, NodeId, String) {
 /// A newcomer can still commit through the node, and the seat that was attacked is free.
 async fn assert_unharmed(cluster: &Cluster, node: NodeId) {
     assert_eq!(cluster.running().len(), cluster.topology().nodes().len());
-    let credentials = Credentials { token: cluster.keys().read_root_token().ok(), authority: None };
+    let credentials =
+        Credentials { token: cluster.keys().read_root_token().ok(), ..Default::default() };
     let client = Client::new_as(cluster.topology().clone(), credentials).with_timeout(PATIENCE);
     let check = vec![seats().check("A", "1").if_absent().into(), seats().add("A", "n", 1).into()];
     committed(client.via(node).commit(check).await.unwrap());
