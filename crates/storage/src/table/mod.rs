@@ -138,6 +138,8 @@ impl Table {
 
     /// A hash of every key with its newest value, as `essence` reduces it. Reads everything.
     pub fn digest(&self, essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>>) -> Result<u64, Fault> {
+        // The cursor passes over blocks that hold only older values, and so over their damage.
+        self.runs.iter().try_for_each(|run| run.verify())?;
         let mut cursor = everything(self.memtables(), &self.runs)?;
         let mut digest = Xxh3::new();
         while let Some((key, value)) = cursor.row() {

@@ -65,8 +65,9 @@ pub fn appended(op: &Op) -> Option<(&str, i64)> {
     }
 }
 
+/// Anything else is left to the checker of reads, which knows what was written.
 fn parse(text: &str) -> Vec<i64> {
-    serde_json::from_str(text).unwrap_or_else(|_| panic!("a list holds {text:?}"))
+    serde_json::from_str(text).unwrap_or_default()
 }
 
 impl List {

@@ -3,11 +3,12 @@
 use anyhow::{Result, ensure};
 use ledgerline_model::status::Standing;
 use ledgerline_model::{NodeId, Transaction};
+use ledgerline_protocol::Admin;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Doubt;
 use ledgerline_sim::cluster::drive::Operation;
 use ledgerline_sim::cluster::network::both_ways;
-use ledgerline_sim::ms;
+use ledgerline_sim::{Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
 use crate::{C0, C1, C2, SEATS, Script, forgetful};
@@ -129,5 +130,33 @@ fn a_follower_does_not_chase_snapshots_for_ever() -> Result<()> {
         ensure!(follower == leader, "it is at {follower:?} of {leader:?}");
         Ok(())
     })?;
+    script.finish()
+}
+
+/// Otherwise an operator who has compared digests would believe in three good copies.
+#[test]
+fn a_digest_finds_damage_among_old_versions() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.checkpoint_table_bytes = 256 << 10;
+    let (mut script, rotten) = (Script::with(setup), SEATS[1]);
+    let seats = script.group_of(rotten);
+    for version in 0..80 {
+        let value = format!("version {version:02}{}", " ".repeat(4 << 10));
+        script.commit(C0, vec![ops::put("block", "1", &value)])?;
+    }
+    script.run_for(ms(100));
+    let host = script.cluster.host(rotten);
+    host.doubt(seats, Doubt::Harmed);
+    let mut flips = 0;
+    for (name, file) in &host.drive.state().directory(seats).files {
+        let mut content = file.content();
+        let found = content.bytes.array_windows().position(|text| text == b"version 03");
+        if let Some(offset) = found.filter(|_| name.starts_with("run-")) {
+            content.flip_bit(offset, 0);
+            flips += 1;
+        }
+    }
+    ensure!(flips == 1, "the version is in {flips} runs");
+    ensure!(script.cluster.admin(rotten, Admin::Digest(seats)).is_none(), "it has a digest");
     script.finish()
 }
