@@ -172,7 +172,10 @@ impl Run {
             let fault =
                 self.nemesis.strike(&mut self.machines, &leaders, workload.ballast_shard())?;
             self.tally.add_fault(fault);
-            thread::sleep(Duration::from_millis(self.rng.u64(..1_500)));
+            // With no pause, the five seconds must cover noticing the fault too. A long one
+            // outlasts every timeout of the clients and the connections.
+            let longest_ms = [0, 0, 1_500, 1_500, 1_500, 1_500, 1_500, 8_000][self.rng.usize(..8)];
+            thread::sleep(Duration::from_millis(self.rng.u64(..=longest_ms)));
         }
         if self.nemesis.heal_majorities(&mut self.machines)? {
             self.demand(workload, "a majority is healed")?;

@@ -107,11 +107,13 @@ impl Demand<'_> {
                 let replica = status(self.operator, self.machines, node).await?.replicas.remove(0);
                 anyhow::Ok(replica.serving.then_some(replica.term))
             };
-            let (led, since_settled) = (leads().await?, settled.elapsed());
+            // Only a leader has locks, though it may be a deposed one.
+            let Some(term) = leads().await? else { return Ok(false) };
+            let since_settled = settled.elapsed();
             let locks = self.operator.node(node).locks(LOCKS).await?;
             let name = self.machines.name(node);
             check_locks(&locks, before_unix_ms, since_settled).with_context(|| name.to_owned())?;
-            anyhow::Ok(led.is_some() && led == leads().await?)
+            anyhow::Ok(leads().await? == Some(term))
         };
         let free_shard = async |shard: &Group| {
             let ask = async || {
