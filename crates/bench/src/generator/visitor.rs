@@ -71,6 +71,11 @@ impl<T: Target> Lane<T> {
         for retries_left in (0..=workload.retries).rev() {
             let errand = Errand::Checkout { racer: race.is_some(), interactive: buyer.interactive };
             let mut visit = self.begin(errand, at);
+            if visit.late >= GIVE_UP {
+                // Nobody would hear the answer, and a lane that is this far behind must catch up.
+                self.finish(&visit, Answer::GaveUp);
+                return;
+            }
             let (places, pick) = self.choose(buyer, race, collides, rng);
             let amount = Draws::price(buyer.slot, places.count);
             let sale = Sale { buyer: buyer.account, places, amount };
