@@ -1,0 +1,66 @@
+# Bugs found by simulation
+
+Every failure that `cargo xtask sim` has produced, and what it turned out to be. Seeds are those of
+the code at the time. Each bug has a script in `testing/sim/tests/scripted`, which was seen to fail
+with the fix taken out.
+
+## In the system
+
+**1. Standing for election just after a snapshot panicked** (seed 58, and six more of the first 200).
+Raft was told what had been applied only when an entry was applied, not when a snapshot was
+installed. Before standing it looks through the entries that it believes unapplied, and they were
+gone. It is now told at once.
+
+**2. A frame whose sync had failed was trusted after a restart** (44). The node did stop at the
+failed sync. But the next process could still read the frame from the page cache, synced the file,
+and got a success: Linux had already given those pages up. It acknowledged the frame and wrote more
+after it, and the next power loss left a hole in mid-log. On all three replicas, that loses a commit.
+Recovery now writes the newest frame again before it syncs.
+
+**3. A leader with a stalled disk kept its group** (84). It judged its disk by whether the followers
+had replicated an entry without it. With one follower waiting for a snapshot from that same disk,
+they never could. A write that is under way for half a second now makes a replica unfit to lead.
+
+**4. The same, for another reason** (518). A replica that has handed over because of a slow disk
+declines to lead for 30 seconds. When both followers had, a leader whose disk had stopped altogether
+had nobody to hand over to. Fitness now has three grades, and a leader yields to any better one.
+
+**5. A shard leader cut off from the coordinators held its keys for ever** (47). Its followers could
+reach both sides, so it stayed leader, and only the leader asks about attempts in doubt. After a
+second it now has its followers ask too, and they pass the answers on.
+
+**6. With short timeouts, a coordinator never found a shard's new leader** (248). The announcement
+was lost. A leader was doubted only when a stage request was sent again, after 400 ms, and every
+transaction gave up sooner than that. A deadline now raises the doubt as well.
+
+**7. A request that had committed was rejected** (587, 743, 1407, 1590, 1711). A rejection promises
+that the request changed nothing. The gateway sent a commit, lost the answer, sent it again after
+the id had expired, and passed on "expired". The first fix distrusted a rejection after a resend.
+Seeds 1164 and 3793 broke that, with a copy made by the network and a clock that jumped. Now an
+oddly dated id is looked up before any copy of the commit leaves the gateway, and a later "expired"
+becomes "unknown".
+
+**8. A replica called itself sound before its witness was back** (1567). An operator who restarted
+it on that word, with another replica away, would have stopped the group. Status now says "catching
+up" until the witness is written.
+
+**9. A follower chased snapshots for ever** (6490, 6617, 6622, 9903). When a snapshot was out of
+date by the time it had been installed, the follower fetched the next one whole, although it now had
+nearly all of the same runs. It now keeps them.
+
+## In the simulator
+
+These failures were the test's own. Each correction is one commit, so that it can be reviewed.
+
+- **A made-up snapshot** (7, 19, 67, 154, 187) was rightly refused as not yet issued, and was issued
+  to another client later. The checker now asks whether anyone had it when the request was sent.
+- **Tiny queues** (8, 12, 21, 27, 66, 94, 105, 178). The five-second clients sent hundreds of
+  questions at once into a queue of four, every 400 ms. They now keep the queue exactly full, and
+  whatever is left after five seconds must be answered at its first try. The same change made the
+  demand harder in two ways: the deadline could be overrun by some milliseconds before, and the new
+  transaction did not write to ledgers.
+- **A dead process's word** (1466). A node was killed in the very turn in which it reported itself
+  sound, and the simulator believed the report afterwards.
+- **A majority that needed a snapshot** (1531). One replica was dead and another needed 170 KB from a
+  disk that gave 14 KB a second. That is a real limit of the five-second promise, and no protocol
+  avoids it. The clock now stops while such a replica is receiving chunks.
