@@ -30,6 +30,9 @@ coordinator surveys about once a second at most, and never while no console is o
 differences and quantiles instead of histograms. `/v1/status` stays uncached, because tools that
 wait for a leader need the truth. Consoles on different coordinators do not share a survey.
 
+On 162 idle nodes (a development build, a busy machine, three tries), an overview was 14 KB against
+the status's 157 KB, and took 10-15 ms with a survey and under 1 ms without.
+
 **A wrong guess.** The first page listed the oldest locks. Under load those were healthy holders a
 few milliseconds old, and the waiters were off the end of the list. It now shows only those in
 doubt, those that wait, and those that are waited for, from the three worst shards.

@@ -8,7 +8,10 @@ use crate::{cargo, root};
 
 pub fn set_up() -> Result<()> {
     run(&mut Command::new("python3"), "-m venv .venv")?;
-    run(&mut Command::new(python()), "-m pip install --quiet -r tests/requirements.txt")
+    run(
+        &mut Command::new(python()),
+        "-m pip install -q --no-warn-script-location -r tests/requirements.txt",
+    )
 }
 
 pub fn test(arguments: &[String]) -> Result<()> {

@@ -145,7 +145,7 @@ function draw(overview) {
     { name: "/ s", number: ([, n]) => count(rate(n)) },
     { name: "", bar: ([, n]) => n },
   ], "None in the last second.");
-  drawLocks(overview.locks);
+  drawLocks(overview.locks, groups.every((group) => group.leader));
   drawGroups(groups, rate);
 }
 
@@ -158,7 +158,7 @@ function drawFindings({ nodes, silent, groups, shed }) {
   const those = (test) => groups.filter(test).map((group) => group.name);
   const leaderless = those((group) => !group.leader);
   const findings = [
-    [leaderless, "No leader, so whatever needs them is held up. `ledgerline status` says why"],
+    [leaderless, "No leader (“ledgerline status” says why), so work is held up in"],
     [silent, "Not answering"],
     [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
     [those((group) => group.sync.p99_ms >= SLOW_SYNC_MS), `Disk syncs over ${SLOW_SYNC_MS} ms`],
@@ -174,7 +174,7 @@ function drawFindings({ nodes, silent, groups, shed }) {
   );
 }
 
-function drawLocks(locks) {
+function drawLocks(locks, allHeard) {
   const link = ({ transaction }) =>
     element("button", { className: "id", onclick: () => lookUp(transaction) }, transaction);
   const colours = { in_doubt: "bad", waiting: "warn" };
@@ -188,7 +188,7 @@ function drawLocks(locks) {
     { name: "Age, ms", number: (lock) => count(lock.age_ms) },
     { name: "Shard", show: (lock) => lock.shard },
     { name: "Keys", show: (lock) => code(keys(lock.keys).join(", ")) },
-  ], "Nothing is in doubt, and nobody waits for a key.");
+  ], allHeard ? "Nothing is in doubt, and nobody waits for a key." : "None in groups with a leader.");
 }
 
 function drawGroups(groups, rate) {

@@ -26,7 +26,7 @@ pub struct Args {
     #[command(flatten)]
     target: Option<Target>,
     /// Instead, a body for POST /v1/reads, or - for standard input
-    #[arg(long, conflicts_with = "Target", required_unless_present = "store")]
+    #[arg(long, conflicts_with = "Target")]
     file: Option<PathBuf>,
     #[command(flatten)]
     cluster: ClusterArg,
@@ -38,7 +38,7 @@ pub struct Args {
 #[derive(clap::Args)]
 struct Target {
     /// The store's name
-    #[arg(required = false, requires = "partition")]
+    #[arg(required = false, required_unless_present = "file", requires = "partition")]
     store: String,
     /// A partition, or a ledger's account
     #[arg(required = false)]
