@@ -27,8 +27,8 @@ impl Report {
                 }
                 p.quiet { (self.heading()) }
                 (self.timelines())
-                @for (index, phase) in self.phases.iter().enumerate().filter(|(_, phase)| !phase.warmup) {
-                    (phase.section(index))
+                @for (index, phase) in self.phases.iter().enumerate() {
+                    @if !phase.warmup { (phase.section(index)) }
                 }
                 h2 { "The run" }
                 @for line in self.closing() { p.line { (line) } }
@@ -84,7 +84,9 @@ impl Phase {
             }
             (self.distribution())
             @if let Some(inside) = &self.inside { (inside.breakdown()) }
-            table.facts { @for (label, text) in self.facts() { tr { th { (label) } td { (text) } } } }
+            table.facts {
+                @for (label, text) in self.facts() { tr { th { (label) } td { (text) } } }
+            }
         }
     }
 
@@ -118,7 +120,9 @@ impl Inside {
                 figcaption {
                     strong { "Where a checkout's time goes, on average" }
                     @for (index, step) in steps.iter().enumerate() {
-                        span class={ "key c" (index) } { (step.name) " " (ms(Some(step.mean_ms))) " ms" }
+                        span class={ "key c" (index) } {
+                            (step.name) " " (ms(Some(step.mean_ms))) " ms"
+                        }
                     }
                 }
                 div.bar {
@@ -130,7 +134,8 @@ impl Inside {
             @if let Some((branches, bytes)) = self.waste_per_refusal() {
                 p {
                     strong { "Wasted store work: " }
-                    (format!("{branches:.2} branches and {bytes:.0} bytes logged and undone for each refusal."))
+                    (format!("{branches:.2} branches and {bytes:.0} bytes"))
+                    " logged and undone for each refusal."
                 }
             }
         }

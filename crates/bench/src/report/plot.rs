@@ -80,7 +80,8 @@ pub fn chart(title: &str, x: &Axis, y: &Axis, lines: &[Line], marks: &Marks) -> 
             }
             svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label=(title) {
                 @for &(from, to) in &marks.shaded {
-                    rect.shaded x=(across(from)) y=(TOP) width=(across(to) - across(from)) height=(BOTTOM - TOP) {
+                    rect.shaded x=(across(from)) y=(TOP)
+                        width=(across(to) - across(from)) height=(BOTTOM - TOP) {
                         title { "warm-up" }
                     }
                 }
@@ -92,7 +93,9 @@ pub fn chart(title: &str, x: &Axis, y: &Axis, lines: &[Line], marks: &Marks) -> 
                     text x=(across(*value)) y=(BOTTOM + 20.0) text-anchor="middle" { (label) }
                 }
                 @for (value, what) in &marks.events {
-                    line.event x1=(across(*value)) x2=(across(*value)) y1=(TOP) y2=(BOTTOM) { title { (what) } }
+                    line.event x1=(across(*value)) x2=(across(*value)) y1=(TOP) y2=(BOTTOM) {
+                        title { (what) }
+                    }
                 }
                 @for (index, line) in lines.iter().enumerate() {
                     polyline class={ "c" (index) } points=(path(line)) {}

@@ -169,7 +169,8 @@ impl Inside {
         let (branches, bytes) = self.waste_per_refusal().unwrap_or_default();
         let [staged, queued, undone] = [self.staged, self.queued, self.undone].map(count);
         let work = format!(
-            "{staged} staged, {queued} queued, {undone} undone ({branches:.2} and {bytes:.0} bytes a refusal)"
+            "{staged} staged, {queued} queued, {undone} undone \
+             ({branches:.2} and {bytes:.0} bytes a refusal)"
         );
         let mut facts =
             vec![("logs".into(), logs), ("aborts".into(), aborts), ("branches".into(), work)];
