@@ -35,5 +35,10 @@ other work, so these are upper bounds. With 162 nodes, 30 million accounts loade
 audit of 1.45 million ids took 30-35 s, 26 s of it for the balances. In a profile of a smaller load
 the busiest threads were the ledger's leaders.
 
+Against stand-in coordinators that answer at once, and at raised priority, the generator offered
+300,000 checkouts a second from 6.1 cores and 660 MB, but was 356 ms late at the 99th percentile.
+At normal priority on that machine it fell more than ten seconds behind. Whether it is on time at
+that rate on a quiet machine has not been measured.
+
 **A wrong guess:** that asking a coordinator for the cluster's status would do for the report. Under
 overload it reported every store as silent, just when the figures mattered. Nodes are asked directly.
