@@ -35,7 +35,7 @@ impl Store {
         let (working, finishing, reading) = tokio::try_join!(
             pool(address, 4 * cores, schema.statements),
             pool(address, 3 * cores, ""),
-            pool(address, cores / 2, ""),
+            pool(address, cores, ""),
         )?;
         Ok(Self { schema, working, finishing, reading })
     }
