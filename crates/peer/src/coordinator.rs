@@ -25,8 +25,9 @@ use crate::decisions::{Decisions, aborted};
 use crate::schema::Branches;
 use crate::store::Store;
 
-/// Transactions in the servers at once. At most `max_prepared_transactions`.
-const WORKING: usize = 1_024;
+/// Transactions in the servers at once, and their `max_prepared_transactions`. More would be
+/// slower: each prepare and finish searches all prepared transactions under one exclusive lock.
+const WORKING: usize = 256;
 /// Beyond this many working or waiting, a new one is told "busy".
 const ADMITTED: usize = 16_384;
 const CURTAINS: usize = 4_096;
