@@ -41,3 +41,19 @@ stayed as they were.
   and reported 5.49 s. The statuses taken at five seconds showed 1,153 holders and waiters, and no
   holder older than half a second. It now asks each shard's replicas directly, deposed leaders
   included, and accepts a list that was cut short only if what is left out is too young to matter.
+
+## Does it bite?
+
+Two bugs were put into a scratch build by hand, and each failed `--seed 1 --seconds 30`.
+
+| bug | what the run said |
+|---|---|
+| A new decision leader calls every attempt of an earlier term aborted, even a committed one | `serializable commits`: a later transfer overdrew its account |
+| A replica believes whatever disk it finds | a rolled-back coordinator never became sound |
+
+## A limit that no run has met yet
+
+A replica that is too far behind for the log copies a snapshot before it counts towards a majority.
+The simulator stops its clock for that; this run does not. The shard with the large values held about
+550 MB after four minutes, so a long run may well miss the five seconds when one replica of that
+shard is down and another is copying. `late-*.json` would show it, in `snapshot_bytes_received`.
