@@ -38,7 +38,7 @@ pub fn issue(topology: &Topology, keys: &Keys, authority: Option<String>) -> Res
             let mut params = params(&format!("Ledgerline {id}"), Vec::new())?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyCertSign];
-            let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+            let issuer = CertifiedIssuer::self_signed(params, new_key()?)?;
             (issuer.pem(), Some(issuer))
         }
     };
@@ -46,7 +46,7 @@ pub fn issue(topology: &Topology, keys: &Keys, authority: Option<String>) -> Res
     DirBuilder::new().mode(0o700).create(&keys.0).with_context(|| format!("{:?}", keys.0))?;
     write(&keys.authority(), &authority)?;
     for (NodeEntry { name, .. }, mut params) in nodes.iter().zip(wanted) {
-        let (key, path) = (KeyPair::generate()?, keys.certificate(name));
+        let (key, path) = (new_key()?, keys.certificate(name));
         write(&keys.private_key(name), &key.serialize_pem())?;
         if let Some(issuer) = &issuer {
             params.use_authority_key_identifier_extension = true;
@@ -89,6 +89,11 @@ fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams> {
     params.distinguished_name.push(DnType::CommonName, subject);
     (params.not_before, params.not_after) = (now - BACKDATED, now + LIFETIME);
     Ok(params)
+}
+
+/// The default, P-384, makes a handshake many times dearer, and any stranger can start one.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn write(path: &Path, text: &str) -> Result<()> {

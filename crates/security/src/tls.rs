@@ -87,7 +87,9 @@ fn client_builder(
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // Not P-384: ring's is slow, and a stranger could have the core thread do it.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 pub(crate) fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
