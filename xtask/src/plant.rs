@@ -124,10 +124,12 @@ impl Catcher {
             .env("RUST_BACKTRACE", "0")
             .output()?;
         let printed = String::from_utf8_lossy(&output.stdout);
-        let from = |marker| printed.find(marker).map(|at| printed[at..].trim());
+        let between = |start, end| printed.split_once(start)?.1.split(end).next();
         let failure = match self {
-            Self::Seeds(_) => from("\nseed "),
-            Self::Test(_) => from("\n---- "),
+            Self::Seeds(_) => between("\nseed ", "\n\n").map(|it| format!("seed {it}")),
+            Self::Test(name) => {
+                between(" stdout ----", "\nfailures:").map(|it| format!("{name}: {it}"))
+            }
         };
         let has_passed = output.status.success() && !printed.contains("running 0 tests");
         ensure!(

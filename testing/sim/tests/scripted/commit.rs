@@ -101,3 +101,23 @@ fn a_request_that_committed_is_not_rejected_when_its_id_expires() -> Result<()> 
     script.lose_held();
     script.finish()
 }
+
+#[test]
+fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("Stage("));
+    script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
+    let (link, copy) = script.cluster.held[0].clone();
+    script.release();
+    script.run_for(ms(100));
+
+    // The same node leads again, and remembers nothing of the attempts that it had closed.
+    script.cluster.crash(SEATS[0]);
+    script.cluster.start(SEATS[0]);
+    script.run_for(ms(5_000));
+    let seats = script.group_of(SEATS[0]);
+    ensure!(script.await_leader(seats)? == SEATS[0], "the script has lost track of the protocol");
+    script.cluster.release(link, copy);
+    script.run_for(ms(1_000));
+    script.finish()
+}
