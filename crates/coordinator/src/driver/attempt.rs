@@ -216,7 +216,8 @@ impl Driver {
                     cx.shared.directory.doubt(branch.shard);
                 }
             }
-            if attempt.deadline <= cx.now {
+            // An id that has expired can neither commit nor be resolved, so it must let go by itself.
+            if attempt.deadline <= cx.now || cx.horizons.has_expired(attempt.plan.key) {
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else if cx.now - attempt.began >= RESTART_AFTER {
                 probe!("an attempt gets nowhere and starts again");
