@@ -19,8 +19,10 @@ const HASTY_PATIENCE_TICKS: Range<usize> = 1..5;
 const HASTE_TICKS: u32 = 30;
 /// The preferred leader gets its group back once it has been fit for this long.
 const RETURN_TICKS: u32 = 80;
-/// A replica that handed over because of its disk does not ask to lead for this long.
+/// A replica whose disk was slow does not ask to lead for this long.
 const SLOW_DISK_TICKS: u32 = 1_200;
+/// A follower's disk is slow once it has held up the log for this long.
+const SLOW_TICKS: u32 = 8;
 /// A disk has stalled once it has held up the log for this long.
 const STALL_TICKS: u32 = 20;
 
@@ -178,6 +180,10 @@ impl Replica {
 
     /// The election timer is ours, because Raft's own draws on randomness that cannot be seeded.
     fn tick_as_follower(&mut self) {
+        // Otherwise it would be handed the group, and lose the election by syncing its vote late.
+        if self.leadership.stalled_ticks >= SLOW_TICKS {
+            self.leadership.slow_disk_ticks = SLOW_DISK_TICKS;
+        }
         let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
         if self.leader().is_some() {
             self.leadership.haste_ticks = 0;
