@@ -95,6 +95,7 @@ impl Cluster {
     /// Puts other files in the place of a replica's own, and returns those. The node must be down.
     pub fn swap_files(&mut self, node: NodeId, group: GroupId, files: Directory) -> Directory {
         trace!(self.now, "{node} gets other files for group {group}");
+        self.harmed_groups.insert(group);
         let host = self.host(node);
         assert!(!host.is_up());
         host.doubt(group, Doubt::Harmed);
@@ -103,6 +104,7 @@ impl Cluster {
 
     pub fn flip_bit(&mut self, node: NodeId, group: GroupId) {
         trace!(self.now, "{node} has a bit of group {group} flipped");
+        self.harmed_groups.insert(group);
         let host = &mut self.hosts[usize::from(node.0)];
         host.doubt(group, Doubt::Harmed);
         host.drive.state().directory(group).rot(&mut self.dice);

@@ -114,6 +114,10 @@ impl Cluster {
             Standing::Sound if !host.drive.state().directory(group).is_rotten() => {
                 host.doubts.remove(&group);
                 host.was_sound.insert(group);
+                let members = self.topology.group(group).members;
+                if members.iter().all(|&node| !self.host(node).doubts.contains_key(&group)) {
+                    self.harmed_groups.remove(&group);
+                }
             }
             Standing::Sound => {}
             // A new disk looks like a lost one until it is bootstrapped.

@@ -11,7 +11,7 @@ mod inspect;
 pub mod network;
 pub mod platter;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub struct Cluster {
     pub ambush_percent: u32,
     /// How many times a node has stopped because it found damage.
     pub damage_found: u32,
+    /// Groups in which a disk has been harmed since all three replicas were last sound.
+    pub harmed_groups: BTreeSet<GroupId>,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,
     pub held: Vec<(Link, Vec<u8>)>,
@@ -82,6 +84,7 @@ impl Cluster {
             restart_within: control::PROMPT_RESTART,
             ambush_percent: 0,
             damage_found: 0,
+            harmed_groups: BTreeSet::new(),
             hold: None,
             held: Vec::new(),
             now: Time::ZERO,

@@ -146,11 +146,12 @@ fn demand_progress(sim: &mut Sim, minority: &[NodeId], must_serve: bool) -> Resu
     bail!("nodes keep finding damage, or needing an operator")
 }
 
-/// With one disk lost and another rebooted, nobody on the hosts can know the truth, and the group
-/// waits. The simulator does know: as the operator, it vouches for the disks that are whole.
+/// With one disk lost while another is rebooted, nobody on the hosts can know the truth, and the
+/// group may wait: for an answer from the lost one, or for an entry that only it had. The simulator
+/// does know. As the operator, it vouches for the disks that are whole.
 fn vouch_if_stuck(cluster: &mut Cluster, group: &Group) -> bool {
     let doubts = group.members.map(|node| cluster.doubt(node, group.id));
-    if !doubts.contains(&Some(Doubt::Harmed)) {
+    if !cluster.harmed_groups.contains(&group.id) {
         return false;
     }
     let rebooted = group.members.into_iter().zip(doubts).filter(|it| it.1 == Some(Doubt::Rebooted));
