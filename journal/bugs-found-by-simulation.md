@@ -48,6 +48,17 @@ up" until the witness is written.
 date by the time it had been installed, the follower fetched the next one whole, although it now had
 nearly all of the same runs. It now keeps them.
 
+**10. An attempt went on after its id had expired** (889541652622, 889541663589). It could no longer
+commit, and `resolve` answered "expired" without cancelling it. It is now aborted.
+
+**11. A patient client kept keys held through a partial cut** (889541654147). An attempt that had
+got nowhere in three seconds let go and began again, so it took the same keys at once, for as long
+as its client's timeout allowed: up to 48 seconds. It is now aborted as `unavailable`.
+
+**12. A follower with a slow disk was handed its group every three seconds** (889541651787). It was
+the preferred leader, and only leaders judged their disks. It synced its own vote too late to win,
+and each try cost the group a second. Followers now judge theirs too.
+
 ## In the simulator
 
 These failures were the test's own. Each correction is one commit, so that it can be reviewed.
@@ -64,3 +75,7 @@ These failures were the test's own. Each correction is one commit, so that it ca
 - **A majority that needed a snapshot** (1531). One replica was dead and another needed 170 KB from a
   disk that gave 14 KB a second. That is a real limit of the five-second promise, and no protocol
   avoids it. The clock now stops while such a replica is receiving chunks.
+- **An operator was needed, and none came** (889541652047). A rebooted replica took its floor from
+  one that was then rolled back, so nobody had that entry and nobody could know that it did not
+  matter. The group rightly waited. The simulator's operator acted only while the harmed disk was
+  still in question. It now acts until all three replicas have been sound together.

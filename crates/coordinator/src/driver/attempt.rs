@@ -20,8 +20,9 @@ use crate::stamper::{self, Purpose};
 
 /// Stage requests that have no vote yet are sent again this often.
 const RESEND_AFTER: Duration = Duration::from_millis(400);
-/// An attempt that has got nowhere by now lets go of its keys, and another begins.
-const RESTART_AFTER: Duration = stamper::FORGET_AFTER;
+/// An attempt that has got nowhere by now is aborted, however patient its client is. Another would
+/// only take the same keys again, and keep them from everyone else for as long as the fault lasts.
+const GIVE_UP_AFTER: Duration = stamper::FORGET_AFTER;
 /// At most one abort in this time is timed.
 const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(10);
 
@@ -32,6 +33,7 @@ pub struct Attempt {
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
     phase: Phase,
+    /// When its first branch was sent.
     began: Moment,
     phase_began: Moment,
     resend_at: Moment,
@@ -83,6 +85,10 @@ impl Attempt {
         }
     }
 
+    fn may_hold_keys(&self) -> bool {
+        self.progress.iter().any(|progress| *progress != Progress::Idle)
+    }
+
     fn enter(&mut self, phase: Phase, cx: &mut Context) {
         let times = match self.phase {
             Phase::Validating => &mut cx.stats.validate,
@@ -96,6 +102,9 @@ impl Attempt {
     /// Stages the branches whose turn it is. With `again`, also those that have not voted.
     fn send(&mut self, id: AttemptId, floor: u64, again: bool, cx: &mut Context) {
         let front = self.front();
+        if !self.may_hold_keys() {
+            self.began = cx.now;
+        }
         for (at, branch) in self.plan.branches.iter().enumerate() {
             let leader = cx.shared.directory.leader_of(branch.shard);
             let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
@@ -126,7 +135,7 @@ impl Driver {
         let sequence = self.next_sequence;
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
-        (attempt.began, attempt.resend_at) = (cx.now, cx.now + RESEND_AFTER);
+        attempt.resend_at = cx.now + RESEND_AFTER;
         attempt.send(self.attempt_id(sequence), self.floor(), false, cx);
         self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
         self.attempts.insert(sequence, attempt);
@@ -219,9 +228,9 @@ impl Driver {
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
             if attempt.deadline <= cx.now || cx.horizons.has_expired(attempt.plan.key) {
                 self.abort(sequence, Reason::Unavailable, None, cx);
-            } else if cx.now - attempt.began >= RESTART_AFTER {
-                probe!("an attempt gets nowhere and starts again");
-                self.restart(sequence, cx);
+            } else if cx.now - attempt.began >= GIVE_UP_AFTER && attempt.may_hold_keys() {
+                probe!("an attempt gets nowhere and gives up");
+                self.abort(sequence, Reason::Unavailable, None, cx);
             } else {
                 attempt.resend_at = cx.now + RESEND_AFTER;
                 self.send(sequence, true, cx);
@@ -239,7 +248,7 @@ impl Driver {
     ) -> Option<Box<Attempt>> {
         let attempt = self.attempts.remove(&sequence)?;
         let timed = decision == Decision::Abort
-            && attempt.progress.iter().any(|progress| *progress != Progress::Idle)
+            && attempt.may_hold_keys()
             && self.timed_undo.is_none_or(|(_, since)| cx.now - since >= UNDO_SAMPLE_GAP);
         if timed {
             self.timed_undo = Some((sequence, cx.now));

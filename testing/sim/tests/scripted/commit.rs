@@ -121,3 +121,25 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     script.run_for(ms(1_000));
     script.finish()
 }
+
+#[test]
+fn a_patient_client_does_not_keep_keys_held_through_a_fault() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    script.begin(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
+    script.run_for(ms(5_000));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
+    script.lose_held();
+    script.finish()
+}
+
+#[test]
+fn an_attempt_lets_go_when_its_id_expires() -> Result<()> {
+    let mut script = Script::forgetful(1);
+    script.hold(|_, message| message.contains("Reply("));
+    script.begin(C0, vec![ops::take("block", "1", "ann")]);
+    script.run_for(ms(2_000));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
+    script.lose_held();
+    script.finish()
+}

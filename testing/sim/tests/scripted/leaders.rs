@@ -96,3 +96,21 @@ fn a_new_leader_is_found_though_its_announcement_is_lost_and_clients_are_impatie
     ensure!(attempts.any(|response| response.contains("Committed")), "nothing commits");
     script.finish()
 }
+
+#[test]
+fn a_preferred_leader_with_a_slow_disk_is_not_handed_its_group_again_and_again() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    script.cluster.crash(SEATS[0]);
+    let leader = script.await_leader(seats)?;
+    let term = |script: &mut Script| script.cluster.replica(leader, seats).map(|it| it.term);
+    let before = term(&mut script);
+    script.cluster.host(SEATS[0]).disk_delay = ms(400);
+    script.cluster.start(SEATS[0]);
+    for _ in 0..20 {
+        script.commit(C0, vec![ops::put("block", "1", "")])?;
+        script.run_for(ms(500));
+    }
+    ensure!(term(&mut script) == before, "there were elections");
+    script.finish()
+}
