@@ -118,11 +118,18 @@ impl Replica {
     fn hand_over_to_better_than(&mut self, fitness: Fitness) {
         let progress = |peer: &Seat| self.raft.raft.prs().get(peer.raft_id()).map(|p| p.matched);
         let better = self.me.others().into_iter().filter(|p| self.links[p.0].fitness > fitness);
-        if let Some(heir) = better.max_by_key(progress)
+        // Nothing is proposed during a handover, which ends only when the heir has caught up.
+        if let Some(heir) = better.filter(|&peer| self.keeps_up(peer)).max_by_key(progress)
             && self.raft.raft.lead_transferee.is_none()
         {
             self.raft.transfer_leader(heir.raft_id());
         }
+    }
+
+    fn keeps_up(&self, peer: Seat) -> bool {
+        let progress = self.raft.raft.prs().get(peer.raft_id()).expect("membership is fixed");
+        progress.state == raft::ProgressState::Replicate
+            && progress.matched + 64 >= self.raft.raft.raft_log.committed
     }
 
     pub(crate) fn fitness(&self) -> Fitness {
@@ -233,12 +240,9 @@ impl Replica {
             (*lag, self.leadership.slow_disk_ticks) = (0, SLOW_DISK_TICKS);
         }
 
-        let preferred = self.raft.raft.prs().get(Seat(0).raft_id()).expect("membership is fixed");
-        let keeps_up = preferred.state == raft::ProgressState::Replicate
-            && preferred.matched + 64 >= log.committed;
         if self.fitness() < Fitness::Fit {
             self.hand_over_to_better_than(self.fitness());
-        } else if keeps_up && self.links[0].fit_for_ticks > RETURN_TICKS {
+        } else if self.keeps_up(Seat(0)) && self.links[0].fit_for_ticks > RETURN_TICKS {
             probe!("the preferred leader gets its group back");
             self.links[0].fit_for_ticks = 0;
             self.raft.transfer_leader(Seat(0).raft_id());
