@@ -209,9 +209,11 @@ impl Driver {
             }
             return Ok(false);
         }
-        let tuning = &cx.shared.tuning;
-        if self.pending.len() >= tuning.transactions
-            || self.pending_bytes >= tuning.transaction_bytes
+        // Transactions that are stuck must leave room for `resolve`, which needs no store.
+        let (tuning, is_commit) = (&cx.shared.tuning, caller.1.is_some());
+        let reserved = if is_commit { tuning.transactions.div_ceil(8) } else { 0 };
+        if self.pending.len() + reserved >= tuning.transactions
+            || is_commit && self.pending_bytes >= tuning.transaction_bytes
         {
             probe!("a decision group sheds a request");
             cx.stats.shed += 1;

@@ -5,7 +5,7 @@ use ledgerline_history::Ask;
 use ledgerline_model::{Condition, NodeId, kv};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::ms;
+use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C1, C2, PAYMENTS, SEATS, Script};
 
@@ -141,5 +141,19 @@ fn an_attempt_lets_go_when_its_id_expires() -> Result<()> {
     script.run_for(ms(2_000));
     ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
     script.lose_held();
+    script.finish()
+}
+
+#[test]
+fn an_id_can_be_resolved_while_stuck_transactions_fill_the_queue() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.transactions = 8;
+    let mut script = Script::with(setup);
+    script.hold(|_, message| message.contains("Stage("));
+    let calls = [(); 12].map(|()| script.begin(C0, vec![ops::put("block", "1", "")]));
+    let shed = script.history.call(calls[11]).ask.id().expect("it is a commit");
+    let response = script.call(C0, Ask::Resolve(shed), ms(100));
+    ensure!(matches!(response, Some(Response::Decided(_))), "it was told {response:?}");
+    script.release();
     script.finish()
 }
