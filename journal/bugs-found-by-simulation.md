@@ -59,6 +59,14 @@ as its client's timeout allowed: up to 48 seconds. It is now aborted as `unavail
 the preferred leader, and only leaders judged their disks. It synced its own vote too late to win,
 and each try cost the group a second. Followers now judge theirs too.
 
+**13. A leader stopped work to wait for an heir that needed a snapshot** (603367282530). Its disk
+had been slow, and the only fitter follower was far behind. Nothing is proposed during a handover,
+and each that timed out was begun again at once. An heir must now be keeping up.
+
+**14. Stuck transactions left no room for `resolve`** (603367282803). A decision leader could reach
+its own group but not the catalog. Its queue filled with attempts that could not commit, and it shed
+the very requests that would have cancelled them. An eighth of the queue is now kept for those.
+
 ## In the simulator
 
 These failures were the test's own. Each correction is one commit, so that it can be reviewed.
