@@ -118,17 +118,21 @@ fn a_preferred_leader_with_a_slow_disk_is_not_handed_its_group_again_and_again()
 #[test]
 fn a_slow_leader_does_not_stop_work_to_wait_for_an_heir_that_needs_a_snapshot() -> Result<()> {
     let (mut script, [leader, draining, behind]) = (Script::forgetful(60), SEATS);
+    // The leader finds its disk slow while nobody would take over.
+    script.cluster.drain(draining);
+    script.cluster.drain(behind);
+    script.run_for(ms(100));
+    script.cluster.stall(leader, &[Lane::Log]);
+    script.begin(C0, vec![ops::put("block", "1", "")]);
+    script.run_for(ms(450));
+    script.cluster.stall(leader, &[]);
+
     script.cluster.crash(behind);
-    script.commit(C0, vec![ops::put("block", "1", "")])?;
+    script.commit(C0, vec![ops::put("block", "2", "")])?;
     script.run_for(ms(200));
     script.hold(|_, message| message.contains("Chunk"));
     script.cluster.start(behind);
-    script.cluster.drain(draining);
-    script.cluster.stall(leader, &[Lane::Log]);
-    script.begin(C0, vec![ops::put("block", "2", "")]);
-    script.run_for(ms(450));
-    script.cluster.stall(leader, &[]);
-    script.run_for(ms(100));
+    script.run_for(ms(200));
     script.commit(C0, vec![ops::put("block", "3", "")])?;
     script.release();
     script.finish()
