@@ -87,3 +87,7 @@ These failures were the test's own. Each correction is one commit, so that it ca
   one that was then rolled back, so nobody had that entry and nobody could know that it did not
   matter. The group rightly waited. The simulator's operator acted only while the harmed disk was
   still in question. It now acts until all three replicas have been sound together.
+- **Keys taken after the healing** (two of 4,000 seeds, with the odds of tiny queues and lasting
+  partial cuts raised on purpose). A request that could not yet be resolved began its attempt 2.5
+  seconds after the healing, and needed a link that was still cut. In just that case, a key now has
+  five seconds from when it was taken.

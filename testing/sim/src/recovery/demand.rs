@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::status::Standing;
+use ledgerline_model::status::{LockHolder, Standing};
 use ledgerline_model::{GroupId, NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
 use ledgerline_protocol::{Admin, RequestId, Response};
 
@@ -42,7 +42,7 @@ impl Demand {
 
     pub fn meet(mut self, sim: &mut Sim) -> Result<()> {
         let (mut deadline, is_throttled) = (sim.now() + BOUND, sim.unsettled.len() > self.window);
-        let latest = sim.now() + PATIENCE;
+        let (latest, is_partly_cut) = (sim.now() + PATIENCE, !self.must_serve);
         while sim.now() < deadline {
             let poll_at = sim.now() + POLL;
             self.ask(sim);
@@ -51,18 +51,28 @@ impl Demand {
                     self.ask(sim);
                 }
             }
-            if sim.unsettled.is_empty() && self.is_well(sim).is_ok() {
+            if sim.unsettled.is_empty() && self.is_well(sim, |_| false).is_ok() {
                 return Ok(());
             }
             if self.awaits_a_copy(sim) {
                 deadline = latest.min(deadline + POLL);
             }
         }
-        self.is_well(sim).with_context(|| format!("at {deadline:?}"))?;
+        // An id that is still waiting its turn to be resolved may have begun an attempt since the
+        // healing, and be stuck on a link that is still cut. Its own five seconds are not over.
+        let (unsettled, mut time_left) = (sim.unsettled.clone(), BOUND);
+        let began_since = |lock: &LockHolder| {
+            time_left = time_left.min(BOUND.saturating_sub(ms(lock.age_ms)));
+            is_throttled
+                && is_partly_cut
+                && unsettled.contains(&lock.transaction)
+                && !time_left.is_zero()
+        };
+        self.is_well(sim, began_since).with_context(|| format!("at {deadline:?}"))?;
 
         // A queue of two cannot pass hundreds of questions in the time. Those left over must
         // show that their answers were there to be had: each gets one try at each coordinator.
-        for id in sim.unsettled.clone() {
+        for id in unsettled {
             let mut settles = |&node| {
                 sim.call(node, Ask::Resolve(id), TIMEOUT);
                 !sim.unsettled.contains(&id)
@@ -70,7 +80,9 @@ impl Demand {
             let is_excused = is_throttled && self.coordinators.iter().any(&mut settles);
             ensure!(is_excused, "at {deadline:?}, {id} has no outcome");
         }
-        Ok(())
+        sim.wait((deadline + time_left).saturating_sub(sim.now()), |sim| {
+            self.is_well(sim, |_| false)
+        })
     }
 
     fn ask(&mut self, sim: &mut Sim) {
@@ -129,14 +141,18 @@ impl Demand {
         awaits
     }
 
-    fn is_well(&self, sim: &mut Sim) -> Result<()> {
+    fn is_well(
+        &self,
+        sim: &mut Sim,
+        mut is_excused: impl FnMut(&LockHolder) -> bool,
+    ) -> Result<()> {
         ensure!(!self.must_serve, "no new transaction has committed");
         for shard in sim.setup.topology.clone().shards() {
             let Some(leader) = sim.cluster.leader(shard.id) else {
                 bail!("{} has no leader", shard.name)
             };
-            match sim.cluster.admin(leader, Admin::Locks { limit: 3 }) {
-                Some(Response::Locks(locks)) if locks.is_empty() => {}
+            match sim.cluster.admin(leader, Admin::Locks { limit: u32::MAX }) {
+                Some(Response::Locks(locks)) if locks.iter().all(&mut is_excused) => {}
                 held => bail!("node {leader} of {} has {held:?}", shard.name),
             }
         }
