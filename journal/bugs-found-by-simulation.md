@@ -91,3 +91,4 @@ These failures were the test's own. Each correction is one commit, so that it ca
   partial cuts raised on purpose). A request that could not yet be resolved began its attempt 2.5
   seconds after the healing, and needed a link that was still cut. In just that case, a key now has
   five seconds from when it was taken.
+- **The last read was too large** (two of 8,000 such seeds). It is now split at the limit.

@@ -158,13 +158,15 @@ impl Sim {
     /// Heals everything, settles every id, reads all the data, and checks the whole history.
     pub fn finish(&mut self) -> Result<()> {
         recovery::converges(self).context("converging")?;
-        let everything = Ask::Read(ReadRequest { snapshot: None, reads: self.everything() });
         let coordinator = self.setup.topology.coordinators()[0];
-        let read = |sim: &mut Self| match sim.call(coordinator, everything.clone(), ms(1_000)) {
-            Some(Response::Read(_)) => Ok(()),
-            other => bail!("{other:?}"),
-        };
-        self.wait(recovery::PATIENCE, read).context("reading everything")?;
+        for reads in self.everything().chunks(limits::READS) {
+            let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.into() });
+            let read = |sim: &mut Self| match sim.call(coordinator, ask.clone(), ms(1_000)) {
+                Some(Response::Read(_)) => Ok(()),
+                other => bail!("{other:?}"),
+            };
+            self.wait(recovery::PATIENCE, read).context("reading everything")?;
+        }
         let retention = self.setup.topology.file().retention;
         let terms = Terms { retention, fastest_start_unix_ms: unix_ms(self.setup.pace.skew) };
         check::history(&terms, &self.history)
