@@ -11,16 +11,17 @@ use ledgerline_model::{Query, Reason, Timestamp, TxnId, limits};
 use ledgerline_protocol::{BranchBody, codec, probe};
 use ledgerline_storage::Fault;
 
-use crate::effect::{Effect, Kind, Reservation};
+use crate::effect::{Effect, Kind, Reservation, Starts};
 use crate::locks::{Locks, Ticket};
-use crate::version::{self, Value};
+use crate::version::{self, Start, Value};
 use crate::{Key, Span, Stop, Store, View};
 
 /// Patches can make a branch's effects larger than its request, but not without limit.
 const EFFECTS_BYTES: usize = 2 * limits::REQUEST_BYTES;
 
 pub enum Validation {
-    Valid(Bytes),
+    /// The effects, and what each counter that is added to holds now.
+    Valid(Bytes, Starts),
     Refused(Reason, Option<u16>),
     /// On this key.
     Blocked(Bytes),
@@ -43,12 +44,19 @@ struct Touch {
     change: Change,
 }
 
+impl Touch {
+    /// About what its effect takes, besides the key.
+    fn bytes(&self) -> usize {
+        32 + if let Change::Write(Some(value)) = &self.change { value.bytes() } else { 0 }
+    }
+}
+
 #[derive(Default)]
 enum Change {
     #[default]
     None,
     Write(Option<Value<'static>>),
-    Add(Reservation),
+    Add(Reservation, Start),
     /// An operation on the key was blocked, so later ones cannot know what they would find.
     Unknown,
 }
@@ -112,7 +120,7 @@ impl Draft<'_> {
                 return Ok(value.clone().map(|value| Current { value, version: None }));
             }
             Change::Unknown => return Err(Stop::Blocked),
-            Change::Add(reservation) => Some(reservation.delta),
+            Change::Add(reservation, _) => Some(reservation.delta),
             Change::None => None,
         };
         if self.locks.get(key).is_some_and(|lock| lock.is_changing()) {
@@ -153,33 +161,37 @@ impl Draft<'_> {
             Change::Write(value) => (value.clone(), None),
             _ if lock.is_some_and(|lock| lock.writer.is_some()) => return Err(self.block(key)),
             change => {
-                let earlier = if let Change::Add(earlier) = change { *earlier } else { unbounded };
-                (self.view.get(key)?.map(|found| found.value), Some(earlier))
+                let earlier =
+                    if let Change::Add(earlier, _) = change { *earlier } else { unbounded };
+                let found = self.view.get(key)?;
+                let seen = Start::of(found.as_ref());
+                (found.map(|found| found.value), Some((earlier, seen)))
             }
         };
         let bounds = rules(start.as_ref())?;
-        let delta = earlier.map_or(0, |earlier| earlier.delta) + i128::from(delta);
+        let delta = earlier.map_or(0, |(earlier, _)| earlier.delta) + i128::from(delta);
         let (least, most) = (i128::from(bounds.min) - delta, i128::from(bounds.max) - delta);
 
         let total = version::total_of(start.as_ref());
-        let lowest = total + lock.map_or(0, |lock| lock.escrow.debits);
-        let highest = total + lock.map_or(0, |lock| lock.escrow.credits);
+        let escrow = lock.and_then(|lock| lock.escrow.as_ref());
+        let lowest = total + escrow.map_or(0, |escrow| escrow.debits);
+        let highest = total + escrow.map_or(0, |escrow| escrow.credits);
         if highest < least {
             return Err(bounds.below.into());
         } else if lowest > most {
             return Err(Reason::OutOfBounds.into());
         }
-        let Some(earlier) = earlier else {
+        let Some((earlier, seen)) = earlier else {
             return self.write(key, Some(version::plus(start.as_ref(), delta)));
         };
-        let disturbs_others = lock
-            .is_some_and(|lock| lock.checkers > 0 || !lock.escrow.has_room_for(delta, total))
+        let disturbs_others = lock.is_some_and(|lock| lock.checkers > 0)
+            || escrow.is_some_and(|escrow| !escrow.has_room_for(delta, total))
             || self.locks.is_in_checked_range(key);
         if lowest < least || highest > most || disturbs_others {
             return Err(self.block(key));
         }
         let (least, most) = (least.max(earlier.least), most.min(earlier.most));
-        self.touch(key).change = Change::Add(Reservation { delta, least, most });
+        self.touch(key).change = Change::Add(Reservation { delta, least, most }, seen);
         Ok(())
     }
 
@@ -198,7 +210,7 @@ impl Draft<'_> {
         let span = store.span(query);
         let locks = self.locks;
         if let Some((key, _)) = locks.between(&span.start, &span.end).find(|l| l.1.is_changing()) {
-            return Err(self.block(&Key::from_bytes(key)));
+            return Err(self.block(key));
         }
         match span.single_key() {
             Some(key) => self.touch(key).checked = true,
@@ -220,7 +232,8 @@ impl Draft<'_> {
                 return Validation::Blocked(key.clone());
             }
         }
-        let effects = &mut self.effects;
+        let (effects, mut seen) = (&mut self.effects, Starts::new());
+        effects.reserve(self.touched.iter().map(|(key, touch)| key.len() + touch.bytes()).sum());
         for span in &self.ranges {
             push(effects, &span.start, Kind::CheckUntil(&span.end));
         }
@@ -232,14 +245,17 @@ impl Draft<'_> {
                 Change::Write(value) => {
                     push(effects, key, Kind::Write(value.as_ref().map(Value::borrowed)));
                 }
-                Change::Add(reservation) => push(effects, key, Kind::Add(*reservation)),
+                Change::Add(reservation, start) => {
+                    push(effects, key, Kind::Add(*reservation));
+                    seen.push(*start);
+                }
                 Change::None | Change::Unknown => {}
             }
         }
         if effects.len() > EFFECTS_BYTES {
             return Validation::Refused(Reason::OutOfBounds, None);
         }
-        Validation::Valid(self.effects.into())
+        Validation::Valid(self.effects.into(), seen)
     }
 
     fn change(&self, key: &Key) -> &Change {

@@ -7,9 +7,13 @@ use bytes::Bytes;
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::{TxnKey, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Key;
-use crate::version::{self, Found, Value, Version};
+use crate::version::{Start, Value, Version};
+
+/// One for each of an intent's additions, in order.
+pub type Starts = SmallVec<[Start; 2]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
@@ -51,9 +55,42 @@ impl Intent {
     pub fn effects(&self) -> impl Iterator<Item = Effect<'_>> {
         codec::decode_each(&self.effects).map(|effect| effect.expect("we encoded it"))
     }
+
+    /// Effects come in order of key, so this is the cheap order in which to take them out of a map.
+    pub fn last_effect_first(&self) -> impl Iterator<Item = Effect<'_>> {
+        self.effects().collect::<SmallVec<[_; 8]>>().into_iter().rev()
+    }
+
+    /// What a commit `at` that time makes of it.
+    pub fn versions(
+        &self,
+        at: Timestamp,
+        starts: &[Start],
+    ) -> impl Iterator<Item = (Key, Version<'_>)> {
+        let mut starts = starts.iter();
+        let written = move |value| Version { latest: at, added: None, value };
+        self.effects().filter_map(move |effect| {
+            let key = effect.target(at)?;
+            let version = match effect.kind {
+                Kind::Check | Kind::CheckUntil(_) => unreachable!("a check has no target"),
+                Kind::Write(value) => written(value),
+                Kind::Append(_, bytes) => written(Some(Value::Blob(bytes.into()))),
+                Kind::Add(Reservation { delta, .. }) => {
+                    let start = starts.next().expect("one for each addition");
+                    let Start { latest, total, tag } = start.plus(delta, at);
+                    Version {
+                        latest,
+                        added: Some((at, delta)),
+                        value: Some(Value::Counter { total, tag }),
+                    }
+                }
+            };
+            Some((key, version))
+        })
+    }
 }
 
-impl<'a> Effect<'a> {
+impl Effect<'_> {
     /// The key that gets a version if the effect commits `at` that time.
     pub fn target(&self, at: Timestamp) -> Option<Key> {
         let key = || Key::from_bytes(self.key);
@@ -64,27 +101,5 @@ impl<'a> Effect<'a> {
                 Some(key().then(&at.0.to_be_bytes()).then(&number.to_be_bytes()))
             }
         }
-    }
-
-    /// That version. `newest` fetches what the key holds now.
-    pub fn into_version<E>(
-        self,
-        at: Timestamp,
-        newest: impl FnOnce() -> Result<Option<Found>, E>,
-    ) -> Result<Version<'a>, E> {
-        let written = |value| Version { latest: at, added: None, value };
-        Ok(match self.kind {
-            Kind::Check | Kind::CheckUntil(_) => unreachable!("a check has no target"),
-            Kind::Write(value) => written(value),
-            Kind::Append(_, bytes) => written(Some(Value::Blob(bytes.into()))),
-            Kind::Add(Reservation { delta, .. }) => {
-                let newest = newest()?;
-                Version {
-                    latest: newest.as_ref().map_or(at, |found| found.version.max(at)),
-                    added: Some((at, delta)),
-                    value: Some(version::plus(newest.as_ref().map(|found| &found.value), delta)),
-                }
-            }
-        })
     }
 }

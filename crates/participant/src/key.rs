@@ -1,8 +1,11 @@
 //! Where a partition's keys lie in the table: together, and in order.
 
+use std::collections::hash_map::Entry;
 use std::ops::{Bound, Deref};
 
 use ledgerline_model::partition_hash;
+use ledgerline_protocol::HashMap;
+use ledgerline_storage::table::group_of;
 use smallvec::SmallVec;
 
 /// The partition's hash, the length of its name, its name, and then the name within it, which
@@ -69,4 +72,55 @@ impl Span {
 
 pub fn between<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
     (Bound::Included(start), Bound::Excluded(end.max(start)))
+}
+
+/// A map that is ordered within each partition.
+///
+/// It is shaped by cache misses, which are most of a shard's time: a partition's keys are found by
+/// its hash and lie side by side, and the usual single key needs no allocation.
+pub struct KeyMap<V>(HashMap<u64, SmallVec<[(Key, V); 1]>>);
+
+impl<V> Default for KeyMap<V> {
+    fn default() -> Self {
+        Self(HashMap::default())
+    }
+}
+
+impl<V: Default> KeyMap<V> {
+    pub fn get(&self, key: &[u8]) -> Option<&V> {
+        let keys = self.0.get(&group_of(key))?;
+        search(keys, key).ok().map(|at| &keys[at].1)
+    }
+
+    pub fn entry(&mut self, key: &[u8]) -> &mut V {
+        let keys = self.0.entry(group_of(key)).or_default();
+        let at = search(keys, key).unwrap_or_else(|at| {
+            keys.insert(at, (Key::from_bytes(key), V::default()));
+            at
+        });
+        &mut keys[at].1
+    }
+
+    /// The key must be there. It stays if `change` returns true.
+    pub fn update(&mut self, key: &[u8], change: impl FnOnce(&mut V) -> bool) {
+        let Entry::Occupied(mut group) = self.0.entry(group_of(key)) else { panic!("no such key") };
+        let keys = group.get_mut();
+        let at = search(keys, key).expect("no such key");
+        if !change(&mut keys[at].1) {
+            keys.remove(at);
+            if keys.is_empty() {
+                group.remove();
+            }
+        }
+    }
+
+    pub fn between(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = (&Key, &V)> {
+        let keys = self.0.get(&group_of(start)).map_or(&[][..], |keys| keys);
+        let (Ok(first) | Err(first)) = search(keys, start);
+        keys[first..].iter().take_while(move |(key, _)| &key[..] < end).map(|(key, it)| (key, it))
+    }
+}
+
+fn search<V>(keys: &[(Key, V)], key: &[u8]) -> Result<usize, usize> {
+    keys.binary_search_by(|(other, _)| other[..].cmp(key))
 }

@@ -14,6 +14,7 @@
 //! 4. A commit turns the effects into versions. An abort just forgets them: they never touched
 //!    committed data, so there is nothing to write back and nobody else's write to clobber.
 
+mod ahead;
 mod draft;
 mod effect;
 mod key;
@@ -181,11 +182,11 @@ impl Shard {
                 Event::Apply(_, entry) => {
                     for record in codec::decode_each(&entry) {
                         let record = record.expect("checksummed");
-                        let applied = self.state.apply(record, &entry, self.replica.table_mut())?;
+                        let applied = self.state.apply(record, &entry, self.replica.table_mut());
                         match (&mut self.leader, applied) {
                             (Some(leader), Applied::Staged(attempt)) => leader.vote(attempt, out),
-                            (Some(leader), Applied::Committed(intent, at)) => {
-                                leader.note_logged(&intent, at);
+                            (Some(leader), Applied::Committed(attempt, intent, at)) => {
+                                leader.note_logged(attempt, &intent, at);
                             }
                             _ => {}
                         }

@@ -2,21 +2,23 @@
 //!
 //! A key has one writer, or any number of checkers, or any number of reservations.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use ledgerline_model::Timestamp;
 use ledgerline_protocol::{AttemptId, HashMap, probe};
 use ledgerline_storage::table::group_of;
 
-use crate::effect::{Intent, Kind, Reservation};
-use crate::key::between;
+use crate::effect::{Effect, Intent, Kind, Reservation, Starts};
+use crate::key::{Key, KeyMap, between};
+use crate::version::{Found, Start};
 
 /// A branch's place in the order of arrival.
 pub type Ticket = u64;
 
 #[derive(Default)]
 pub struct Locks {
-    keys: BTreeMap<Bytes, Lock>,
+    keys: KeyMap<Lock>,
     /// Checked ranges, by the group that they lie in.
     ranges: HashMap<u64, Vec<(AttemptId, Bytes, Bytes)>>,
     /// A waiter is in the queue of one key, the first that it found in its way.
@@ -29,7 +31,7 @@ pub struct Locks {
 pub struct Lock {
     pub writer: Option<AttemptId>,
     pub checkers: usize,
-    pub escrow: Escrow,
+    pub escrow: Option<Box<Escrow>>,
 }
 
 /// The undecided changes to one counter.
@@ -43,13 +45,11 @@ pub struct Escrow {
     /// If the counter cannot leave this range, no pending change can break its bounds. Releases
     /// do not widen it, so it may be narrower than it need be.
     safe: Option<(i128, i128)>,
+    /// The counter after every change that has committed, settled or not, if that is known.
+    head: Option<Start>,
 }
 
 impl Escrow {
-    pub fn is_empty(&self) -> bool {
-        self.pending.is_empty()
-    }
-
     /// Whether every pending change keeps its own bounds, however they all end, if `delta` joins.
     pub fn has_room_for(&self, delta: i128, total: i128) -> bool {
         let lowest = total + self.debits + delta.min(0);
@@ -87,11 +87,12 @@ fn safe_range(reservation: &Reservation) -> (i128, i128) {
 impl Lock {
     /// The attempts that would change the key.
     pub fn changers(&self) -> impl Iterator<Item = AttemptId> {
-        self.writer.into_iter().chain(self.escrow.pending.iter().map(|(attempt, _)| *attempt))
+        let pending = self.escrow.iter().flat_map(|escrow| &escrow.pending);
+        self.writer.into_iter().chain(pending.map(|(attempt, _)| *attempt))
     }
 
     pub fn is_changing(&self) -> bool {
-        self.writer.is_some() || !self.escrow.is_empty()
+        self.writer.is_some() || self.escrow.is_some()
     }
 }
 
@@ -100,8 +101,8 @@ impl Locks {
         self.keys.get(key)
     }
 
-    pub fn between(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = (&Bytes, &Lock)> {
-        self.keys.range::<[u8], _>(between(start, end))
+    pub fn between(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = (&Key, &Lock)> {
+        self.keys.between(start, end)
     }
 
     pub fn is_in_checked_range(&self, key: &[u8]) -> bool {
@@ -109,51 +110,77 @@ impl Locks {
         ranges.any(|(_, start, end)| (&start[..]..&end[..]).contains(&key))
     }
 
-    pub fn claim(&mut self, attempt: AttemptId, intent: &Intent) {
-        let own = |bytes| intent.effects.slice_ref(bytes);
-        for effect in intent.effects() {
-            let key = own(effect.key);
-            match effect.kind {
-                Kind::Check => self.lock(key).checkers += 1,
-                Kind::Write(_) => assert_eq!(self.lock(key).writer.replace(attempt), None),
-                Kind::Add(reservation) => self.lock(key).escrow.add(attempt, reservation),
+    /// `seen` is what each counter held just now, or is empty if that is not known.
+    pub fn claim(&mut self, attempt: AttemptId, intent: &Intent, seen: &[Start]) {
+        let mut seen = seen.iter().copied();
+        for Effect { key, kind } in intent.effects() {
+            match kind {
+                Kind::Check => self.keys.entry(key).checkers += 1,
+                Kind::Write(_) => assert_eq!(self.keys.entry(key).writer.replace(attempt), None),
+                Kind::Add(reservation) => {
+                    let head = seen.next();
+                    let escrow = &mut self.keys.entry(key).escrow;
+                    let first = || Box::new(Escrow { head, ..Escrow::default() });
+                    escrow.get_or_insert_with(first).add(attempt, reservation);
+                }
                 Kind::CheckUntil(end) => {
-                    let ranges = self.ranges.entry(group_of(effect.key)).or_default();
-                    ranges.push((attempt, key, own(end)));
+                    let [start, end] = [key, end].map(|key| intent.effects.slice_ref(key));
+                    self.ranges.entry(group_of(key)).or_default().push((attempt, start, end));
                 }
                 Kind::Append(..) => {}
             }
         }
     }
 
-    fn lock(&mut self, key: Bytes) -> &mut Lock {
-        self.keys.entry(key).or_default()
+    /// Puts the intent's additions next in their counters' running totals, and returns those.
+    pub fn commit_additions<E>(
+        &mut self,
+        intent: &Intent,
+        at: Timestamp,
+        look_up: impl Fn(&[u8]) -> Result<Option<Found>, E>,
+    ) -> Result<Starts, E> {
+        let mut starts = Starts::new();
+        for Effect { key, kind } in intent.effects() {
+            let Kind::Add(Reservation { delta, .. }) = kind else { continue };
+            let head = &mut self.keys.entry(key).escrow.as_mut().expect("it was claimed").head;
+            let start = match *head {
+                Some(known) => known,
+                None => Start::of(look_up(key)?.as_ref()),
+            };
+            *head = Some(start.plus(delta, at));
+            starts.push(start);
+        }
+        Ok(starts)
+    }
+
+    pub fn is_waited_for(&self, intent: &Intent) -> bool {
+        let is_wanted =
+            |it: Effect| matches!(it.kind, Kind::CheckUntil(_)) || self.queues.contains_key(it.key);
+        self.has_waiters() && intent.effects().any(is_wanted)
     }
 
     /// The undo of [`claim`](Self::claim). It touches only what carries this attempt's name.
     pub fn release(&mut self, attempt: AttemptId, intent: &Intent) {
-        for effect in intent.effects() {
+        for effect in intent.last_effect_first() {
             if let Kind::CheckUntil(end) = effect.kind {
                 self.release_ranges(attempt, effect.key, end);
                 continue;
             } else if let Kind::Append(..) = effect.kind {
                 continue;
             }
-            let Entry::Occupied(mut entry) = self.keys.entry(intent.effects.slice_ref(effect.key))
-            else {
-                unreachable!("it was claimed")
-            };
-            let lock = entry.get_mut();
-            match effect.kind {
-                Kind::Write(_) => assert_eq!(lock.writer.take(), Some(attempt)),
-                Kind::Add(_) => lock.escrow.release(attempt),
-                _ => lock.checkers -= 1,
-            }
-            if self.queues.contains_key(effect.key) {
-                self.stirred.insert(entry.key().clone());
-            }
-            if !entry.get().is_changing() && entry.get().checkers == 0 {
-                entry.remove();
+            self.keys.update(effect.key, |lock| {
+                match effect.kind {
+                    Kind::Write(_) => assert_eq!(lock.writer.take(), Some(attempt)),
+                    Kind::Add(_) => {
+                        lock.escrow.as_mut().expect("it was claimed").release(attempt);
+                        lock.escrow.take_if(|escrow| escrow.pending.is_empty());
+                    }
+                    _ => lock.checkers -= 1,
+                }
+                lock.is_changing() || lock.checkers > 0
+            });
+            if let Some((key, _)) = self.queues.get_key_value(effect.key) {
+                self.stirred.insert(key.clone());
             }
         }
     }

@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::{AttemptId, Decision, TxnKey, codec};
-use ledgerline_storage::{Fault, Table};
+use ledgerline_storage::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::{effect::Intent, view};
+use crate::effect::{Intent, Starts};
 
 /// An entry of a shard's log is these, end to end.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
     Stage(AttemptId, TxnKey, #[serde(with = "serde_bytes")] &'a [u8]),
-    Finish(AttemptId, Decision),
+    /// A commit says what its counters held, so that followers never read the table.
+    Finish(AttemptId, Decision, Starts),
 }
 
 /// Saved with each checkpoint of the table.
@@ -30,34 +31,26 @@ pub struct State {
 
 pub enum Applied {
     Staged(AttemptId),
-    Committed(Intent, Timestamp),
+    Committed(AttemptId, Intent, Timestamp),
     Aborted,
 }
 
 impl State {
-    pub fn apply(
-        &mut self,
-        record: Record,
-        entry: &Bytes,
-        table: &mut Table,
-    ) -> Result<Applied, Fault> {
-        let (attempt, decision) = match record {
+    pub fn apply(&mut self, record: Record, entry: &Bytes, table: &mut Table) -> Applied {
+        let (attempt, decision, starts) = match record {
             Record::Stage(attempt, txn, effects) => {
                 let intent = Intent { txn, effects: entry.slice_ref(effects) };
                 assert!(self.intents.insert(attempt, intent).is_none(), "staged twice");
-                return Ok(Applied::Staged(attempt));
+                return Applied::Staged(attempt);
             }
-            Record::Finish(attempt, decision) => (attempt, decision),
+            Record::Finish(attempt, decision, starts) => (attempt, decision, starts),
         };
         let intent = self.intents.remove(&attempt).expect("a finish follows its stage");
-        let Decision::Commit(at) = decision else { return Ok(Applied::Aborted) };
-        for effect in intent.effects() {
-            if let Some(key) = effect.target(at) {
-                let version = effect.into_version(at, || view::newest(table, None, &key))?;
-                table.push(&key, |row| codec::encode_into(&version, row));
-            }
+        let Decision::Commit(at) = decision else { return Applied::Aborted };
+        for (key, version) in intent.versions(at, &starts) {
+            table.push(&key, |row| codec::encode_into(&version, row));
         }
         self.newest = self.newest.max(at);
-        Ok(Applied::Committed(intent, at))
+        Applied::Committed(attempt, intent, at)
     }
 }

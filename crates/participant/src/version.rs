@@ -63,6 +63,31 @@ pub struct Found {
     pub version: Timestamp,
 }
 
+/// A counter just before an addition. The default is a missing key.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Start {
+    pub latest: Timestamp,
+    pub total: i64,
+    pub tag: u8,
+}
+
+impl Start {
+    pub fn plus(self, delta: i128, at: Timestamp) -> Self {
+        let total =
+            i64::try_from(i128::from(self.total) + delta).expect("escrow rules out overflow");
+        Self { latest: self.latest.max(at), total, ..self }
+    }
+
+    pub fn of(found: Option<&Found>) -> Self {
+        match found {
+            Some(&Found { value: Value::Counter { total, tag }, version }) => {
+                Self { latest: version, total, tag }
+            }
+            _ => Self::default(),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Version<'a> {
     /// The highest timestamp of this version and those that arrived before it.
@@ -75,7 +100,7 @@ pub struct Version<'a> {
 }
 
 impl<'a> Version<'a> {
-    fn decode(row: &'a [u8]) -> Self {
+    pub fn decode(row: &'a [u8]) -> Self {
         codec::decode(row).expect("rows are checksummed")
     }
 }
@@ -94,8 +119,7 @@ impl AsOf {
         Self { snapshot, late: None, base: None, saw_newer: false }
     }
 
-    pub fn visit(&mut self, row: &[u8]) -> ControlFlow<()> {
-        let Version { latest, added, value } = Version::decode(row);
+    pub fn visit(&mut self, Version { latest, added, value }: Version) -> ControlFlow<()> {
         if latest <= self.snapshot {
             self.base = value.map(|value| Found { value: value.into_owned(), version: latest });
             return ControlFlow::Break(());
@@ -150,7 +174,7 @@ mod tests {
             });
         let read = |snapshot| {
             let mut as_of = AsOf::new(Timestamp(snapshot));
-            let _ = rows.iter().try_for_each(|row| as_of.visit(row));
+            let _ = rows.iter().try_for_each(|row| as_of.visit(Version::decode(row)));
             as_of.finish().map(|found| (total_of(Some(&found.value)), found.version.0))
         };
         assert_eq!([3, 4, 8, 9].map(read), [None, Some((5, 4)), Some((6, 7)), Some((16, 9))]);

@@ -1,55 +1,29 @@
 //! Committed data as of one snapshot, as the leader sees it.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use ledgerline_model::{Timestamp, limits};
-use ledgerline_protocol::codec;
 use ledgerline_storage::{Fault, Table};
 
-use crate::version::{AsOf, Found};
-use crate::{Key, Span, Stop, effect::Intent, key};
+use crate::ahead::{Ahead, Unlogged};
+use crate::version::{AsOf, Found, Version};
+use crate::{Key, Span, Stop, key};
 
-/// Versions of commits that the leader knows of, but that have not come back from the log yet.
-/// They let it free keys a log write sooner. Each leaves when the same version enters the table.
-#[derive(Default)]
-pub struct Ahead(BTreeMap<Bytes, VecDeque<Vec<u8>>>);
-
-impl Ahead {
-    pub fn add(&mut self, table: &Table, intent: &Intent, at: Timestamp) -> Result<(), Fault> {
-        for effect in intent.effects() {
-            if let Some(key) = effect.target(at) {
-                let version = effect.into_version(at, || newest(table, Some(self), &key))?;
-                let rows = self.0.entry(Bytes::copy_from_slice(&key)).or_default();
-                rows.push_front(codec::encode(&version));
-            }
-        }
-        Ok(())
-    }
-
-    pub fn remove(&mut self, intent: &Intent, at: Timestamp) {
-        for key in intent.effects().filter_map(|effect| effect.target(at)) {
-            let rows = self.0.get_mut(&*key).expect("a leader logs only finishes that it has seen");
-            rows.pop_back();
-            if rows.is_empty() {
-                self.0.remove(&*key);
-            }
-        }
-    }
-}
-
-pub fn newest(table: &Table, ahead: Option<&Ahead>, key: &[u8]) -> Result<Option<Found>, Fault> {
+pub fn newest(table: &Table, ahead: &Ahead, key: &[u8]) -> Result<Option<Found>, Fault> {
     Ok(look_up(table, ahead, key, Timestamp::MAX)?.finish())
 }
 
-fn look_up(table: &Table, ahead: Option<&Ahead>, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
+fn look_up(table: &Table, ahead: &Ahead, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
     let mut as_of = AsOf::new(at);
-    let mut unlogged = ahead.and_then(|ahead| ahead.0.get(key)).into_iter().flatten();
-    if unlogged.try_for_each(|row| as_of.visit(row)).is_continue() {
-        table.values(key, |row| as_of.visit(row))?;
+    if needs_table(&mut as_of, ahead.get(key)) {
+        table.values(key, |row| as_of.visit(Version::decode(row)))?;
     }
     Ok(as_of)
+}
+
+fn needs_table(as_of: &mut AsOf, unlogged: Option<&Unlogged>) -> bool {
+    unlogged
+        .is_none_or(|it| it.versions().try_for_each(|version| as_of.visit(version)).is_continue())
 }
 
 pub struct View<'a> {
@@ -85,7 +59,7 @@ impl<'a> View<'a> {
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Found>, Stop> {
-        self.account(key, look_up(self.table, Some(self.ahead), key, self.snapshot)?)
+        self.account(key, look_up(self.table, self.ahead, key, self.snapshot)?)
     }
 
     /// Up to `limit` of the span's keys, in order, that `select` makes an item of. It is given each
@@ -98,8 +72,7 @@ impl<'a> View<'a> {
     ) -> Result<RawPage<T>, Stop> {
         let byte_limit = self.examined_bytes.get() + limits::PAGE_BYTES;
         let mut logged = self.table.seek(&span.start)?;
-        let unlogged = self.ahead.0.range::<[u8], _>(key::between(&span.start, &span.end));
-        let mut unlogged = unlogged.peekable();
+        let mut unlogged = self.ahead.between(&span.start, &span.end).peekable();
         let (mut items, mut previous) = (Vec::new(), None::<Key>);
         loop {
             let next_logged = logged.row().map(|(key, _)| key).filter(|key| *key < &span.end[..]);
@@ -114,9 +87,9 @@ impl<'a> View<'a> {
 
             let mut as_of = AsOf::new(self.snapshot);
             let rows = unlogged.next_if(|(next, _)| next[..] == key[..]).map(|(_, rows)| rows);
-            if rows.into_iter().flatten().try_for_each(|row| as_of.visit(row)).is_continue() {
+            if needs_table(&mut as_of, rows) {
                 while let Some((_, row)) = logged.row().filter(|(next, _)| *next == &key[..])
-                    && as_of.visit(row).is_continue()
+                    && as_of.visit(Version::decode(row)).is_continue()
                 {
                     logged.advance()?;
                 }

@@ -13,7 +13,11 @@ const ENTRY_BYTES: usize = 2 << 20;
 const FINISH_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Batches(VecDeque<Batch>);
+pub struct Batches {
+    batches: VecDeque<Batch>,
+    /// Of the last one, as a guess at the next.
+    last_bytes: usize,
+}
 
 struct Batch {
     records: Vec<u8>,
@@ -22,14 +26,17 @@ struct Batch {
 
 impl Batches {
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|batch| batch.records.len()).sum()
+        self.batches.iter().map(|batch| batch.records.len()).sum()
     }
 
     pub fn push(&mut self, record: &Record, now: Moment) {
-        if self.0.back().is_none_or(|batch| batch.records.len() >= ENTRY_BYTES) {
-            self.0.push_back(Batch { records: Vec::new(), due: now + FINISH_DELAY });
+        if self.batches.back().is_none_or(|batch| batch.records.len() >= ENTRY_BYTES) {
+            self.batches.push_back(Batch {
+                records: Vec::with_capacity(self.last_bytes * 3 / 2),
+                due: now + FINISH_DELAY,
+            });
         }
-        let batch = self.0.back_mut().expect("there is one now");
+        let batch = self.batches.back_mut().expect("there is one now");
         codec::encode_into(record, &mut batch.records);
         if matches!(record, Record::Stage(..)) {
             batch.due = now;
@@ -37,8 +44,10 @@ impl Batches {
     }
 
     pub fn propose(&mut self, replica: &mut Replica, now: Moment) {
-        if let Some(batch) = self.0.pop_front_if(|batch| batch.due <= now && replica.can_propose())
+        if let Some(batch) =
+            self.batches.pop_front_if(|batch| batch.due <= now && replica.can_propose())
         {
+            self.last_bytes = batch.records.len();
             replica.propose(batch.records);
         }
     }

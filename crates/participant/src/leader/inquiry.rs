@@ -17,7 +17,9 @@ impl Leader {
     pub(super) fn inquire(&mut self, cx: &mut Context) {
         let mut by_group = BTreeMap::<GroupId, Vec<_>>::new();
         let mut needs_help = false;
-        for (attempt, holder) in self.holders.iter_mut().filter(|(_, h)| h.ask_at <= cx.now) {
+        for (attempt, holder) in
+            self.holders.iter_mut().filter(|(_, h)| h.ask_at <= cx.now && h.is_undecided())
+        {
             holder.ask_at = cx.now + ASK_AGAIN_AFTER;
             needs_help |= cx.now - holder.since >= ASK_FOR_HELP_AFTER;
             by_group.entry(attempt.group).or_default().push((*attempt, holder.intent.txn));

@@ -1,6 +1,7 @@
 //! Everything that a shard's leader knows and its followers do not. It lasts one term.
 
 mod batch;
+mod finish;
 mod inquiry;
 mod observe;
 mod reads;
@@ -18,9 +19,14 @@ use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 
 pub use self::inquiry::ask;
+use crate::ahead::Ahead;
 use crate::locks::{Locks, Ticket};
-use crate::view::Ahead;
-use crate::{Setup, effect::Intent, state::State};
+use crate::{
+    Setup,
+    effect::{Intent, Kind, Starts},
+    state::State,
+    version::Start,
+};
 
 pub struct Leader {
     term: Term,
@@ -30,6 +36,8 @@ pub struct Leader {
     tickets: HashMap<AttemptId, Ticket>,
     next_ticket: Ticket,
     sessions: BTreeMap<GroupId, session::Session>,
+    /// Commits on their way into the log, in its order. Some may have been settled out of turn.
+    unsettled: VecDeque<AttemptId>,
     ahead: Ahead,
     batches: batch::Batches,
     reads: BTreeMap<Ticket, reads::Read>,
@@ -51,15 +59,35 @@ pub struct Context<'a> {
     pub out: &'a mut Outbox,
 }
 
-/// An undecided attempt that holds keys.
+/// An attempt that holds keys.
 struct Holder {
     intent: Intent,
+    /// It adds to a counter.
+    adds: bool,
     phase: Phase,
     since: Moment,
     /// When to ask what became of it.
     ask_at: Moment,
     /// Reads that are waiting for its decision.
     readers: Vec<Ticket>,
+}
+
+impl Holder {
+    fn new(intent: Intent, phase: Phase, now: Moment) -> Self {
+        let adds = intent.effects().any(|effect| matches!(effect.kind, Kind::Add(_)));
+        Self {
+            intent,
+            adds,
+            phase,
+            since: now,
+            ask_at: now + inquiry::IN_DOUBT_AFTER,
+            readers: Vec::new(),
+        }
+    }
+
+    fn is_undecided(&self) -> bool {
+        !matches!(self.phase, Phase::Committed { .. })
+    }
 }
 
 enum Phase {
@@ -69,6 +97,11 @@ enum Phase {
     /// A commit gets its timestamp after its last vote, so it will be above this one.
     Voted {
         above: Timestamp,
+    },
+    /// Neither logged nor settled yet.
+    Committed {
+        at: Timestamp,
+        starts: Starts,
     },
 }
 
@@ -89,6 +122,7 @@ impl Leader {
             tickets: HashMap::default(),
             next_ticket: 0,
             sessions: BTreeMap::new(),
+            unsettled: VecDeque::new(),
             ahead: Ahead::default(),
             batches: batch::Batches::default(),
             reads: BTreeMap::new(),
@@ -100,7 +134,11 @@ impl Leader {
         for (&attempt, intent) in &state.intents {
             probe!("a new shard leader inherits an intent");
             let phase = Phase::Voted { above: Timestamp::default() };
-            leader.hold(attempt, intent.clone(), phase, now, now);
+            leader.hold(
+                attempt,
+                Holder { ask_at: now, ..Holder::new(intent.clone(), phase, now) },
+                &[],
+            );
         }
         leader
     }
@@ -151,21 +189,9 @@ impl Leader {
         }
     }
 
-    /// The table now has this commit's versions.
-    pub fn note_logged(&mut self, intent: &Intent, at: Timestamp) {
-        self.ahead.remove(intent, at);
-    }
-
-    fn hold(
-        &mut self,
-        attempt: AttemptId,
-        intent: Intent,
-        phase: Phase,
-        since: Moment,
-        ask_at: Moment,
-    ) {
-        self.locks.claim(attempt, &intent);
-        self.holders.insert(attempt, Holder { intent, phase, since, ask_at, readers: Vec::new() });
+    fn hold(&mut self, attempt: AttemptId, holder: Holder, seen: &[Start]) {
+        self.locks.claim(attempt, &holder.intent, seen);
+        self.holders.insert(attempt, holder);
     }
 
     fn once_confirmed(&mut self, what: Unconfirmed, cx: &mut Context) {

@@ -44,7 +44,7 @@ impl Leader {
         }
         let Ok(queries) = codec::decode::<Vec<Query>>(queries) else { return };
         let ticket = self.take_ticket();
-        let mut awaited = 1;
+        let (mut awaited, mut committed) = (1, Vec::new());
         for span in queries.iter().map(|query| cx.setup.store.span(query)) {
             let locks = self.locks.between(&span.start, &span.end);
             for attempt in locks.flat_map(|(_, lock)| lock.changers()) {
@@ -55,8 +55,13 @@ impl Leader {
                     probe!("a read waits for a decision");
                     holder.readers.push(ticket);
                     awaited += 1;
+                } else if !holder.is_undecided() {
+                    committed.push(attempt);
                 }
             }
+        }
+        for attempt in committed {
+            self.settle(attempt);
         }
         self.issued = self.issued.max(snapshot);
         let read = Read { from, id, snapshot, check_stale, queries, since: cx.now, awaited };

@@ -1,17 +1,14 @@
-//! A branch's life at the leader: validated, perhaps queued, claimed, and finished.
+//! A branch's life at the leader: validated, perhaps queued, claimed. `finish` has the rest.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_model::{NodeId, Reason, Timestamp};
-use ledgerline_protocol::{
-    BranchBody, Decision, Finish, Message, Moment, Reply, Stage, ToCoordinator, codec, probe,
-};
+use ledgerline_protocol::{BranchBody, Message, Moment, Reply, Stage, ToCoordinator, codec, probe};
 use ledgerline_storage::Fault;
 
-use super::inquiry::IN_DOUBT_AFTER;
 use super::session::Admission;
-use super::{Context, Leader, Phase, Unconfirmed, reply};
+use super::{Context, Holder, Leader, Phase, Unconfirmed, reply};
 use crate::draft::{self, Validation};
 use crate::{View, effect::Intent, locks::Ticket, state::Record};
 
@@ -57,7 +54,7 @@ impl Leader {
             Admission::Open if self.tickets.contains_key(&attempt) => return Ok(()),
             Admission::Open => self.holders.get(&attempt).map(|holder| match holder.phase {
                 Phase::Claimed { .. } => Reply::Claimed,
-                Phase::Voted { .. } => Reply::Voted,
+                Phase::Voted { .. } | Phase::Committed { .. } => Reply::Voted,
             }),
         };
         if let Some(known) = known {
@@ -74,7 +71,10 @@ impl Leader {
             return Ok(());
         }
         let ticket = self.take_ticket();
-        let validation = self.validate(&arrival, ticket, cx)?;
+        let mut validation = self.validate(&arrival, ticket, cx)?;
+        while matches!(&validation, Validation::Blocked(key) if self.clear_way(key)) {
+            validation = self.validate(&arrival, ticket, cx)?;
+        }
         cx.stats.queued += u64::from(matches!(validation, Validation::Blocked(_)));
         self.act_on(validation, arrival, ticket, cx);
         Ok(())
@@ -86,8 +86,11 @@ impl Leader {
         while self.batches.bytes() <= cx.setup.tuning.backlog_bytes
             && let Some(ticket) = self.locks.next_to_retry()
         {
+            let mut validation = self.validate(&self.waiters[&ticket].arrival, ticket, cx)?;
+            while matches!(&validation, Validation::Blocked(key) if self.clear_way(key)) {
+                validation = self.validate(&self.waiters[&ticket].arrival, ticket, cx)?;
+            }
             let waiter = &self.waiters[&ticket];
-            let validation = self.validate(&waiter.arrival, ticket, cx)?;
             if !matches!(&validation, Validation::Blocked(key) if *key == waiter.key) {
                 let arrival = self.remove_waiter(ticket);
                 if !matches!(validation, Validation::Blocked(_)) {
@@ -107,42 +110,6 @@ impl Leader {
             let arrival = self.remove_waiter(ticket);
             self.refuse(&arrival, Reason::Busy, None, cx);
         }
-    }
-
-    /// Frees the attempt's keys at once. The log hears of it with the next batch.
-    pub(super) fn handle_finish(
-        &mut self,
-        from: NodeId,
-        finish: Finish,
-        cx: &mut Context,
-    ) -> Result<(), Fault> {
-        let Finish { attempt, floor, decision, timed } = finish;
-        cx.stats.messages += 1;
-        self.admit(attempt, floor);
-        self.close(attempt);
-        if timed {
-            reply(cx.out, from, attempt, Reply::Freed);
-        }
-        let Some(holder) = self.holders.remove(&attempt) else {
-            if let Some(&ticket) = self.tickets.get(&attempt) {
-                probe!("a waiter is aborted");
-                self.remove_waiter(ticket);
-            }
-            return Ok(());
-        };
-
-        if let Decision::Commit(at) = decision {
-            assert!(matches!(holder.phase, Phase::Voted { .. }), "a commit needs every vote");
-            self.ahead.add(cx.replica.table(), &holder.intent, at)?;
-            self.issued = self.issued.max(at);
-        } else {
-            cx.stats.undone += 1;
-            cx.stats.undone_bytes += holder.intent.effects.len() as u64;
-        }
-        self.locks.release(attempt, &holder.intent);
-        self.batches.push(&Record::Finish(attempt, decision), cx.now);
-        cx.stats.held.record(cx.now - holder.since);
-        holder.readers.into_iter().try_for_each(|read| self.unblock_read(read, cx))
     }
 
     pub(super) fn remove_waiter(&mut self, ticket: Ticket) -> Arrival {
@@ -172,10 +139,10 @@ impl Leader {
     ) {
         let Arrival { coordinator, stage: Stage { attempt, txn, .. }, .. } = arrival;
         match validation {
-            Validation::Valid(effects) => {
+            Validation::Valid(effects, seen) => {
                 self.batches.push(&Record::Stage(attempt, txn, &effects), cx.now);
                 let phase = Phase::Claimed { coordinator };
-                self.hold(attempt, Intent { txn, effects }, phase, cx.now, cx.now + IN_DOUBT_AFTER);
+                self.hold(attempt, Holder::new(Intent { txn, effects }, phase, cx.now), &seen);
                 cx.stats.staged += 1;
                 if arrival.stage.report_claim {
                     reply(cx.out, coordinator, attempt, Reply::Claimed);

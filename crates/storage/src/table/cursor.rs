@@ -53,7 +53,7 @@ impl<'a> Cursor<'a> {
         for source in &mut self.sources {
             if source.row().is_some_and(|(next, _)| next == key) {
                 match source {
-                    Source::Memory(rows) => rows.skip_key(),
+                    Source::Memory(rows) => rows.skip_key(key),
                     Source::Run(rows) => rows.skip_key(key)?,
                 }
             }

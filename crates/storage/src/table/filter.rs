@@ -19,21 +19,26 @@ impl Filter {
     }
 
     pub fn insert(&mut self, hash: u64) {
-        for bit in self.bits(hash) {
-            self.0[bit / 8] |= 1 << (bit % 8);
-        }
+        let at = self.block_of(hash);
+        let block = &mut self.0.as_chunks_mut::<BLOCK_BYTES>().0[at];
+        std::iter::zip(block, mask(hash)).for_each(|(byte, bits)| *byte |= bits);
     }
 
     pub fn may_hold(&self, hash: u64) -> bool {
-        self.bits(hash).iter().all(|bit| self.0[bit / 8] & (1 << (bit % 8)) != 0)
+        let block = &self.0.as_chunks::<BLOCK_BYTES>().0[self.block_of(hash)];
+        std::iter::zip(block, mask(hash)).fold(0, |missing, (byte, bits)| missing | bits & !byte)
+            == 0
     }
 
-    /// One bit in each of the eight words of one block.
-    fn bits(&self, hash: u64) -> [usize; 8] {
-        let block = ((hash >> 32) * (self.0.len() / BLOCK_BYTES) as u64) >> 32;
-        let choices = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
-        std::array::from_fn(|word| {
-            block as usize * BLOCK_BYTES * 8 + word * 32 + (choices >> (word * 5)) as usize % 32
-        })
+    fn block_of(&self, hash: u64) -> usize {
+        (((hash >> 32) * (self.0.len() / BLOCK_BYTES) as u64) >> 32) as usize
     }
+}
+
+/// One bit in each of a block's eight words.
+fn mask(hash: u64) -> [u8; BLOCK_BYTES] {
+    let choices = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+    let words: [_; 8] =
+        std::array::from_fn(|word| (1u32 << ((choices >> (word * 5)) % 32)).to_le_bytes());
+    words.as_flattened().try_into().expect("eight words")
 }

@@ -1,128 +1,206 @@
-//! The table's newest rows: one append-only buffer, indexed by group.
+//! The table's newest rows, in one append-only buffer.
 //!
-//! A push costs one hash lookup and, mostly, no allocation. Groups are put in order only when the
-//! memtable is flushed, which happens on another thread.
+//! It is indexed only from its first lookup on. A follower never looks anything up, so for two
+//! replicas of three a push is a copy to the end of a buffer, and the sorting happens at the flush,
+//! on another thread.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::OnceLock};
 
 use ledgerline_protocol::HashMap;
 use smallvec::SmallVec;
 
 use super::group_of;
 
-/// A row is this header (the offset of the key's previous row, then two lengths), key and value.
-const HEADER_BYTES: usize = 12;
-const NONE: u32 = u32::MAX;
+/// A row is the lengths of its key and value, then those. It goes by its offset.
+const HEADER_BYTES: usize = 8;
+const LOOK_AHEAD: usize = 32;
 
 #[derive(Default)]
 pub struct Memtable {
     rows: Vec<u8>,
-    /// The offset of each key's newest row, in order of key.
-    groups: HashMap<u64, SmallVec<[u32; 4]>>,
+    count: usize,
+    index: OnceLock<Index>,
+    /// What the last memtable's index grew to. Growing a large one would be a stall.
+    expected_groups: usize,
 }
 
-struct Row<'a> {
-    older: Option<u32>,
-    key: &'a [u8],
-    value: &'a [u8],
+struct Index {
+    /// Each key's newest row, in order of key.
+    groups: HashMap<u64, SmallVec<[u32; 4]>>,
+    /// Each row that is not its key's first, with the row before it. In order.
+    older: Vec<(u32, u32)>,
 }
 
 impl Memtable {
-    /// An empty one with room for as much as this holds, so that growing causes no stall.
+    /// An empty one with room for as much as this holds.
     pub fn successor(&self) -> Self {
-        Self {
-            rows: Vec::with_capacity(self.rows.len() * 2),
-            groups: HashMap::with_capacity_and_hasher(self.groups.len(), Default::default()),
-        }
+        let expected_groups = self.index.get().map_or(0, |index| index.groups.len());
+        let rows = Vec::with_capacity((self.rows.len() * 3 / 2).next_power_of_two());
+        Self { rows, expected_groups, ..Self::default() }
     }
 
+    /// Counts the index, whether or not there is one, so that replicas fill alike.
     pub fn bytes(&self) -> usize {
-        self.rows.len() + self.groups.len() * 32
+        self.rows.len() + self.count * 16
     }
 
-    /// How many keys and groups there are.
+    /// At least as many as there are keys and groups.
     pub fn names(&self) -> usize {
-        self.groups.values().map(|keys| keys.len() + 1).sum()
+        2 * self.count
     }
 
     pub fn push(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
         let at = u32::try_from(self.rows.len()).expect("flushed long before 4 GiB");
-        let keys = self.groups.entry(group_of(key)).or_default();
-        let older = match keys.binary_search_by(|&at| row(&self.rows, at).key.cmp(key)) {
-            Ok(found) => std::mem::replace(&mut keys[found], at),
-            Err(place) => {
-                keys.insert(place, at);
-                NONE
-            }
-        };
         self.rows.extend_from_slice(&[0; HEADER_BYTES]);
         self.rows.extend_from_slice(key);
         write(&mut self.rows);
         let (header, row) = self.rows[at as usize..].split_at_mut(HEADER_BYTES);
-        let fields = [older, key.len() as u32, (row.len() - key.len()) as u32];
-        header.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
+        let lengths = [key.len() as u32, (row.len() - key.len()) as u32];
+        header.copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
+        self.count += 1;
+        if let Some(index) = self.index.get_mut() {
+            index.add(&self.rows, at);
+        }
     }
 
     /// Newest first.
     pub fn values<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let newest = self.keys_from(key).first().map(|&at| row(&self.rows, at));
-        let newest = newest.filter(|row| row.key == key);
-        std::iter::successors(newest, |newer| newer.older.map(|at| row(&self.rows, at)))
-            .map(|row| row.value)
+        let index = self.index();
+        let keys = index.group(key);
+        let newest = search(&self.rows, keys, key).ok().map(|found| keys[found]);
+        // Lazily, since most callers stop at the first.
+        let mut previous = None;
+        std::iter::from_fn(move || {
+            let at = previous.map_or(newest, |newer| index.older_than(newer))?;
+            previous = Some(at);
+            Some(row(&self.rows, at).1)
+        })
     }
 
     /// The rest of `from`'s group.
     pub fn seek(&self, from: &[u8]) -> Rows<'_> {
-        Rows::new(&self.rows, Cow::Borrowed(self.keys_from(from)))
+        let index = self.index();
+        let keys = index.group(from);
+        let (Ok(first) | Err(first)) = search(&self.rows, keys, from);
+        Rows::new(&self.rows, Cow::Borrowed(&keys[first..]), Some(index))
     }
 
     pub fn all(&self) -> Rows<'_> {
-        let mut groups: Vec<_> = self.groups.iter().map(|(group, keys)| (*group, keys)).collect();
-        groups.sort_unstable_by_key(|(group, _)| *group);
-        Rows::new(&self.rows, groups.into_iter().flat_map(|(_, keys)| keys).copied().collect())
+        let key = |at| row(&self.rows, at).0;
+        let mut sorted: Vec<_> = self.offsets().map(|at| (group_of(key(at)), at)).collect();
+        sorted.sort_unstable();
+        for group in sorted.chunk_by_mut(|a, b| a.0 == b.0) {
+            // A stable sort is quick on rows that came nearly in order.
+            group.reverse();
+            group.sort_by_key(|(_, at)| key(*at));
+        }
+        Rows::new(&self.rows, sorted.into_iter().map(|(_, at)| at).collect(), None)
     }
 
-    fn keys_from(&self, from: &[u8]) -> &[u32] {
-        let keys = self.groups.get(&group_of(from)).map_or(&[][..], |keys| keys);
-        &keys[keys.partition_point(|&at| row(&self.rows, at).key < from)..]
+    fn index(&self) -> &Index {
+        self.index.get_or_init(|| {
+            let groups = HashMap::with_capacity_and_hasher(self.expected_groups, <_>::default());
+            let mut index = Index { groups, older: Vec::new() };
+            self.offsets().for_each(|at| index.add(&self.rows, at));
+            index
+        })
+    }
+
+    fn offsets(&self) -> impl Iterator<Item = u32> {
+        let next = |&at: &u32| {
+            let (key, value) = row(&self.rows, at);
+            Some(at + (HEADER_BYTES + key.len() + value.len()) as u32)
+        };
+        std::iter::successors(Some(0), move |at| {
+            next(at).filter(|&it| (it as usize) < self.rows.len())
+        })
+        .take(self.count)
     }
 }
 
-fn row(rows: &[u8], at: u32) -> Row<'_> {
+impl Index {
+    fn add(&mut self, rows: &[u8], at: u32) {
+        let (key, _) = row(rows, at);
+        let keys = self.groups.entry(group_of(key)).or_default();
+        match search(rows, keys, key) {
+            Ok(found) => self.older.push((at, std::mem::replace(&mut keys[found], at))),
+            Err(place) => keys.insert(place, at),
+        }
+    }
+
+    fn group(&self, key: &[u8]) -> &[u32] {
+        self.groups.get(&group_of(key)).map_or(&[], |keys| keys)
+    }
+
+    fn older_than(&self, newer: u32) -> Option<u32> {
+        let found = self.older.binary_search_by_key(&newer, |(newer, _)| *newer).ok()?;
+        Some(self.older[found].1)
+    }
+}
+
+/// Each probe is likely a cache miss, so the two ends come first: in a large group, the key is
+/// mostly a new one after all the others, or a summary before them.
+fn search(rows: &[u8], keys: &[u32], key: &[u8]) -> Result<usize, usize> {
+    let compare = |&at: &u32| row(rows, at).0.cmp(key);
+    if keys.last().is_none_or(|last| compare(last).is_lt()) {
+        return Err(keys.len());
+    }
+    match compare(&keys[0]) {
+        std::cmp::Ordering::Less => keys.binary_search_by(compare),
+        std::cmp::Ordering::Equal => Ok(0),
+        std::cmp::Ordering::Greater => Err(0),
+    }
+}
+
+fn row(rows: &[u8], at: u32) -> (&[u8], &[u8]) {
     let (header, rest) = rows[at as usize..].split_at(HEADER_BYTES);
-    let field = |n: usize| u32::from_le_bytes(header.as_chunks().0[n]);
-    let (key, rest) = rest.split_at(field(1) as usize);
-    Row { older: Some(field(0)).filter(|&at| at != NONE), key, value: &rest[..field(2) as usize] }
+    let length = |n: usize| u32::from_le_bytes(header.as_chunks().0[n]) as usize;
+    let (key, rest) = rest.split_at(length(0));
+    (key, &rest[..length(1)])
 }
 
 /// Rows in order of key, and each key's newest first.
 pub struct Rows<'a> {
     rows: &'a [u8],
-    keys: Cow<'a, [u32]>,
-    next_key: usize,
-    current: Option<Row<'a>>,
+    /// Every row, or else only each key's newest, and the index has the others.
+    listed: Cow<'a, [u32]>,
+    index: Option<&'a Index>,
+    next_listed: usize,
+    current: Option<(u32, (&'a [u8], &'a [u8]))>,
 }
 
 impl<'a> Rows<'a> {
-    fn new(rows: &'a [u8], keys: Cow<'a, [u32]>) -> Self {
-        let mut this = Self { rows, keys, next_key: 0, current: None };
-        this.skip_key();
+    fn new(rows: &'a [u8], listed: Cow<'a, [u32]>, index: Option<&'a Index>) -> Self {
+        let mut this = Self { rows, listed, index, next_listed: 0, current: None };
+        this.next_listed();
         this
     }
 
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
-        self.current.as_ref().map(|row| (row.key, row.value))
+        self.current.map(|(_, row)| row)
     }
 
     pub fn advance(&mut self) {
-        match self.current.as_ref().and_then(|row| row.older) {
-            Some(older) => self.current = Some(row(self.rows, older)),
-            None => self.skip_key(),
+        match self.index.zip(self.current).and_then(|(index, (at, _))| index.older_than(at)) {
+            Some(older) => self.current = Some((older, row(self.rows, older))),
+            None => self.next_listed(),
         }
     }
 
-    pub fn skip_key(&mut self) {
-        self.current = self.keys.get(self.next_key).map(|&at| row(self.rows, at));
-        self.next_key += 1;
+    pub fn skip_key(&mut self, key: &[u8]) {
+        while self.row().is_some_and(|(next, _)| next == key) {
+            self.next_listed();
+        }
+    }
+
+    fn next_listed(&mut self) {
+        // Rows are scattered. Touching the next few together makes their cache misses overlap.
+        if self.next_listed.is_multiple_of(LOOK_AHEAD) {
+            let next = self.listed.iter().skip(self.next_listed).take(LOOK_AHEAD);
+            let ends = next.flat_map(|&at| [at, at + 64].map(|at| self.rows.get(at as usize)));
+            std::hint::black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
+        }
+        self.current = self.listed.get(self.next_listed).map(|&at| (at, row(self.rows, at)));
+        self.next_listed += 1;
     }
 }

@@ -214,6 +214,8 @@ pub struct Writer {
     buffer: Vec<u8>,
     block_at: usize,
     last_key: Vec<u8>,
+    /// For the filter. Put in together, their cache misses overlap.
+    hashes: Vec<u64>,
 }
 
 impl Writer {
@@ -233,6 +235,7 @@ impl Writer {
             buffer: Vec::new(),
             block_at: 0,
             last_key: Vec::new(),
+            hashes: Vec::new(),
         })
     }
 
@@ -279,12 +282,13 @@ impl Writer {
 
     fn note_name(&mut self, name: &[u8]) {
         self.index.names += 1;
-        if let Some(filter) = &mut self.index.filter {
-            filter.insert(filter::hash(name));
-        }
+        self.hashes.extend(self.index.filter.is_some().then(|| filter::hash(name)));
     }
 
     fn close_block(&mut self) {
+        if let Some(filter) = &mut self.index.filter {
+            self.hashes.drain(..).for_each(|hash| filter.insert(hash));
+        }
         seal(&mut self.buffer, self.block_at);
         self.block_at = self.buffer.len();
         let key_at = self.index.last_keys.len();

@@ -1,0 +1,168 @@
+//! How a leader spends syncs and wake-ups, which cost far more than the bytes that they carry.
+//!
+//! On a crowded machine it leaves a *rest* between entries, so that each is larger.
+//!
+//! And an entry needs two disks, not three. So one follower, the *partner*, gets each entry at once,
+//! and the other gets a bundle now and then, for one sync. If an entry takes much longer than is
+//! usual the bundle goes early, and whichever follower is quicker becomes the partner. None of this
+//! can affect safety: to Raft it is only a network that delays some messages.
+
+use std::time::Duration;
+
+use ledgerline_model::{GroupKind, NodeId};
+use ledgerline_protocol::{Moment, probe};
+use raft::ProgressState;
+use raft::eraftpb::{self, MessageType};
+
+use crate::{Envelope, Replica, Seat};
+
+/// The bundle goes when it is this old, or this large.
+const BUNDLE_AGE: Duration = Duration::from_millis(60);
+const BUNDLE_MESSAGES: usize = 48;
+const BUNDLE_BYTES: usize = 256 << 10;
+/// An answer is late after this many times the usual wait, but never sooner than this.
+const LATE_FACTOR: u32 = 3;
+const LATE_AT_LEAST: Duration = Duration::from_millis(2);
+
+/// A leader rests for this many times what its syncs take beyond a free disk's, up to a limit.
+const REST_FACTOR: u32 = 6;
+const FREE_SYNC: Duration = Duration::from_micros(500);
+const LONGEST_REST: Duration = Duration::from_millis(8);
+
+pub struct Pacing {
+    pub partner: Seat,
+    bundle: Vec<(NodeId, Envelope)>,
+    bundle_bytes: usize,
+    bundle_due: Moment,
+    /// The entry under way, and when it was proposed.
+    proposed: Option<(u64, Moment)>,
+    last_proposal: Moment,
+    pub proposal_due: Option<Moment>,
+    /// From proposing an entry until a follower has it.
+    usual_round: Usual,
+    pub usual_sync: Usual,
+}
+
+/// A moving average that one stall cannot drag far.
+#[derive(Clone, Copy, Default)]
+pub struct Usual(Duration);
+
+impl Usual {
+    pub fn record(&mut self, sample: Duration) {
+        self.0 = (self.0 * 7 + sample.min(self.0 * 4 + Duration::from_micros(500))) / 8;
+    }
+}
+
+impl Pacing {
+    pub fn new(partner: Seat) -> Self {
+        let (bundle, bundle_due, last_proposal, usual_round, usual_sync) = Default::default();
+        let (bundle_bytes, proposed) = (0, None);
+        Self {
+            partner,
+            bundle,
+            bundle_bytes,
+            bundle_due,
+            proposed,
+            last_proposal,
+            proposal_due: None,
+            usual_round,
+            usual_sync,
+        }
+    }
+
+    /// How long to give the partner before turning to the other follower too.
+    pub fn patience(&self) -> Duration {
+        LATE_AT_LEAST.max(self.usual_round.0 * LATE_FACTOR)
+    }
+}
+
+impl Replica {
+    /// How long a leader would do well to leave between entries. Syncs that are slower than a free
+    /// disk's have met a queue, for the disk or for a core, and larger batches are what shortens it.
+    pub fn rest(&self) -> Duration {
+        let queueing = self.pacing.usual_sync.0.saturating_sub(FREE_SYNC);
+        let rest = (queueing * REST_FACTOR).min(LONGEST_REST);
+        if self.is_serving() { rest } else { Duration::ZERO }
+    }
+
+    /// If it has not, a turn will be due when it has.
+    pub(crate) fn has_rested(&mut self) -> bool {
+        // Shards are many, and cause the queue. The other groups are few, and everyone waits for them.
+        let is_shard = matches!(self.group.kind, GroupKind::Shard { .. });
+        let rested_at = self.pacing.last_proposal + self.rest() / if is_shard { 1 } else { 8 };
+        self.pacing.proposal_due = Some(rested_at).filter(|&at| at > self.now);
+        self.pacing.proposal_due.is_none()
+    }
+
+    pub(crate) fn note_proposal(&mut self) {
+        self.pacing.proposed = Some((self.raft.raft.raft_log.last_index(), self.now));
+        self.pacing.last_proposal = self.now;
+    }
+
+    pub(crate) fn send_raft(&mut self, message: eraftpb::Message) {
+        let can_wait = message.msg_type == MessageType::MsgAppend
+            && message.to != self.pacing.partner.raft_id()
+            && self.is_steady();
+        let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
+        let is_append = message.msg_type == MessageType::MsgAppend;
+        let addressed = self.address(message);
+        if can_wait {
+            if self.pacing.bundle.is_empty() {
+                self.pacing.bundle_due = self.now + BUNDLE_AGE;
+            }
+            self.pacing.bundle.extend(addressed);
+            self.pacing.bundle_bytes += bytes;
+        } else {
+            if is_append && !self.is_steady() {
+                self.send_bundle();
+            }
+            self.output.messages.extend(addressed);
+        }
+    }
+
+    /// Sends the bundle if it is time. Returns when it next might be.
+    pub(crate) fn pace(&mut self) -> Option<Moment> {
+        if let Some((index, since)) = self.pacing.proposed
+            && let Some(first) = [self.pacing.partner, self.bystander()]
+                .into_iter()
+                .find(|&peer| self.progress(peer).matched >= index)
+        {
+            self.pacing.proposed = None;
+            self.pacing.usual_round.record(self.now - since);
+            if first != self.pacing.partner {
+                probe!("a leader changes its partner");
+                self.send_bundle();
+                self.pacing.partner = first;
+            }
+        }
+        let pacing = &self.pacing;
+        let late = pacing.proposed.map(|(_, since)| since + pacing.patience());
+        let due = late.map_or(pacing.bundle_due, |late| late.min(pacing.bundle_due));
+        let full = pacing.bundle.len() >= BUNDLE_MESSAGES || pacing.bundle_bytes >= BUNDLE_BYTES;
+        if due <= self.now || full || !self.is_steady() {
+            self.send_bundle();
+        }
+        (!self.pacing.bundle.is_empty()).then_some(due)
+    }
+
+    fn send_bundle(&mut self) {
+        self.output.messages.append(&mut self.pacing.bundle);
+        self.pacing.bundle_bytes = 0;
+    }
+
+    /// Both followers are keeping up, and neither is about to take over.
+    fn is_steady(&self) -> bool {
+        self.is_serving()
+            && self.raft.raft.lead_transferee.is_none()
+            && self.me.others().iter().all(|&p| self.progress(p).state == ProgressState::Replicate)
+    }
+
+    /// The follower that is not the partner.
+    pub(crate) fn bystander(&self) -> Seat {
+        Seat(3 - self.me.0 - self.pacing.partner.0)
+    }
+
+    pub(crate) fn progress(&self, peer: Seat) -> &raft::Progress {
+        self.raft.raft.prs().get(peer.raft_id()).expect("membership is fixed")
+    }
+}
