@@ -9,6 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use ledgerline_model::{NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{AttemptId, Moment, Outbox, ToCoordinator};
 
+const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 const RESEND_AFTER: Duration = Duration::from_millis(20);
 /// By now whoever wanted the timestamp has given up or asked again.
 pub const FORGET_AFTER: Duration = Duration::from_secs(3);
@@ -25,6 +26,8 @@ pub struct Stamper {
     next_batch: u64,
     /// The highest valid timestamp seen.
     issued: Timestamp,
+    /// The replica that the last batch did without. The next tries without it too.
+    spared: Option<usize>,
 }
 
 struct Batch {
@@ -38,7 +41,7 @@ struct Batch {
 impl Stamper {
     pub fn new(first_batch: u64) -> Self {
         let (waiting, issued) = Default::default();
-        Self { waiting, batch: None, next_batch: first_batch, issued }
+        Self { waiting, batch: None, next_batch: first_batch, issued, spared: None }
     }
 
     pub fn request(&mut self, purpose: Purpose, now: Moment) {
@@ -57,13 +60,15 @@ impl Stamper {
             let number = self.next_batch;
             self.batch = Some(Batch { number, purposes, resend_at: now, answers: [None; 3] });
         }
-        if let Some(batch) = self.batch.as_mut().filter(|batch| batch.resend_at <= now) {
-            batch.resend_at = now + RESEND_AFTER;
-            let ask =
-                ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
-            let replicas = topology.group(Topology::CATALOG).members;
-            out.extend(replicas.map(|replica| (replica, ask.clone().into())));
-        }
+        let Some(batch) = self.batch.as_mut().filter(|batch| batch.resend_at <= now) else {
+            return;
+        };
+        let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
+        let replicas = topology.group(Topology::CATALOG).members.into_iter().enumerate();
+        let asked = replicas.filter(|(seat, _)| Some(*seat) != self.spared);
+        out.extend(asked.map(|(_, replica)| (replica, ask.clone().into())));
+        let wait = if self.spared.take().is_some() { ASK_ALL_AFTER } else { RESEND_AFTER };
+        batch.resend_at = now + wait;
     }
 
     /// Returns the batch's timestamps once they are valid.
@@ -86,6 +91,7 @@ impl Stamper {
         else {
             return Vec::new();
         };
+        self.spared = batch.answers.iter().position(|it| it.is_none_or(|answer| answer.0 != term));
         let purposes = self.batch.take().expect("it was just here").purposes;
         self.issued = self.issued.max(Timestamp(first.0 + purposes.len() as u64 - 1));
         purposes.into_iter().zip((first.0..).map(Timestamp)).collect()

@@ -37,6 +37,9 @@ pub struct Output {
     pub responses: Vec<(RequestId, Response)>,
     /// Each result goes to [`Node::handle_done`].
     pub jobs: Vec<(GroupId, Job<Done>)>,
+    /// The machine is crowded, and it would pay to let this much time pass from the start of this
+    /// turn to the next. A turn begins with cold caches, however little it has to do.
+    pub rest: Duration,
 }
 
 pub struct Node {
@@ -153,6 +156,10 @@ impl Node {
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
+        // A checkout passes through its coordinator more often than through a shard, in smaller steps.
+        let turns_per_entry = if matches!(self.role, Role::Store(_)) { 4 } else { 20 };
+        let rest = self.role.replicas().map(|replica| replica.rest()).max();
+        output.rest = rest.unwrap_or_default() / turns_per_entry;
         let mut next_turn = self.now + Duration::from_secs(1);
         for replica in self.role.replicas() {
             let group = replica.group();

@@ -25,7 +25,9 @@ pub struct Tuning {
     pub waiters: usize,
     /// Reads that may be under way in one shard.
     pub shard_reads: usize,
-    /// Transactions that one decision group drives at once, and their total size.
+    /// Attempts that one decision group has out at the shards at once.
+    pub attempts: usize,
+    /// Transactions that it has taken on, those that wait their turn included, and their total size.
     pub transactions: usize,
     pub transaction_bytes: usize,
     /// Requests that one coordinator may have taken and not yet answered.
@@ -45,7 +47,8 @@ impl Default for Tuning {
             backlog_bytes: 16 << 20,
             waiters: 20_000,
             shard_reads: 20_000,
-            transactions: 20_000,
+            attempts: 4_096,
+            transactions: 60_000,
             transaction_bytes: 128 << 20,
             requests: 100_000,
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ledgerline_model::{NodeId, Term};
+use ledgerline_protocol::Moment;
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,7 @@ pub struct Leadership {
     wanted: Round,
     sent: Round,
     confirmed: Round,
+    ask_both_at: Option<Moment>,
 }
 
 /// How good a leader a replica would make now.
@@ -232,8 +234,11 @@ impl Replica {
 
         // A leader applies only what it has synced itself, so its disk sets the group's pace.
         let log = &self.raft.raft.raft_log;
+        let outrun =
+            self.me.others().iter().any(|&peer| self.progress(peer).matched > log.persisted);
+        let is_stuck = self.leadership.stalled_ticks > 0;
         let lag = &mut self.leadership.disk_lag;
-        *lag = if log.committed > log.persisted { *lag + 2 } else { lag.saturating_sub(3) };
+        *lag = if outrun && is_stuck { *lag + 2 } else { lag.saturating_sub(3) };
         if *lag > 24 {
             probe!("a leader finds its disk slow");
             tracing::warn!(group = self.group.name, "the disk is slower than the followers'");
@@ -250,14 +255,23 @@ impl Replica {
     }
 
     /// One round is under way at a time, and serves everyone who asked before it was sent.
-    pub(crate) fn send_confirm(&mut self) {
-        let Leadership { wanted, sent, confirmed, .. } = self.leadership;
-        if self.is_serving() && wanted > sent && sent == confirmed {
+    /// Returns when to stop waiting for the partner alone.
+    pub(crate) fn send_confirm(&mut self) -> Option<Moment> {
+        let Leadership { wanted, sent, confirmed, ask_both_at, .. } = self.leadership;
+        if !self.is_serving() || wanted == confirmed {
+            return None;
+        } else if sent == confirmed {
+            self.leadership.sent = wanted;
+            self.leadership.ask_both_at = Some(self.now + self.pacing.patience());
+            self.send(self.pacing.partner, Message::Confirm(wanted));
+        } else if ask_both_at.is_some_and(|at| at <= self.now) {
             self.ask_followers();
         }
+        self.leadership.ask_both_at
     }
 
     fn ask_followers(&mut self) {
+        self.leadership.ask_both_at = None;
         self.leadership.sent = self.leadership.sent.max(self.leadership.wanted);
         for peer in self.me.others() {
             self.send(peer, Message::Confirm(self.leadership.sent));

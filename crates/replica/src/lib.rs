@@ -15,6 +15,7 @@ mod entries;
 mod leadership;
 mod link;
 mod message;
+mod pacing;
 mod persist;
 mod rejoin;
 mod transfer;
@@ -60,6 +61,7 @@ pub struct Replica {
     checkpoints: checkpoint::Checkpoints,
     transfers: transfer::Transfers,
     leadership: leadership::Leadership,
+    pacing: pacing::Pacing,
 
     output: Output,
     stats: StorageStats,
@@ -169,6 +171,7 @@ impl Replica {
             table: found.table,
             transfers: transfer::Transfers::default(),
             leadership: leadership::Leadership::default(),
+            pacing: pacing::Pacing::new(me.others()[0]),
             output: Output::default(),
             stats: StorageStats::default(),
             next_tick: now,
@@ -252,24 +255,26 @@ impl Replica {
 
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
     pub fn flush(&mut self) -> (&mut Output, Moment) {
-        self.send_confirm();
+        let due = [self.pace(), self.send_confirm(), self.pacing.proposal_due.take()];
         self.write_frame();
-        (&mut self.output, self.next_tick)
+        (&mut self.output, due.into_iter().flatten().fold(self.next_tick, Moment::min))
     }
 
     /// Whether the leader should close its batch. One entry is under way at a time, so batches
     /// grow with the load and no timer is involved.
-    pub fn can_propose(&self) -> bool {
+    pub fn can_propose(&mut self) -> bool {
         self.is_serving()
             && self.raft.raft.lead_transferee.is_none()
             && self.applied.index == self.raft.raft.raft_log.last_index()
             && !self.is_table_overfull()
+            && self.has_rested()
     }
 
     /// The entry will come back as an [`Event::Apply`], unless an [`Event::Yield`] comes first.
     pub fn propose(&mut self, entry: Vec<u8>) {
         assert!(self.can_propose() && !entry.is_empty());
         self.raft.propose(Vec::new(), entry).expect("a leader takes proposals");
+        self.note_proposal();
     }
 
     pub fn table(&self) -> &Table {

@@ -140,7 +140,9 @@ impl Replica {
     pub(crate) fn handle_frame_synced(&mut self) {
         self.log.handle_synced();
         self.persistence.synced_end = self.persistence.written_end;
-        self.stats.log_syncs.record(self.now - self.persistence.write_began);
+        let took = self.now - self.persistence.write_began;
+        self.stats.log_syncs.record(took);
+        self.pacing.usual_sync.record(took);
         self.release_waiting();
         self.release_checkpointed();
         self.check_floor();
@@ -164,12 +166,7 @@ impl Replica {
         }
     }
 
-    fn send_raft(&mut self, message: eraftpb::Message) {
-        let addressed = self.address(message);
-        self.output.messages.extend(addressed);
-    }
-
-    fn address(&mut self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
+    pub(crate) fn address(&mut self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
         let to = Seat::from_raft(message.to)?;
         let message = match message.msg_type {
             MessageType::MsgSnapshot => self.offer_checkpoint(to, message.term),

@@ -127,6 +127,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         backlog_bytes: queue(usual.backlog_bytes, 256, 8 << 10),
         waiters: queue(usual.waiters, 1, 8),
         shard_reads: queue(usual.shard_reads, 1, 8),
+        attempts: queue(usual.attempts, 1, 8),
         transactions: queue(usual.transactions, 2, 16),
         transaction_bytes: queue(usual.transaction_bytes, 4 << 10, 16 << 10),
         requests: queue(usual.requests, 4, 32),

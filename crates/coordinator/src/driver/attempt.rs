@@ -18,7 +18,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{Context, Driver};
 use crate::stamper::{self, Purpose};
 
-/// Stage requests that have no vote yet are sent again this often.
+/// Stage requests that have no vote yet are sent again after this, then half as often.
 const RESEND_AFTER: Duration = Duration::from_millis(400);
 /// An attempt that has got nowhere by now is aborted, however patient its client is. Another would
 /// only take the same keys again, and keep them from everyone else for as long as the fault lasts.
@@ -27,14 +27,14 @@ const GIVE_UP_AFTER: Duration = stamper::FORGET_AFTER;
 const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(10);
 
 pub struct Attempt {
-    plan: CommitPlan,
-    deadline: Moment,
+    pub plan: CommitPlan,
+    pub deadline: Moment,
     order: Order,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
     phase: Phase,
     /// When its first branch was sent.
-    began: Moment,
+    pub began: Moment,
     phase_began: Moment,
     resend_at: Moment,
 }
@@ -72,6 +72,18 @@ impl Attempt {
         let (began, phase_began, resend_at) = Default::default();
         let (order, progress, phase) = (Order::Guessed, SmallVec::new(), Phase::Validating);
         Box::new(Self { plan, deadline, order, progress, phase, began, phase_began, resend_at })
+    }
+
+    pub fn is_validating(&self) -> bool {
+        self.phase == Phase::Validating
+    }
+
+    /// Those that have been sent a branch and have not voted.
+    pub fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
+        let branches = self.plan.branches.iter().zip(&self.progress);
+        let awaited =
+            branches.filter(|(_, it)| matches!(it, Progress::Sent(_) | Progress::Claimed(_)));
+        awaited.map(|(branch, _)| branch.shard)
     }
 
     /// The branch that everything after it is held back for, if any is.
@@ -150,6 +162,7 @@ impl Driver {
             let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);
             return timed.into_iter().for_each(|(_, since)| cx.stats.undo.record(cx.now - since));
         }
+        self.admission.note_reply(shard, sequence, cx.now);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
         let Ok(at) = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard) else {
             return;
@@ -232,7 +245,7 @@ impl Driver {
                 probe!("an attempt gets nowhere and gives up");
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else {
-                attempt.resend_at = cx.now + RESEND_AFTER;
+                attempt.resend_at = cx.now + 2 * RESEND_AFTER;
                 self.send(sequence, true, cx);
             }
         }

@@ -1,10 +1,11 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
-//! This file takes requests and gives answers. `attempt` deals with the shards in between, and
-//! `collect` lets old outcomes go. Nobody hears an outcome, commit or abort, before it has come
+//! This file takes requests and gives answers. `attempt` deals with the shards in between,
+//! `admission` says when it may, and `collect` lets old outcomes go. Nobody hears an outcome, commit or abort, before it has come
 //! back from the log. A driver that is deposed just vanishes: its clients ask again, and its
 //! shards ask what happened.
 
+mod admission;
 mod attempt;
 mod collect;
 
@@ -43,6 +44,7 @@ pub struct Driver {
     lookups: VecDeque<(Round, Caller, TxnKey)>,
     /// The abort that is being timed, and since when.
     timed_undo: Option<(u64, Moment)>,
+    admission: admission::Admission,
     collector: collect::Collector,
     chores: Every,
 }
@@ -79,6 +81,7 @@ impl Driver {
             batch: Vec::new(),
             lookups: VecDeque::new(),
             timed_undo: None,
+            admission: admission::Admission::new(shared),
             collector: collect::Collector::new(shared),
             chores: Every::new(Duration::from_millis(20)),
         }
@@ -154,15 +157,18 @@ impl Driver {
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         if self.chores.is_due(cx.now) {
             self.check_timeouts(cx);
+            self.count_parked(cx.now);
             self.move_horizons(cx);
         }
+        self.admit_queued(cx);
         let confirmed = cx.replica.confirmed();
         while let Some((_, caller, txn)) = self.lookups.pop_front_if(|next| next.0 <= confirmed) {
             let response = known(txn, None, cx)?.unwrap_or(Response::Undecided);
             cx.shared.respond(caller, response);
         }
         if !self.batch.is_empty() && cx.replica.can_propose() {
-            cx.replica.propose(mem::take(&mut self.batch));
+            let next = Vec::with_capacity(self.batch.len() * 2);
+            cx.replica.propose(mem::replace(&mut self.batch, next));
         }
         Ok(())
     }
@@ -176,7 +182,7 @@ impl Driver {
     ) -> Result<(), Response> {
         if self.take_on(plan.key, (caller, Some(plan.digest)), plan.bytes(), cx)? {
             // Leave time to log an abort, which is a better answer than "unknown".
-            self.begin(Attempt::first(plan, cx.now + timeout * 4 / 5), cx);
+            self.admit(Attempt::first(plan, cx.now + timeout * 4 / 5), cx);
         }
         Ok(())
     }
@@ -214,6 +220,7 @@ impl Driver {
         let reserved = if is_commit { tuning.transactions.div_ceil(8) } else { 0 };
         if self.pending.len() + reserved >= tuning.transactions
             || is_commit && self.pending_bytes >= tuning.transaction_bytes
+            || is_commit && self.admission.is_shedding(cx.now)
         {
             probe!("a decision group sheds a request");
             cx.stats.shed += 1;

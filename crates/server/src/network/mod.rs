@@ -31,6 +31,9 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Messages for a peer are dropped while this much waits for it.
 const QUEUED_BYTES: usize = 32 << 20;
+/// Between rounds.
+const REST_PER_PEER: Duration = Duration::from_micros(50);
+const LONGEST_REST: Duration = Duration::from_millis(4);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest between two looks at the timers.
@@ -63,6 +66,9 @@ pub struct Network<M> {
     ready: Vec<usize>,
     /// Peers whose queue may be able to move.
     to_flush: Vec<NodeId>,
+    /// Peers whose queue waits for the next round.
+    round: Vec<NodeId>,
+    round_due: Moment,
     arrivals: Vec<Arrival<M>>,
     scratch: Vec<u8>,
     now: Moment,
@@ -100,6 +106,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connections: Slab::new(),
             ready: Vec::new(),
             to_flush: Vec::new(),
+            round: Vec::new(),
+            round_due: Moment::default(),
             arrivals: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES],
             now: Moment::default(),
@@ -135,16 +143,30 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Nothing is written before [`Self::flush`].
+    /// Sends at the end of this turn.
     pub fn send(&mut self, to: NodeId, message: &M) {
-        let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
-        let queue = &mut self.peers[usize::from(to.0)].queue;
-        if queue.len() + unwritten >= QUEUED_BYTES {
-            return;
-        }
-        if queue.is_empty() {
+        self.enqueue(to, message);
+        if self.to_flush.last() != Some(&to) {
             self.to_flush.push(to);
         }
-        if let Err(error) = frame::append(message, queue) {
+    }
+
+    /// Sends with the next *round*. A write and the wake-up that it causes cost the same for one
+    /// message as for fifty, so each round is followed by a rest in proportion to the peers that it
+    /// wrote to. A quiet node hardly waits, and a busy one makes a bounded number of writes a second.
+    pub fn send_soon(&mut self, to: NodeId, message: &M) {
+        if self.peers[usize::from(to.0)].queue.is_empty() {
+            self.round.push(to);
+        }
+        self.enqueue(to, message);
+    }
+
+    fn enqueue(&mut self, to: NodeId, message: &M) {
+        let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
+        let queue = &mut self.peers[usize::from(to.0)].queue;
+        if queue.len() + unwritten < QUEUED_BYTES
+            && let Err(error) = frame::append(message, queue)
+        {
             warn!(to = self.name(to), %error, "dropped a message");
         }
     }
@@ -152,6 +174,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Writes what was sent, and returns when the network needs another turn.
     pub fn flush(&mut self, now: Moment) -> Moment {
         self.now = now;
+        if self.round_due <= now && !self.round.is_empty() {
+            self.round_due = now + LONGEST_REST.min(REST_PER_PEER * self.round.len() as u32);
+            self.to_flush.append(&mut self.round);
+        }
         while let Some(node) = self.to_flush.pop() {
             if let Some(key) = self.link(node) {
                 let connection = &mut self.connections[key];
@@ -168,6 +194,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         }
         let due =
             if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
+        let due = if self.round.is_empty() { due } else { due.min(self.round_due) };
         if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 
