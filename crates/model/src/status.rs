@@ -127,6 +127,7 @@ pub struct ShardStats {
     pub refused: u64,
     /// Branches that had to queue.
     pub queued: u64,
+    /// Reads taken on, whether or not they have been answered.
     pub reads: u64,
     /// From claim to finish.
     pub held: Histogram,

@@ -102,7 +102,7 @@ impl Labelled<'_> {
         self.counter("undone_bytes", "Bytes logged for undone branches", stats.undone_bytes);
         self.counter("refused", "Branches refused before they were logged", stats.refused);
         self.counter("queued", "Branches that had to wait for keys", stats.queued);
-        self.counter("shard_reads", "Reads answered", stats.reads);
+        self.counter("shard_reads", "Reads taken on", stats.reads);
         self.histogram("held_seconds", "From claim to finish", &stats.held);
         self.histogram("waited_seconds", "Time in a wait queue", &stats.waited);
     }

@@ -43,6 +43,7 @@ impl Leader {
             return cx.out.push((from, ToCoordinator::Readings { read: id, result }.into()));
         }
         let Ok(queries) = codec::decode::<Vec<Query>>(queries) else { return };
+        cx.stats.reads += 1;
         let ticket = self.take_ticket();
         let (mut awaited, mut committed) = (1, Vec::new());
         for span in queries.iter().map(|query| cx.setup.store.span(query)) {
@@ -86,7 +87,6 @@ impl Leader {
                 Err(_) => Err(ReadFailure::TooLarge),
             }
         };
-        cx.stats.reads += 1;
         cx.out.push((read.from, ToCoordinator::Readings { read: read.id, result }.into()));
         Ok(())
     }
