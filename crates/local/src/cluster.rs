@@ -21,6 +21,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::cores;
 use crate::{Host, Shape, health::answers, ports::Ports};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -287,7 +288,8 @@ impl LocalCluster {
             // In a process group of its own, a node does not hear the terminal's Ctrl-C, and the
             // kernel hangs up on it if it is orphaned while paused.
             command.stdout(log.try_clone()?).stderr(log).process_group(0);
-            *slot = Some(command.spawn().with_context(|| format!("starting {:?}", self.binary))?);
+            let child = cores::spawn(&mut command, node, self.topology());
+            *slot = Some(child.with_context(|| format!("starting {:?}", self.binary))?);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@
 //! ```
 
 mod cluster;
+mod cores;
 mod health;
 mod layout;
 mod ports;

@@ -157,8 +157,9 @@ impl Node {
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         // A checkout passes through its coordinator more often than through a shard, in smaller steps.
-        let turns_per_entry = if matches!(self.role, Role::Store(_)) { 4 } else { 20 };
-        let rest = self.role.replicas().map(|replica| replica.rest()).max();
+        let turns_per_entry = if matches!(self.role, Role::Store(_)) { 4 } else { 24 };
+        let resting = self.role.replicas().filter(|replica| !replica.is_confirming());
+        let rest = resting.map(|replica| replica.rest()).max();
         output.rest = rest.unwrap_or_default() / turns_per_entry;
         let mut next_turn = self.now + Duration::from_secs(1);
         for replica in self.role.replicas() {

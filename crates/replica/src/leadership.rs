@@ -90,6 +90,11 @@ impl Replica {
         self.leadership.confirmed
     }
 
+    /// Somebody is waiting for a round, which takes far less time than a sync.
+    pub fn is_confirming(&self) -> bool {
+        self.leadership.wanted > self.leadership.confirmed
+    }
+
     /// Between an [`Event::Lead`] and the first sign that the term is over.
     pub fn is_serving(&self) -> bool {
         self.is_raft_leader() && self.leadership.reign == Some(self.raft.raft.term)

@@ -25,9 +25,9 @@ const LATE_FACTOR: u32 = 3;
 const LATE_AT_LEAST: Duration = Duration::from_millis(2);
 
 /// A leader rests for this many times what its syncs take beyond a free disk's, up to a limit.
-const REST_FACTOR: u32 = 6;
+const REST_FACTOR: u32 = 10;
 const FREE_SYNC: Duration = Duration::from_micros(500);
-const LONGEST_REST: Duration = Duration::from_millis(8);
+const LONGEST_REST: Duration = Duration::from_millis(12);
 
 pub struct Pacing {
     pub partner: Seat,
@@ -89,7 +89,7 @@ impl Replica {
     pub(crate) fn has_rested(&mut self) -> bool {
         // Shards are many, and cause the queue. The other groups are few, and everyone waits for them.
         let is_shard = matches!(self.group.kind, GroupKind::Shard { .. });
-        let rested_at = self.pacing.last_proposal + self.rest() / if is_shard { 1 } else { 8 };
+        let rested_at = self.pacing.last_proposal + self.rest() / if is_shard { 1 } else { 12 };
         self.pacing.proposal_due = Some(rested_at).filter(|&at| at > self.now);
         self.pacing.proposal_due.is_none()
     }

@@ -53,7 +53,7 @@ fn work<T: 'static>(
     report: Sender<(GroupId, T)>,
     bell: &Bell,
 ) {
-    if lane == Lane::Merge {
+    if lane != Lane::Log {
         os::lower_thread_priority();
     }
     for job in jobs {

@@ -96,7 +96,7 @@ mod linux {
 
     pub fn lower_thread_priority() {
         // On Linux this applies to the calling thread. Failing costs only latency.
-        let _ = rustix::process::setpriority_process(None, 10);
+        let _ = rustix::process::setpriority_process(None, 15);
     }
 
     pub fn limit_unacknowledged(socket: socket2::SockRef, timeout: Duration) -> io::Result<()> {

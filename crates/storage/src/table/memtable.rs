@@ -152,7 +152,10 @@ fn search(rows: &[u8], keys: &[u32], key: &[u8]) -> Result<usize, usize> {
     }
 }
 
-fn row(rows: &[u8], at: u32) -> (&[u8], &[u8]) {
+/// A key and its value.
+type Row<'a> = (&'a [u8], &'a [u8]);
+
+fn row(rows: &[u8], at: u32) -> Row<'_> {
     let (header, rest) = rows[at as usize..].split_at(HEADER_BYTES);
     let length = |n: usize| u32::from_le_bytes(header.as_chunks().0[n]) as usize;
     let (key, rest) = rest.split_at(length(0));
@@ -166,7 +169,7 @@ pub struct Rows<'a> {
     listed: Cow<'a, [u32]>,
     index: Option<&'a Index>,
     next_listed: usize,
-    current: Option<(u32, (&'a [u8], &'a [u8]))>,
+    current: Option<(u32, Row<'a>)>,
 }
 
 impl<'a> Rows<'a> {
