@@ -185,7 +185,6 @@ impl Draft<'_> {
             return self.write(key, Some(version::plus(start.as_ref(), delta)));
         };
         let disturbs_others = lock.is_some_and(|lock| lock.checkers > 0)
-            || escrow.is_some() && ledgerline_protocol::Trial::LockCounters.is_on()
             || escrow.is_some_and(|escrow| !escrow.has_room_for(delta, total))
             || self.locks.is_in_checked_range(key);
         if lowest < least || highest > most || disturbs_others {

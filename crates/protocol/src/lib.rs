@@ -9,7 +9,6 @@ mod plan;
 pub mod probe;
 mod request;
 mod time;
-mod trial;
 mod tuning;
 
 pub use message::{
@@ -19,7 +18,6 @@ pub use message::{
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
 pub use time::{Clock, Every, Moment};
-pub use trial::Trial;
 pub use tuning::Tuning;
 
 /// Hashes alike in every process, so that a simulated run replays exactly.

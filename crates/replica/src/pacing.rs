@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{GroupKind, NodeId};
-use ledgerline_protocol::{Moment, Trial, probe};
+use ledgerline_protocol::{Moment, probe};
 use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 
@@ -82,14 +82,11 @@ impl Replica {
     pub fn rest(&self) -> Duration {
         let queueing = self.pacing.usual_sync.0.saturating_sub(FREE_SYNC);
         let rest = (queueing * REST_FACTOR).min(LONGEST_REST);
-        if self.is_serving() && !Trial::NoPacing.is_on() { rest } else { Duration::ZERO }
+        if self.is_serving() { rest } else { Duration::ZERO }
     }
 
     /// If it has not, a turn will be due when it has.
     pub(crate) fn has_rested(&mut self) -> bool {
-        if Trial::NoRest.is_on() || Trial::NoPacing.is_on() {
-            return true;
-        }
         // Shards are many, and cause the queue. The other groups are few, and everyone waits for them.
         let is_shard = matches!(self.group.kind, GroupKind::Shard { .. });
         let rested_at = self.pacing.last_proposal + self.rest() / if is_shard { 1 } else { 12 };
@@ -104,8 +101,6 @@ impl Replica {
 
     pub(crate) fn send_raft(&mut self, message: eraftpb::Message) {
         let can_wait = message.msg_type == MessageType::MsgAppend
-            && !Trial::BothFollowers.is_on()
-            && !Trial::NoPacing.is_on()
             && message.to != self.pacing.partner.raft_id()
             && self.is_steady();
         let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();

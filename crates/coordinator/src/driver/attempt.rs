@@ -91,7 +91,6 @@ impl Attempt {
         let unclaimed =
             |&at: &usize| matches!(self.progress[at], Progress::Idle | Progress::Sent(_));
         match self.order {
-            Order::Guessed if ledgerline_protocol::Trial::AllAtOnce.is_on() => None,
             Order::Guessed => Some(self.plan.first).filter(unclaimed),
             Order::Learned(first) => Some(first).filter(unclaimed),
             Order::OneByOne => (0..self.progress.len()).find(unclaimed),

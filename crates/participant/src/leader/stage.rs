@@ -153,9 +153,6 @@ impl Leader {
                 self.close(attempt);
                 reply(cx.out, coordinator, attempt, Reply::Blocked);
             }
-            Validation::Blocked(_) if ledgerline_protocol::Trial::NoQueue.is_on() => {
-                self.refuse(&arrival, Reason::Busy, None, cx);
-            }
             Validation::Blocked(_) if self.waiters.len() >= cx.setup.tuning.waiters => {
                 probe!("a shard's wait queue is full");
                 self.refuse(&arrival, Reason::Busy, None, cx);
