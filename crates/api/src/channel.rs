@@ -3,10 +3,14 @@
 //! Waking another core costs more than handling a transaction, so everything crosses in batches.
 //! The node is woken only when its queue stops being empty, and a [`Mailbox`] only once a turn,
 //! after all of that turn's responses are in it.
+//!
+//! A turn takes only so many requests. Otherwise a flood of them would make each turn long, and the
+//! transactions under way, which need several turns each, would crawl. What does not fit waits here
+//! or is turned away here, at no cost to the node.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::{collections::VecDeque, future::poll_fn, mem, time::Duration};
+use std::{collections::VecDeque, future::poll_fn, time::Duration};
 
 use ledgerline_protocol::{Request, RequestId, Response, Unavailable, codec};
 use slab::Slab;
@@ -14,8 +18,10 @@ use slab::Slab;
 /// What may wait for the node's next turn. The node bounds what it has taken.
 const QUEUED_REQUESTS: usize = 32_768;
 const QUEUED_BYTES: usize = 64 << 20;
-/// Further places for status, leaders and tokens: an overloaded node must not look dead.
-const RESERVED_REQUESTS: usize = 1_024;
+const REQUESTS_PER_TURN: usize = 512;
+/// Further places, at the front, for status, leaders and tokens: an overloaded node must not look
+/// dead. Half are open to `resolve`: it must not hide outcomes either.
+const URGENT_REQUESTS: usize = 1_024;
 /// Once a mailbox holds this much that was read, further reads are answered as overloaded.
 const UNTAKEN_BYTES: usize = 64 << 20;
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
@@ -41,7 +47,8 @@ struct Shared {
 
 #[derive(Default)]
 struct Queue {
-    letters: Vec<(Mailbox, Letter)>,
+    urgent: Vec<(Mailbox, Letter)>,
+    letters: VecDeque<(Mailbox, Letter)>,
     bytes: usize,
 }
 
@@ -60,15 +67,9 @@ impl NodeHandle {
     /// Each letter gets one response in `mailbox`: at once, if the queue is full.
     pub(crate) fn submit(&self, mailbox: &Mailbox, letters: impl IntoIterator<Item = Letter>) {
         let mut queue = lock(&self.0.queue);
-        let was_empty = queue.letters.is_empty();
-        for letter in letters {
-            if queue.admit(&letter.request) {
-                queue.letters.push((mailbox.clone(), letter));
-            } else {
-                mailbox.deliver(letter.tag, Response::Unavailable(Unavailable::Overloaded));
-            }
-        }
-        let needs_waking = was_empty && !queue.letters.is_empty();
+        let was_empty = queue.is_empty();
+        letters.into_iter().for_each(|letter| queue.push(mailbox, letter));
+        let needs_waking = was_empty && !queue.is_empty();
         drop(queue);
         if needs_waking {
             (self.0.wake)();
@@ -88,18 +89,41 @@ impl NodeHandle {
 }
 
 impl Queue {
-    fn admit(&mut self, request: &Request) -> bool {
-        let bytes = match request {
-            Request::Leaders | Request::Admin(..) | Request::Registry => {
-                return self.letters.len() < QUEUED_REQUESTS + RESERVED_REQUESTS;
-            }
+    fn is_empty(&self) -> bool {
+        self.urgent.is_empty() && self.letters.is_empty()
+    }
+
+    fn push(&mut self, mailbox: &Mailbox, letter: Letter) {
+        let urgent_places = match letter.request {
+            Request::Leaders | Request::Admin(..) | Request::Registry => URGENT_REQUESTS,
+            Request::Resolve(_) => URGENT_REQUESTS / 2,
+            _ => 0,
+        };
+        let bytes = self.bytes + letter.bytes();
+        if self.urgent.len() < urgent_places {
+            self.urgent.push((mailbox.clone(), letter));
+        } else if self.letters.len() < QUEUED_REQUESTS && bytes <= QUEUED_BYTES {
+            self.bytes = bytes;
+            self.letters.push_back((mailbox.clone(), letter));
+        } else {
+            mailbox.deliver(letter.tag, Response::Unavailable(Unavailable::Overloaded));
+        }
+    }
+
+    fn take(&mut self, taken: &mut Vec<(Mailbox, Letter)>) {
+        taken.append(&mut self.urgent);
+        let letters = self.letters.drain(..self.letters.len().min(REQUESTS_PER_TURN));
+        taken.extend(letters.inspect(|(_, letter)| self.bytes -= letter.bytes()));
+    }
+}
+
+impl Letter {
+    fn bytes(&self) -> usize {
+        match &self.request {
             Request::Commit(plan) => plan.bytes(),
             Request::Read(plan) => plan.parts.iter().map(|part| part.queries.len()).sum(),
             _ => 0,
-        };
-        let fits = self.letters.len() < QUEUED_REQUESTS && self.bytes + bytes <= QUEUED_BYTES;
-        self.bytes += if fits { bytes } else { 0 };
-        fits
+        }
     }
 }
 
@@ -117,12 +141,15 @@ pub struct Inbox {
 const PLACE_BITS: u32 = 24;
 
 impl Inbox {
-    /// Everything that has arrived since the last call.
+    /// One turn's requests. If more are waiting, the node is woken again.
     pub fn drain(&mut self) -> impl Iterator<Item = (RequestId, Request, Duration)> {
         let mut queue = lock(&self.shared.queue);
-        mem::swap(&mut queue.letters, &mut self.taken);
-        queue.bytes = 0;
+        queue.take(&mut self.taken);
+        let has_more = !queue.is_empty();
         drop(queue);
+        if has_more {
+            (self.shared.wake)();
+        }
         self.taken.drain(..).map(|(mailbox, Letter { tag, request, timeout })| {
             let place = self.unanswered.insert((mailbox, tag)) as u64;
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
@@ -260,6 +287,20 @@ mod tests {
             Vec::from(shed)[..],
             [(_, Response::Unavailable(Unavailable::Overloaded))]
         ));
-        assert_eq!(inbox.drain().count(), QUEUED_REQUESTS + 1);
+        let turns = std::iter::repeat_with(|| inbox.drain().count()).take_while(|&count| count > 0);
+        assert_eq!(turns.sum::<usize>(), QUEUED_REQUESTS + 1);
+    }
+
+    #[test]
+    fn a_flood_is_taken_a_little_at_a_time_and_questions_about_health_go_first() {
+        let wakes = Arc::new(Wakes::default());
+        let waker = Waker::from(wakes.clone());
+        let (handle, mut inbox) = channel(move || waker.wake_by_ref());
+        handle.submit(&Mailbox::default(), letters(REQUESTS_PER_TURN + 1, work()));
+        handle.submit(&Mailbox::default(), letters(1, Request::Leaders));
+        let turn: Vec<_> = inbox.drain().map(|(_, request, _)| request).collect();
+        assert!(matches!(turn[0], Request::Leaders) && turn.len() == REQUESTS_PER_TURN + 1);
+        assert_eq!(wakes.0.load(SeqCst), 2, "it must come back for the rest");
+        assert_eq!((inbox.drain().count(), wakes.0.load(SeqCst)), (1, 2));
     }
 }
