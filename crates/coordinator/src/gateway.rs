@@ -3,7 +3,7 @@
 //! Most go on to the leader of a group, and go again when that changes or stays silent. Reads are
 //! carried out here: one timestamp from the catalog, then one question to each shard.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{
@@ -17,10 +17,16 @@ use ledgerline_protocol::{
 use crate::{Shared, stamper::Purpose};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
+/// At most this many calls go again in each round of chores. After an outage there may be a
+/// hundred times as many, and a new leader that got them all at once would be deposed for its silence.
+const RESENDS_AT_ONCE: usize = 1_000;
 
 pub struct Gateway {
     calls: HashMap<u64, Call>,
     next_number: u64,
+    /// Calls that are due to go again. Some may have ended since.
+    late: VecDeque<u64>,
+    resends_left: usize,
     chores: Every,
     pub responses: Vec<(RequestId, Response)>,
     pub read_times: Histogram,
@@ -30,7 +36,8 @@ struct Call {
     client: RequestId,
     began: Moment,
     deadline: Moment,
-    resend_at: Moment,
+    /// `None` while it is among the late.
+    resend_at: Option<Moment>,
     work: Work,
 }
 
@@ -80,6 +87,8 @@ impl Gateway {
         Self {
             calls: HashMap::default(),
             next_number: first_number,
+            late: VecDeque::new(),
+            resends_left: RESENDS_AT_ONCE,
             chores: Every::new(Duration::from_millis(20)),
             responses: Vec::new(),
             read_times: Histogram::default(),
@@ -118,7 +127,7 @@ impl Gateway {
         };
         let now = shared.clock.now;
         let deadline = now + timeout.min(limits::TIMEOUT);
-        self.begin(Call { client, began: now, deadline, resend_at: now, work }, shared);
+        self.begin(Call { client, began: now, deadline, resend_at: Some(now), work }, shared);
     }
 
     pub fn handle_response(
@@ -204,9 +213,10 @@ impl Gateway {
     pub fn handle_new_leader(&mut self, group: GroupId, shared: &mut Shared) {
         for (number, call) in &mut self.calls {
             if call.work.groups(&shared.topology).any(|awaited| awaited == group) {
-                call.send(*number, shared);
+                call.make_late(*number, &mut self.late);
             }
         }
+        self.resend(shared);
     }
 
     pub fn turn(&mut self, shared: &mut Shared) {
@@ -218,14 +228,28 @@ impl Gateway {
             if call.deadline <= now {
                 self.responses.push((call.client, Response::Unavailable(Unavailable::TimedOut)));
             }
-            if call.deadline.min(call.resend_at) <= now {
+            if call.deadline <= now || call.resend_at.is_some_and(|at| at <= now) {
                 call.work.groups(&shared.topology).for_each(|group| shared.directory.doubt(group));
-            }
-            if call.resend_at <= now && now < call.deadline {
-                call.send(*number, shared);
+                call.make_late(*number, &mut self.late);
             }
             now < call.deadline
         });
+        if self.late.len() > 2 * self.calls.len() {
+            self.late.retain(|number| self.calls.contains_key(number));
+        }
+        self.resends_left = RESENDS_AT_ONCE;
+        self.resend(shared);
+    }
+
+    fn resend(&mut self, shared: &mut Shared) {
+        while self.resends_left > 0
+            && let Some(number) = self.late.pop_front()
+        {
+            if let Some(call) = self.calls.get_mut(&number).filter(|it| it.resend_at.is_none()) {
+                self.resends_left -= 1;
+                call.send(number, shared);
+            }
+        }
     }
 
     fn begin(&mut self, mut call: Call, shared: &mut Shared) {
@@ -261,15 +285,24 @@ impl Work {
 }
 
 impl Call {
+    /// Those that keep tokens alive, or end someone's doubt, go ahead of new work.
+    fn make_late(&mut self, number: u64, late: &mut VecDeque<u64>) {
+        match (self.resend_at.take(), &self.work) {
+            (None, _) => {}
+            (_, Work::Forward(Request::Registry | Request::Resolve(_))) => late.push_front(number),
+            _ => late.push_back(number),
+        }
+    }
+
     fn send(&mut self, number: u64, shared: &mut Shared) {
         let now = shared.clock.now;
-        self.resend_at = now + RESEND_AFTER;
+        self.resend_at = Some(now + RESEND_AFTER);
         match &self.work {
             Work::Forward(request) => {
                 let to = match (request, group_for(request, &shared.topology)) {
                     (Request::Admin(node, _), _) => {
                         // Some of these must not happen twice.
-                        self.resend_at = self.deadline;
+                        self.resend_at = Some(self.deadline);
                         Some(*node)
                     }
                     (_, group) => group.and_then(|it| Some(shared.directory.leader_of(it)?.node)),
