@@ -1,4 +1,4 @@
-//! Fetches timestamps from the catalog, a batch at a time.
+//! Fetches timestamps from the catalog, in batches.
 //!
 //! The leader's timestamps are valid only if a second replica, asked after the batch was closed,
 //! is still in the leader's term. Then no later leader existed when they were asked for, so each
@@ -11,6 +11,9 @@ use ledgerline_protocol::{AttemptId, Moment, Outbox, ToCoordinator};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 const RESEND_AFTER: Duration = Duration::from_millis(20);
+/// Where a round trip takes longer than this, the next batch does not wait for it.
+const BATCH_GAP: Duration = Duration::from_millis(1);
+const BATCHES: usize = 8;
 /// By now whoever wanted the timestamp has given up or asked again.
 pub const FORGET_AFTER: Duration = Duration::from_secs(3);
 
@@ -22,7 +25,8 @@ pub enum Purpose {
 
 pub struct Stamper {
     waiting: VecDeque<(Moment, Purpose)>,
-    batch: Option<Batch>,
+    /// Under way, oldest first.
+    batches: Vec<Batch>,
     next_batch: u64,
     /// The highest valid timestamp seen.
     issued: Timestamp,
@@ -33,6 +37,7 @@ pub struct Stamper {
 struct Batch {
     number: u64,
     purposes: Vec<Purpose>,
+    closed: Moment,
     resend_at: Moment,
     /// Each replica's latest answer: its term and, if it led, the first of the timestamps.
     answers: [Option<(Term, Option<Timestamp>)>; 3],
@@ -41,7 +46,7 @@ struct Batch {
 impl Stamper {
     pub fn new(first_batch: u64) -> Self {
         let (waiting, issued) = Default::default();
-        Self { waiting, batch: None, next_batch: first_batch, issued, spared: None }
+        Self { waiting, batches: Vec::new(), next_batch: first_batch, issued, spared: None }
     }
 
     pub fn request(&mut self, purpose: Purpose, now: Moment) {
@@ -54,21 +59,22 @@ impl Stamper {
 
     pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
         while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
-        if self.batch.is_none() && !self.waiting.is_empty() {
+        let is_time = self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP);
+        if is_time && self.batches.len() < BATCHES && !self.waiting.is_empty() {
             self.next_batch += 1;
             let purposes = self.waiting.drain(..).map(|(_, purpose)| purpose).collect();
-            let number = self.next_batch;
-            self.batch = Some(Batch { number, purposes, resend_at: now, answers: [None; 3] });
+            let (number, answers) = (self.next_batch, [None; 3]);
+            self.batches.push(Batch { number, purposes, closed: now, resend_at: now, answers });
         }
-        let Some(batch) = self.batch.as_mut().filter(|batch| batch.resend_at <= now) else {
-            return;
-        };
-        let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
-        let replicas = topology.group(Topology::CATALOG).members.into_iter().enumerate();
-        let asked = replicas.filter(|(seat, _)| Some(*seat) != self.spared);
-        out.extend(asked.map(|(_, replica)| (replica, ask.clone().into())));
-        let wait = if self.spared.take().is_some() { ASK_ALL_AFTER } else { RESEND_AFTER };
-        batch.resend_at = now + wait;
+        for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
+            let ask =
+                ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
+            let replicas = topology.group(Topology::CATALOG).members.into_iter().enumerate();
+            let asked = replicas.filter(|(seat, _)| Some(*seat) != self.spared);
+            out.extend(asked.map(|(_, replica)| (replica, ask.clone().into())));
+            let wait = if self.spared.take().is_some() { ASK_ALL_AFTER } else { RESEND_AFTER };
+            batch.resend_at = now + wait;
+        }
     }
 
     /// Returns the batch's timestamps once they are valid.
@@ -81,10 +87,9 @@ impl Stamper {
         first: Option<Timestamp>,
     ) -> Vec<(Purpose, Timestamp)> {
         let seat = topology.group(Topology::CATALOG).members.iter().position(|&node| node == from);
-        let (Some(seat), Some(batch)) = (seat, self.batch.as_mut().filter(|b| b.number == number))
-        else {
-            return Vec::new();
-        };
+        let at = self.batches.iter().position(|batch| batch.number == number);
+        let (Some(seat), Some(at)) = (seat, at) else { return Vec::new() };
+        let batch = &mut self.batches[at];
         batch.answers[seat] = Some((term, first));
         let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.0 == term);
         let (Some(first), 2..) = (agreeing().find_map(|answer| answer.1), agreeing().count())
@@ -92,7 +97,7 @@ impl Stamper {
             return Vec::new();
         };
         self.spared = batch.answers.iter().position(|it| it.is_none_or(|answer| answer.0 != term));
-        let purposes = self.batch.take().expect("it was just here").purposes;
+        let purposes = self.batches.remove(at).purposes;
         self.issued = self.issued.max(Timestamp(first.0 + purposes.len() as u64 - 1));
         purposes.into_iter().zip((first.0..).map(Timestamp)).collect()
     }
