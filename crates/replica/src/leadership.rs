@@ -259,12 +259,17 @@ impl Replica {
         }
     }
 
-    /// One round is under way at a time, and serves everyone who asked before it was sent.
+    /// Few rounds are under way at a time, and each serves everyone who asked before it was sent.
     /// Returns when to stop waiting for the partner alone.
     pub(crate) fn send_confirm(&mut self) -> Option<Moment> {
         let Leadership { wanted, sent, confirmed, ask_both_at, .. } = self.leadership;
         if !self.is_serving() || wanted == confirmed {
             return None;
+        } else if self.pacing.is_far() {
+            self.leadership.ask_both_at = None;
+            if wanted > sent && sent.0 < confirmed.0 + self.pacing.window() {
+                self.ask_followers();
+            }
         } else if sent == confirmed {
             self.leadership.sent = wanted;
             self.leadership.ask_both_at = Some(self.now + self.pacing.patience());

@@ -260,12 +260,12 @@ impl Replica {
         (&mut self.output, due.into_iter().flatten().fold(self.next_tick, Moment::min))
     }
 
-    /// Whether the leader should close its batch. One entry is under way at a time, so batches
-    /// grow with the load and no timer is involved.
+    /// Whether the leader should close its batch. Few entries are under way at a time, so batches
+    /// grow with the load.
     pub fn can_propose(&mut self) -> bool {
         self.is_serving()
             && self.raft.raft.lead_transferee.is_none()
-            && self.applied.index == self.raft.raft.raft_log.last_index()
+            && self.has_room_for_entry()
             && !self.is_table_overfull()
             && self.has_rested()
     }

@@ -6,6 +6,9 @@
 //! and the other gets a bundle now and then, for one sync. If an entry takes much longer than is
 //! usual the bundle goes early, and whichever follower is quicker becomes the partner. None of this
 //! can affect safety: to Raft it is only a network that delays some messages.
+//!
+//! Where the followers are *far*, the wait is for the network and thrift would only add to it. Then
+//! there is no rest, both followers get everything at once, and several entries are under way.
 
 use std::time::Duration;
 
@@ -29,33 +32,43 @@ const REST_FACTOR: u32 = 10;
 const FREE_SYNC: Duration = Duration::from_micros(500);
 const LONGEST_REST: Duration = Duration::from_millis(12);
 
+/// Followers are far if their quickest answer took this much longer than the quickest sync here.
+/// The usual times cannot tell distance from crowding, and depend on the pace that they would set.
+const FAR: Duration = Duration::from_micros(600);
+/// How many entries, and how many rounds of confirmation, may then be under way.
+const FAR_WINDOW: u32 = 3;
+
 pub struct Pacing {
     pub partner: Seat,
     bundle: Vec<(NodeId, Envelope)>,
     bundle_bytes: usize,
     bundle_due: Moment,
-    /// The entry under way, and when it was proposed.
+    /// An entry under way that is being timed, and when it was proposed.
     proposed: Option<(u64, Moment)>,
     last_proposal: Moment,
     pub proposal_due: Option<Moment>,
     /// From proposing an entry until a follower has it.
-    usual_round: Usual,
-    pub usual_sync: Usual,
+    rounds: Timing,
+    pub syncs: Timing,
 }
 
-/// A moving average that one stall cannot drag far.
 #[derive(Clone, Copy, Default)]
-pub struct Usual(Duration);
+pub struct Timing {
+    /// A moving average that one stall cannot drag far.
+    usual: Duration,
+    quickest: Option<Duration>,
+}
 
-impl Usual {
+impl Timing {
     pub fn record(&mut self, sample: Duration) {
-        self.0 = (self.0 * 7 + sample.min(self.0 * 4 + Duration::from_micros(500))) / 8;
+        self.usual = (self.usual * 7 + sample.min(self.usual * 4 + Duration::from_micros(500))) / 8;
+        self.quickest = Some(self.quickest.map_or(sample, |quickest| quickest.min(sample)));
     }
 }
 
 impl Pacing {
     pub fn new(partner: Seat) -> Self {
-        let (bundle, bundle_due, last_proposal, usual_round, usual_sync) = Default::default();
+        let (bundle, bundle_due, last_proposal, rounds, syncs) = Default::default();
         let (bundle_bytes, proposed) = (0, None);
         Self {
             partner,
@@ -65,14 +78,25 @@ impl Pacing {
             proposed,
             last_proposal,
             proposal_due: None,
-            usual_round,
-            usual_sync,
+            rounds,
+            syncs,
         }
     }
 
     /// How long to give the partner before turning to the other follower too.
     pub fn patience(&self) -> Duration {
-        LATE_AT_LEAST.max(self.usual_round.0 * LATE_FACTOR)
+        LATE_AT_LEAST.max(self.rounds.usual * LATE_FACTOR)
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.rounds
+            .quickest
+            .zip(self.syncs.quickest)
+            .is_some_and(|(round, sync)| round >= sync + FAR)
+    }
+
+    pub fn window(&self) -> u64 {
+        if self.is_far() { FAR_WINDOW.into() } else { 1 }
     }
 }
 
@@ -80,29 +104,49 @@ impl Replica {
     /// How long a leader would do well to leave between entries. Syncs that are slower than a free
     /// disk's have met a queue, for the disk or for a core, and larger batches are what shortens it.
     pub fn rest(&self) -> Duration {
-        let queueing = self.pacing.usual_sync.0.saturating_sub(FREE_SYNC);
+        let queueing = self.pacing.syncs.usual.saturating_sub(FREE_SYNC);
         let rest = (queueing * REST_FACTOR).min(LONGEST_REST);
-        if self.is_serving() { rest } else { Duration::ZERO }
+        if self.is_serving() && !self.pacing.is_far() { rest } else { Duration::ZERO }
+    }
+
+    /// An entry that would only queue for the disk here had better go on growing.
+    pub(crate) fn has_room_for_entry(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        self.entries_under_way() < self.pacing.window() && log.persisted == log.last_index()
+    }
+
+    fn entries_under_way(&self) -> u64 {
+        self.raft.raft.raft_log.last_index() - self.applied.index
     }
 
     /// If it has not, a turn will be due when it has.
     pub(crate) fn has_rested(&mut self) -> bool {
         // Shards are many, and cause the queue. The other groups are few, and everyone waits for them.
         let is_shard = matches!(self.group.kind, GroupKind::Shard { .. });
-        let rested_at = self.pacing.last_proposal + self.rest() / if is_shard { 1 } else { 12 };
+        let gap = match self.entries_under_way() {
+            0 => self.rest() / if is_shard { 1 } else { 12 },
+            _ => self.pacing.rounds.usual / FAR_WINDOW,
+        };
+        let rested_at = self.pacing.last_proposal + gap;
         self.pacing.proposal_due = Some(rested_at).filter(|&at| at > self.now);
         self.pacing.proposal_due.is_none()
     }
 
     pub(crate) fn note_proposal(&mut self) {
-        self.pacing.proposed = Some((self.raft.raft.raft_log.last_index(), self.now));
+        let is_alone = self.entries_under_way() == 1;
+        if !is_alone {
+            probe!("a leader has several entries under way");
+        }
+        if is_alone || self.pacing.proposed.is_none() {
+            self.pacing.proposed = Some((self.raft.raft.raft_log.last_index(), self.now));
+        }
         self.pacing.last_proposal = self.now;
     }
 
     pub(crate) fn send_raft(&mut self, message: eraftpb::Message) {
         let can_wait = message.msg_type == MessageType::MsgAppend
             && message.to != self.pacing.partner.raft_id()
-            && self.is_steady();
+            && self.is_thrifty();
         let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
         let is_append = message.msg_type == MessageType::MsgAppend;
         let addressed = self.address(message);
@@ -113,7 +157,7 @@ impl Replica {
             self.pacing.bundle.extend(addressed);
             self.pacing.bundle_bytes += bytes;
         } else {
-            if is_append && !self.is_steady() {
+            if is_append && !self.is_thrifty() {
                 self.send_bundle();
             }
             self.output.messages.extend(addressed);
@@ -128,7 +172,7 @@ impl Replica {
                 .find(|&peer| self.progress(peer).matched >= index)
         {
             self.pacing.proposed = None;
-            self.pacing.usual_round.record(self.now - since);
+            self.pacing.rounds.record(self.now - since);
             if first != self.pacing.partner {
                 probe!("a leader changes its partner");
                 self.send_bundle();
@@ -139,7 +183,7 @@ impl Replica {
         let late = pacing.proposed.map(|(_, since)| since + pacing.patience());
         let due = late.map_or(pacing.bundle_due, |late| late.min(pacing.bundle_due));
         let full = pacing.bundle.len() >= BUNDLE_MESSAGES || pacing.bundle_bytes >= BUNDLE_BYTES;
-        if due <= self.now || full || !self.is_steady() {
+        if due <= self.now || full || !self.is_thrifty() {
             self.send_bundle();
         }
         (!self.pacing.bundle.is_empty()).then_some(due)
@@ -150,9 +194,10 @@ impl Replica {
         self.pacing.bundle_bytes = 0;
     }
 
-    /// Both followers are keeping up, and neither is about to take over.
-    fn is_steady(&self) -> bool {
+    /// Both followers are near and keeping up, and neither is about to take over.
+    fn is_thrifty(&self) -> bool {
         self.is_serving()
+            && !self.pacing.is_far()
             && self.raft.raft.lead_transferee.is_none()
             && self.me.others().iter().all(|&p| self.progress(p).state == ProgressState::Replicate)
     }

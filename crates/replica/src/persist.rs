@@ -142,7 +142,7 @@ impl Replica {
         self.persistence.synced_end = self.persistence.written_end;
         let took = self.now - self.persistence.write_began;
         self.stats.log_syncs.record(took);
-        self.pacing.usual_sync.record(took);
+        self.pacing.syncs.record(took);
         self.release_waiting();
         self.release_checkpointed();
         self.check_floor();
