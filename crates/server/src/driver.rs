@@ -75,8 +75,9 @@ impl Driver {
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));
         // Deaf to the sockets meanwhile, so that those who write to them wake nobody.
+        // A finished job ends it, or the rest would pass for a slow disk and feed itself.
         let due = due.min(network_due);
-        thread::sleep(due.min(clock.now + output.rest) - os::monotonic());
+        thread::park_timeout(due.min(clock.now + output.rest) - os::monotonic());
         Ok(due)
     }
 }

@@ -10,7 +10,7 @@ use std::{io, thread};
 use ledgerline_model::GroupId;
 use ledgerline_storage::{Job, Lane};
 
-use crate::{os, sleep::Bell};
+use crate::{disk, os, sleep::Bell};
 
 pub struct Lanes<T> {
     queues: BTreeMap<(GroupId, Lane), Sender<Job<T>>>,
@@ -34,7 +34,12 @@ impl<T: Send + 'static> Lanes<T> {
                 let (report, bell) = (self.report.clone(), self.bell.clone());
                 let thread =
                     thread::Builder::new().name(format!("{lane:?}-{group}").to_lowercase());
-                thread.spawn(move || work(group, lane, jobs, report, &bell))?;
+                let core = thread::current();
+                let wake = move || {
+ bell.ring();
+ core.unpark();
+ };
+                thread.spawn(move || work(group, lane, jobs, report, wake))?;
                 entry.insert(queue)
             }
         };
@@ -51,15 +56,18 @@ fn work<T: 'static>(
     lane: Lane,
     jobs: Receiver<Job<T>>,
     report: Sender<(GroupId, T)>,
-    bell: &Bell,
+    wake: impl Fn(),
 ) {
     if lane != Lane::Log {
         os::lower_thread_priority();
+    }
+    if lane == Lane::Merge {
+        disk::write_gently();
     }
     for job in jobs {
         if report.send((group, job.run())).is_err() {
             return;
         }
-        bell.ring();
+        wake();
     }
 }

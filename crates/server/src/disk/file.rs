@@ -1,7 +1,8 @@
 //! The two ways of writing a file. Both serve one end: a short wait for a sync of the log.
 
 use std::os::unix::fs::FileExt;
-use std::{cell::RefCell, fs, io, sync::Arc};
+use std::time::{Duration, Instant};
+use std::{cell::Cell, cell::RefCell, fs, io, sync::Arc, thread};
 
 use ledgerline_storage::{Access, File, PAGE_BYTES};
 
@@ -9,6 +10,17 @@ use crate::os;
 
 /// The most that the device is given at once, and so the most that a log sync can queue behind.
 const PIECE_BYTES: usize = 256 << 10;
+
+const LONGEST_REST: Duration = Duration::from_millis(20);
+
+thread_local! {
+    static REST_FACTOR: Cell<u32> = const { Cell::new(0) };
+}
+
+/// From now on this thread leaves the disk to others for most of the time.
+pub fn write_gently() {
+    REST_FACTOR.set(8);
+}
 
 pub struct RealFile {
     file: fs::File,
@@ -32,7 +44,9 @@ impl RealFile {
             self.file.write_all_at(part, offset)?;
             (offset, bytes) = (offset + part.len() as u64, rest);
             if part.len() == room {
+                let began = Instant::now();
                 os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)?;
+                thread::sleep(LONGEST_REST.min(began.elapsed() * REST_FACTOR.get()));
             }
         }
         Ok(())

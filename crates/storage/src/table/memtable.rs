@@ -44,9 +44,8 @@ impl Memtable {
         self.rows.len() + self.count * 16
     }
 
-    /// At least as many as there are keys and groups.
-    pub fn names(&self) -> usize {
-        2 * self.count
+    pub fn len(&self) -> usize {
+        self.count
     }
 
     pub fn push(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {

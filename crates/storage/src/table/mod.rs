@@ -13,7 +13,7 @@ mod filter;
 mod memtable;
 mod run;
 
-use std::{io, mem, ops::ControlFlow, ops::Range, sync::Arc};
+use std::{cell::Cell, io, mem, ops::ControlFlow, ops::Range, sync::Arc};
 
 use ledgerline_protocol::{Tuning, probe};
 use xxhash_rust::xxh3::Xxh3;
@@ -23,6 +23,10 @@ use self::cursor::Source;
 use self::memtable::Memtable;
 pub use self::run::{Run, RunInfo};
 use crate::{Disk, Fault, Job, Lane, directory};
+
+/// Merging mostly serves lookups, so a table that has few, as on any follower, lets this many
+/// times more runs pile up, and so rewrites its data that much less often.
+const UNREAD_PATIENCE: usize = 6;
 
 pub struct Table {
     disk: Arc<dyn Disk>,
@@ -34,6 +38,9 @@ pub struct Table {
     /// Oldest first.
     runs: Vec<Arc<Run>>,
     merging: bool,
+    /// Since the last flush, and whether that was many between the last two.
+    lookups: Cell<usize>,
+    is_read_often: bool,
     /// Counts replacements of the whole table, which make the jobs under way pointless.
     generation: u64,
     next_name: u64,
@@ -92,6 +99,8 @@ impl Table {
             frozen: None,
             runs,
             merging: false,
+            lookups: Cell::new(0),
+            is_read_often: false,
             generation: 0,
             next_name: names.iter().max().map_or(0, |last| last + 1),
             obsolete: Vec::new(),
@@ -114,6 +123,7 @@ impl Table {
                 return Ok(Some(found));
             }
         }
+        self.lookups.update(|count| count + 1);
         let hash = filter::hash(key);
         for run in self.runs.iter().rev().filter(|run| run.may_hold(key, hash)) {
             let mut rows = run.seek(key)?;
@@ -129,6 +139,7 @@ impl Table {
 
     /// A cursor at the first key not below `from`. It is only meaningful within that key's group.
     pub fn seek(&self, from: &[u8]) -> Result<Cursor<'_>, Fault> {
+        self.lookups.update(|count| count + 1);
         let mut sources: Vec<_> = self.memtables().map(|m| Source::Memory(m.seek(from))).collect();
         for run in self.runs.iter().rev().filter(|run| run.may_hold_group(from)) {
             sources.push(Source::Run(run.seek(from)?));
@@ -171,6 +182,7 @@ impl Table {
     /// hold exactly that.
     pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
         assert!(self.frozen.is_none(), "one flush at a time");
+        self.is_read_often = self.lookups.take() * 16 >= self.active.len();
         let successor = self.active.successor();
         let frozen = Arc::new(mem::replace(&mut self.active, successor));
         self.frozen = Some(frozen.clone());
@@ -181,7 +193,8 @@ impl Table {
     /// A job that merges some runs, if there are enough of like size and none is under way.
     pub fn merge(&mut self, retention: &Retention) -> Option<Job<Result<Written, Fault>>> {
         let sizes: Vec<_> = self.runs.iter().map(|run| run.info.bytes).collect();
-        let inputs = like_sized(&sizes, self.merge_runs).filter(|_| !self.merging)?;
+        let enough = self.merge_runs * if self.is_read_often { 1 } else { UNREAD_PATIENCE };
+        let inputs = like_sized(&sizes, enough).filter(|_| !self.merging)?;
         self.merging = true;
         Some(self.write(Lane::Merge, None, inputs, retention))
     }
@@ -264,7 +277,7 @@ impl Table {
         let (generation, block_bytes) = (self.generation, self.block_bytes);
         Job::new(lane, move || {
             let names = inputs.iter().map(|run| run.names()).sum::<usize>()
-                + memtable.as_deref().map_or(0, Memtable::names);
+                + memtable.as_deref().map_or(0, |memtable| 2 * memtable.len());
             let filter = retention.filtered.then(|| filter::Filter::with_room_for(names));
             let mut writer = run::Writer::create(&*disk, name, block_bytes, filter)?;
             let mut cursor = everything(memtable.as_deref().into_iter(), &inputs)?;
