@@ -19,7 +19,10 @@ pub fn spawn(command: &mut Command, node: NodeId, topology: &Topology) -> io::Re
         return command.spawn();
     }
     let mut shared = all;
-    (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).take(cores / 4).for_each(|core| shared.unset(core));
+    (0..CpuSet::MAX_CPU)
+        .filter(|&core| all.is_set(core))
+        .take(cores / 4)
+        .for_each(|core| shared.unset(core));
     // A child inherits the cores of the thread that starts it.
     sched_setaffinity(None, &shared)?;
     let child = command.spawn();

@@ -88,7 +88,15 @@ pub struct Output {
 }
 
 /// The result of a job.
-pub struct Done(Result<Finished, Fault>);
+pub struct Done(Result<Finished, Fault>, Option<Duration>);
+
+impl Done {
+    /// Says how long the job took. Otherwise that is taken to be until the turn that hears of it,
+    /// and a rest between turns would pass for a slow disk, and so feed itself.
+    pub fn after(self, took: Duration) -> Self {
+        Self(self.0, Some(took))
+    }
+}
 
 enum Finished {
     Frame,
@@ -209,9 +217,9 @@ impl Replica {
         }
     }
 
-    pub fn handle_done(&mut self, Done(result): Done) -> Result<(), Fault> {
+    pub fn handle_done(&mut self, Done(result, took): Done) -> Result<(), Fault> {
         match result? {
-            Finished::Frame => self.handle_frame_synced(),
+            Finished::Frame => self.handle_frame_synced(took),
             Finished::Segment(segment) => self.log.handle_segment(segment),
             Finished::Flush(written) => self.handle_flushed(written),
             Finished::Merge(written) => self.handle_merged(written),
@@ -347,6 +355,8 @@ impl Replica {
         job: Job<Result<T, E>>,
         finished: impl FnOnce(T) -> Finished + Send + 'static,
     ) {
-        self.output.jobs.push(job.map(|result| Done(result.map(finished).map_err(Into::into))));
+        self.output
+            .jobs
+            .push(job.map(|result| Done(result.map(finished).map_err(Into::into), None)));
     }
 }

@@ -1,6 +1,6 @@
 //! What a replica writes to its log, what waits for each sync, and how it reads the log back.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::NodeId;
@@ -137,10 +137,10 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_frame_synced(&mut self) {
+    pub(crate) fn handle_frame_synced(&mut self, took: Option<Duration>) {
         self.log.handle_synced();
         self.persistence.synced_end = self.persistence.written_end;
-        let took = self.now - self.persistence.write_began;
+        let took = took.unwrap_or(self.now - self.persistence.write_began);
         self.stats.log_syncs.record(took);
         self.pacing.syncs.record(took);
         self.release_waiting();

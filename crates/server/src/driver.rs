@@ -44,8 +44,8 @@ impl Driver {
         let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
         node.set_clock(clock);
 
-        for (group, done) in lanes.finished() {
-            node.handle_done(group, done)?;
+        for (group, done, took) in lanes.finished() {
+            node.handle_done(group, done.after(took))?;
         }
         for arrival in network.receive(clock.now) {
             match arrival {
@@ -75,9 +75,8 @@ impl Driver {
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));
         // Deaf to the sockets meanwhile, so that those who write to them wake nobody.
-        // A finished job ends it, or the rest would pass for a slow disk and feed itself.
         let due = due.min(network_due);
-        thread::park_timeout(due.min(clock.now + output.rest) - os::monotonic());
+        thread::sleep(due.min(clock.now + output.rest) - os::monotonic());
         Ok(due)
     }
 }

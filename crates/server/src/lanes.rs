@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use ledgerline_model::GroupId;
@@ -13,9 +14,9 @@ use ledgerline_storage::{Job, Lane};
 use crate::{disk, os, sleep::Bell};
 
 pub struct Lanes<T> {
-    queues: BTreeMap<(GroupId, Lane), Sender<Job<T>>>,
-    report: Sender<(GroupId, T)>,
-    finished: Receiver<(GroupId, T)>,
+    queues: BTreeMap<(GroupId, Lane), Sender<(Job<T>, Instant)>>,
+    report: Sender<(GroupId, T, Duration)>,
+    finished: Receiver<(GroupId, T, Duration)>,
     bell: Arc<Bell>,
 }
 
@@ -34,19 +35,16 @@ impl<T: Send + 'static> Lanes<T> {
                 let (report, bell) = (self.report.clone(), self.bell.clone());
                 let thread =
                     thread::Builder::new().name(format!("{lane:?}-{group}").to_lowercase());
-                let core = thread::current();
-                let wake = move || {
- bell.ring();
- core.unpark();
- };
-                thread.spawn(move || work(group, lane, jobs, report, wake))?;
+                thread.spawn(move || work(group, lane, jobs, report, &bell))?;
                 entry.insert(queue)
             }
         };
-        queue.send(job).map_err(|_| io::Error::other("a disk thread has panicked"))
+        queue
+            .send((job, Instant::now()))
+            .map_err(|_| io::Error::other("a disk thread has panicked"))
     }
 
-    pub fn finished(&self) -> impl Iterator<Item = (GroupId, T)> {
+    pub fn finished(&self) -> impl Iterator<Item = (GroupId, T, Duration)> {
         self.finished.try_iter()
     }
 }
@@ -54,9 +52,9 @@ impl<T: Send + 'static> Lanes<T> {
 fn work<T: 'static>(
     group: GroupId,
     lane: Lane,
-    jobs: Receiver<Job<T>>,
-    report: Sender<(GroupId, T)>,
-    wake: impl Fn(),
+    jobs: Receiver<(Job<T>, Instant)>,
+    report: Sender<(GroupId, T, Duration)>,
+    bell: &Bell,
 ) {
     if lane != Lane::Log {
         os::lower_thread_priority();
@@ -64,10 +62,10 @@ fn work<T: 'static>(
     if lane == Lane::Merge {
         disk::write_gently();
     }
-    for job in jobs {
-        if report.send((group, job.run())).is_err() {
+    for (job, submitted) in jobs {
+        if report.send((group, job.run(), submitted.elapsed())).is_err() {
             return;
         }
-        wake();
+        bell.ring();
     }
 }
