@@ -53,6 +53,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Memory that goes back to the system has to be faulted in again, in the middle of a turn.
+    // A node's needs come round with each checkpoint, so it keeps what it frees for a while.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 30_000);
     run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -29,7 +29,7 @@ const LATE_AT_LEAST: Duration = Duration::from_millis(2);
 
 /// A leader rests for this many times what its syncs take beyond a free disk's, up to a limit.
 const REST_FACTOR: u32 = 14;
-const FREE_SYNC: Duration = Duration::from_micros(800);
+const FREE_SYNC: Duration = Duration::from_micros(600);
 const LONGEST_REST: Duration = Duration::from_millis(12);
 
 /// Followers are far if their quickest answer took this much longer than the quickest sync here.

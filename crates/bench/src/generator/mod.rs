@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_model::Timestamp;
 use rand::SeedableRng;
-use tokio::task::{spawn_local, yield_now};
+use tokio::task::{spawn_blocking, spawn_local, yield_now};
 
 use self::arrivals::{Share, Visitor, arrivals};
 use self::book::Slot;
@@ -31,6 +31,8 @@ use crate::{Part, Target, Venue, Workload};
 /// Arrivals a second that keep one lane about a third busy, so that it can catch up after
 /// losing its core. More lanes than needed would only make smaller batches.
 const LANE_RATE: f64 = 25_000.0;
+/// Up to this rate there is time to wake for each arrival.
+const QUIET_RATE: f64 = 4_000.0;
 pub const MAX_LANES: u32 = 16;
 /// A lane that is behind lets the visitors that it has started run, after this many.
 const BURST: u32 = 48;
@@ -97,6 +99,10 @@ impl Generator {
 
     /// Depends on the workload alone, so that a seed means the same on every machine.
     fn lanes(&self) -> u32 {
+        ((self.peak_rate() / LANE_RATE).ceil() as u32).clamp(1, MAX_LANES)
+    }
+
+    fn peak_rate(&self) -> f64 {
         let peaks = self.workload.phases.iter().map(|phase| {
             let race = phase.race().filter(|_| self.draws.drives(0));
             let racers = race.map_or(0.0, |race| {
@@ -104,7 +110,7 @@ impl Generator {
             });
             (phase.rate.peak() + phase.reads.peak()) * self.draws.share + racers
         });
-        ((peaks.fold(0.0, f64::max) / LANE_RATE).ceil() as u32).clamp(1, MAX_LANES)
+        peaks.fold(0.0, f64::max)
     }
 
     async fn lane<T: Target>(
@@ -131,12 +137,17 @@ impl Generator {
         let rng = &mut Rng::seed_from_u64(self.venue.seed ^ u64::from(number + 1).rotate_right(20));
         let racers = self.draws.drives(0).then_some((index, lanes));
         let share = Share { fraction: self.draws.share / f64::from(lanes), racers };
+        let is_quiet = self.peak_rate() <= QUIET_RATE;
         let (mut now, mut burst) = (Duration::ZERO, 0);
         self.clock.sleep_until(now).await;
         for (at, visitor) in arrivals(&self.workload, share, rng) {
             burst += 1;
             if at > now || burst == BURST {
-                if at > now {
+                if at > now && is_quiet {
+                    // The runtime's own timers are up to 2 ms late, which would be half of a wait.
+                    let clock = self.clock;
+                    spawn_blocking(move || clock.wait_until(at)).await?
+                } else if at > now {
                     self.clock.sleep_until(at).await
                 } else {
                     yield_now().await
