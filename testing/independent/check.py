@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Records a Ledgerline cluster under load and faults, and checks the record against its promises.
+
+Exits with 0 only if every promise held.
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import random
+import resource
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import probes
+import report
+import selftest
+from checkers import judge
+from client import Client
+from cluster import Cluster, Stuck
+from faults import Faults
+from history import History
+from workload import Workload
+
+
+async def exercise(cluster, options):
+    await cluster.install_proxies()
+    await cluster.sound_groups()
+    workload = Workload(cluster, random.Random(f"load {options.seed}"))
+    await workload.set_up()
+    forbidden = await probes.forbidden_requests(cluster) if options.secure else []
+    load = asyncio.gather(
+        workload.run(options.rate),
+        workload.watch_locks(),
+        probes.send_bad_input(workload),
+        probes.send_forbidden(workload, forbidden),
+    )
+    try:
+        await asyncio.sleep(1)
+        await Faults(cluster, random.Random(f"faults {options.seed}")).run(options.seconds)
+    finally:
+        cluster.client.mark("load_ends")
+        workload.stopping = True
+        await load
+    await workload.settle_the_rest()
+    await cluster.kill(cluster.all)
+    await cluster.start(cluster.all)
+    await cluster.sound_groups()
+    await workload.look_up_a_sample(5000)
+    await workload.read_everything()
+
+
+def make_record(options, directory):
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    gc.set_threshold(50_000, 50, 1000)  # A full collection would stall every client.
+    cluster = Cluster(options.binary, directory / "cluster", options.shape, options.secure)
+    with (directory / "record.jsonl").open("w") as record:
+        cluster.client = Client(record, cluster.ca_file, cluster.token)
+        try:
+            asyncio.run(exercise(cluster, options))
+        except Stuck as trouble:
+            cluster.client.mark("trouble", detail=str(trouble))
+        finally:
+            cluster.close()
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--binary", type=Path, default="target/release/ledgerline")
+    add("--shape", default="small")
+    add("--seconds", type=int, default=110, help="how long to go on starting faults")
+    add("--seed", type=int, default=1, help="chooses faults and requests, but not their timing")
+    add("--rate", type=int, default=1500, help="visits a second")
+    add("--secure", action="store_true", help="with TLS and tokens")
+    add("--commit", help="what the binary was built from; given this, README.md is updated")
+    add("--keep", action="store_true", help="keep the record even if all is well")
+    add("--record", type=Path, help="check this record instead of making one")
+    options = parser.parse_args()
+    options.binary = options.binary.resolve()
+    return options
+
+
+def main():
+    options = parse_options()
+    selftest.run()
+    directory = None
+    if not options.record:
+        directory = Path(tempfile.mkdtemp(prefix="ledgerline-independent-"))
+        make_record(options, directory)
+    path = options.record or directory / "record.jsonl"
+    with path.open() as record:
+        history = History(map(json.loads, record))
+    verdicts = judge(history)
+    description = report.describe(history, verdicts)
+    print(description)
+    if options.commit:
+        title = f"`--shape {options.shape} --seconds {options.seconds} --seed {options.seed}"
+        title += f" --rate {options.rate}{' --secure' * options.secure}`"
+        report.update_readme(title, options.commit, description)
+    violated = any(violations for _, violations in verdicts.values())
+    if violated or options.keep:
+        print(f"The record is {path}")
+    elif directory:
+        shutil.rmtree(directory)
+    print("VIOLATED" if violated else "Every promise that was checked held.")
+    return int(violated)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,152 @@
+"""A cluster started by `ledgerline dev`, and the ways to harm its nodes."""
+
+import asyncio
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+from links import Links
+
+MOST_NODES_WITH_PROXIES = 12  # The number of links grows with the square.
+PATIENCE_S = 60
+DEAD_ADDRESS = "127.0.0.1:1"
+
+
+class Stuck(Exception):
+    """The cluster did not recover, so the run cannot go on."""
+
+
+class Node:
+    def __init__(self, entry, log):
+        self.name, self.role, self.url = entry["name"], entry["role"], entry["http"]
+        self.command, self.data_dir = entry["command"], Path(entry["data_dir"])
+        self.old_disk = self.data_dir.with_name(self.name + ".old")
+        self.log = log
+        self.pidfd = os.pidfd_open(entry["pid"])  # Unlike a pid, it never names another process.
+        self.child = None
+        self.killed = self.harmed = False
+
+    def has_exited(self):
+        poll = select.poll()
+        poll.register(self.pidfd, select.POLLIN)
+        return bool(poll.poll(0))
+
+    def send(self, number):
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, number)
+
+    def start(self):
+        if self.child:
+            self.child.wait()
+        os.close(self.pidfd)
+        with self.log.open("a") as log:
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+        self.pidfd = os.pidfd_open(self.child.pid)
+        self.killed = False
+
+    def save_disk(self):
+        shutil.rmtree(self.old_disk, ignore_errors=True)
+        shutil.copytree(self.data_dir, self.old_disk)
+
+    def wipe_disk(self):
+        shutil.rmtree(self.data_dir)
+
+    def restore_disk(self):
+        self.wipe_disk()
+        shutil.copytree(self.old_disk, self.data_dir)
+
+
+class Cluster:
+    def __init__(self, binary, directory, shape, secure):
+        self.directory, self.nodes, self.links, self.client = directory, {}, None, None
+        command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
+        self.dev = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+        )
+        if not any(line.startswith("ready") for line in self.dev.stdout):
+            raise Stuck("`ledgerline dev` ended before it was ready")
+        for entry in json.loads((directory / "nodes.json").read_text()):
+            log = directory / "logs" / f"{entry['name']}.restarted.log"
+            self.nodes[entry["name"]] = Node(entry, log)
+        self.all = list(self.nodes.values())
+        self.coordinators = [node for node in self.all if node.role == "coordinator"]
+        self.ca_file = directory / "keys/ca.crt" if secure else None
+        self.token = (directory / "keys/root.token").read_text().strip() if secure else None
+
+    def close(self):
+        for node in self.all:
+            node.send(signal.SIGKILL)
+        self.dev.terminate()
+        self.dev.wait()
+        if self.links:
+            self.links.close()
+
+    def unharmed_urls(self):
+        unharmed = [node for node in self.coordinators if not node.harmed]
+        return [node.url for node in unharmed or self.coordinators]
+
+    async def install_proxies(self):
+        """Restarts each node with a cluster file in which the others' addresses are proxies.
+
+        A node tells its peers the address that its own file gives it, and they dial that too. So
+        that must be a dead one, or they would get round the proxies.
+        """
+        if len(self.all) > MOST_NODES_WITH_PROXIES:
+            return
+        text = (self.directory / "cluster.toml").read_text()
+        peers = {node["name"]: node["peer"] for node in tomllib.loads(text)["node"]}
+        self.links = Links({name: tuple(peer.split(":")) for name, peer in peers.items()})
+        await self.kill(self.all)
+        for node in self.all:
+            own = text.replace(f'"{peers[node.name]}"', f'"{DEAD_ADDRESS}"')
+            for other in peers.keys() - {node.name}:
+                port = self.links.ports[node.name, other]
+                own = own.replace(f'"{peers[other]}"', f'"127.0.0.1:{port}"')
+            path = self.directory / f"cluster-{node.name}.toml"
+            path.write_text(own)
+            node.command[node.command.index("--cluster") + 1] = str(path)
+            node.command += ["--listen-peer", peers[node.name]]
+        await self.start(self.all)
+
+    async def kill(self, nodes):
+        for node in nodes:
+            if not node.killed and node.has_exited():
+                self.client.mark("trouble", detail=f"{node.name} stopped by itself")
+            node.killed = node.harmed = True
+            node.send(signal.SIGKILL)
+        while not all(node.has_exited() for node in nodes):
+            await asyncio.sleep(0.005)
+
+    async def start(self, nodes):
+        """Returns once all of them answer `/healthz`."""
+        await asyncio.to_thread(lambda: [node.start() for node in nodes])
+        await self.await_all(nodes, "/healthz")
+        for node in nodes:
+            node.harmed = False
+
+    async def await_all(self, nodes, path):
+        deadline = time.monotonic() + PATIENCE_S
+        for node in nodes:
+            while (await self.client.http(node.url, "GET", path))[0] != 200:
+                if node.has_exited() or time.monotonic() > deadline:
+                    raise Stuck(f"{node.name} does not answer {path}; exited: {node.has_exited()}")
+                await asyncio.sleep(0.02)
+
+    async def sound_groups(self):
+        """Waits until every replica is sound and every group is led, and returns the groups."""
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            await self.await_all(self.all, "/readyz")
+            url = self.coordinators[0].url
+            status, answer = await self.client.http(url, "GET", "/v1/status", wait_s=3)
+            if status == 200 and all(group["leader"] for group in answer["groups"]):
+                return answer["groups"]
+            await asyncio.sleep(0.1)
+        raise Stuck("a group stays without a leader")

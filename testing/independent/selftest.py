@@ -1,0 +1,151 @@
+#!/usr/bin/env python3
+"""Shows that the checkers can fail: a correct record is doctored in one way at a time."""
+
+import json
+
+from checkers import CHECKERS, judge
+from history import History
+from workload import CANARY, doc, kv, ledger, transfer
+
+
+def call(kind, sent, status, answer, request=None, **notes):
+    times = {"sent": sent, "done": sent + 0.1}
+    return {"kind": kind, "status": status, "answer": answer, "request": request, **times, **notes}
+
+
+def commit(txn_id, sent, timestamp, *ops, **interactive):
+    answer = {"outcome": "committed", "timestamp": timestamp}
+    request = {"ops": list(ops), **interactive}
+    return call("commit", sent, 200, answer, request, id=txn_id, pursued=True)
+
+
+def abort(txn_id, sent, reason, blamed, *ops):
+    answer = {"outcome": "aborted", "reason": reason, "op": blamed}
+    return commit(txn_id, sent, None, *ops) | {"status": 409, "answer": answer}
+
+
+def read(sent, snapshot, *pairs, **notes):
+    reads, results = map(list, zip(*pairs))
+    answer = {"snapshot": snapshot, "results": results}
+    return call("read", sent, 200, answer, {"reads": reads}, **notes)
+
+
+def page(*items):
+    return {"items": list(items), "next": None}
+
+
+def sale(order):
+    return [
+        kv("put", "block", "01", "absent", value=order),
+        transfer("bank", "gala", 10),
+        doc("put", "buyer-1", order, "absent", body={}),
+    ]
+
+
+def correct_record():
+    """A few calls, written by hand and named so that they can be doctored."""
+    opening = ledger("open", "bank", overdraft=True), ledger("open", "gala")
+    twins = kv("put", "twins", "a", value="m"), doc("put", "twins", "a", body="m")
+    add = kv("add", "counters", "a", delta=2)
+    entry = {"transaction": "sale", "timestamp": "2", "memo": ""}
+    credit = entry | {"amount": 10, "counterparty": "bank"}
+    debit = entry | {"amount": -10, "counterparty": "gala"}
+    cancelled = {"outcome": "aborted", "reason": "cancelled"}
+    lock = {"transaction": "slow", "state": "voted", "age_ms": 9}
+    record = {
+        "open": commit("open", 1, "1", *opening),
+        "sale": commit("sale", 2, "2", *sale("first")),
+        "loser": abort("loser", 3, "condition_failed", 0, *sale("second")),
+        "twins": commit("twins", 4, "3", *twins, snapshot="2", reads=[kv("scan", "block")]),
+        "add": commit("add", 4.2, "4", add),
+        "look": read(
+            4.5,
+            "4",
+            (kv("get", "twins", "a"), {"value": "m", "version": "3"}),
+            (doc("get", "twins", "a"), {"body": "m", "version": "3"}),
+        ),
+        "slow": commit("slow", 5, None, add) | {"status": 504, "answer": {"outcome": "unknown"}},
+        "locks": call("locks", 6, 200, {"locks": [lock]}),
+        "resolve": call("resolve", 6, 200, cancelled, id="slow"),
+        "lookup": call("lookup", 6, 200, {"outcome": "committed", "timestamp": "2"}, id="sale"),
+        "probe": call("probe", 6, 400, {"status": 400, "field": "x"}, name="bad", expected=[400]),
+        "no_majority": {"kind": "no_majority", "since": 4.9, "at": 5.5},
+        "load_ends": {"kind": "load_ends", "at": 6.5},
+        "last": read(
+            20,
+            "4",
+            (kv("scan", "block"), page({"key": "01", "value": "first", "version": "2"})),
+            (kv("scan", "counters"), page({"key": "a", "value": 2, "version": "4"})),
+            (doc("scan", "buyer-1"), page({"key": "first", "body": {}, "version": "2"})),
+            (ledger("entries", "gala"), page(credit)),
+            (ledger("entries", "bank"), page(debit)),
+            (ledger("balance", "gala"), {"balance": 10}),
+            (ledger("balance", "bank"), {"balance": -10}),
+            (kv("scan", CANARY), page()),
+            last=True,
+        ),
+    }
+    return json.loads(json.dumps(record))
+
+
+SOLD_TWICE = commit("loser", 3, "25", *sale("second"))
+STALE_READ = read(4.5, "2", (kv("get", "twins", "a"), {"value": None, "version": None}))
+LAST = "last/answer/results"
+
+# What went wrong, the checker that must notice, and the values to put at these paths.
+DOCTORINGS = [
+    ("two timestamps", "one_outcome", {"lookup/answer/timestamp": "3"}),
+    ("a forgotten commit", "one_outcome", {"lookup/answer": {"outcome": "unknown"}}),
+    ("no outcome ever", "one_outcome", {"resolve/answer": {"outcome": "unknown"}}),
+    ("an undocumented status", "statuses", {"slow/status": 500}),
+    ("a seat sold twice", "serial_commits", {"loser": SOLD_TWICE}),
+    ("a seat sold twice", "seats_sold_once", {"loser": SOLD_TWICE}),
+    ("an overdraft", "serial_commits", {"open/request/ops/0/overdraft": False}),
+    ("a phantom", "serial_commits", {"twins/request/snapshot": "1"}),
+    ("a partial read", "exact_reads", {"look/answer/results/1/body": None}),
+    ("a partial read", "whole_transactions", {"look/answer/results/1/body": None}),
+    ("an abort's write", "exact_reads", {f"{LAST}/0/items/0/value": "second"}),
+    ("an abort that undoes a sale", "seats_sold_once", {f"{LAST}/0": page()}),
+    ("a stale read", "real_time", {"look": STALE_READ}),
+    ("a commit ordered in the past", "real_time", {"add/answer/timestamp": "25"}),
+    ("a seat called taken too early", "true_refusals", {"loser/sent": 1.5, "loser/done": 1.6}),
+    ("the wrong operation blamed", "true_refusals", {"loser/answer/op": 2}),
+    ("a lost increment", "exact_sums", {f"{LAST}/1/items/0/value": 0}),
+    ("an aborted increment", "exact_sums", {f"{LAST}/1/items/0/value": 4}),
+    ("a wrong balance", "exact_sums", {f"{LAST}/5/balance": 0}),
+    ("a lost payment", "commits_survive", {f"{LAST}/3": page()}),
+    ("a lost order", "commits_survive", {f"{LAST}/2": page()}),
+    ("a commit without a majority", "no_false_acknowledgment", {"no_majority/since": 4.1}),
+    ("a late outcome", "outcomes_in_time", {"resolve/done": 10.1}),
+    ("a lock that stays", "locks_in_time", {"locks/sent": 10.1}),
+    ("no more sales", "sales_resume", {"load_ends/at": 7.2}),
+    ("bad input accepted", "turned_away", {"probe/status": 200}),
+    ("bad input applied", "turned_away", {f"{LAST}/7": page({"key": "bad", "value": "x"})}),
+    ("a node that exits", "nodes_recover", {"exit": {"kind": "trouble", "detail": "stopped"}}),
+]
+
+
+def doctored(changes):
+    record = correct_record()
+    for path, value in changes.items():
+        *parents, last = [int(step) if step.isdigit() else step for step in path.split("/")]
+        place = record
+        for step in parents:
+            place = place[step]
+        place[last] = value
+    return History(record.values())
+
+
+def run():
+    """Raises unless the correct record passes and each doctored one fails as it should."""
+    complaints = [violations for _, violations in judge(doctored({})).values() if violations]
+    assert not complaints, f"the correct record is rejected: {complaints}"
+    for mistake, checker, changes in DOCTORINGS:
+        assert judge(doctored(changes))[checker][1], f"{checker} misses {mistake}"
+    untested = {c.__name__ for c in CHECKERS} - {checker for _, checker, _ in DOCTORINGS}
+    assert not untested, f"never seen to fail: {untested}"
+    print(f"self-test: all {len(DOCTORINGS)} doctored records were rejected")
+
+
+if __name__ == "__main__":
+    run()
