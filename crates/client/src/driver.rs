@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::dial::{Credentials, Dialler};
 use crate::link::Link;
 use crate::routes::{Route, Routes};
+use crate::throttle::Throttle;
 
 /// Beyond these, a new call ends at once as if the cluster were overloaded.
 const IN_FLIGHT_CALLS: usize = 1 << PLACE_BITS;
@@ -68,6 +69,8 @@ enum State {
 
 struct Driver {
     links: Vec<Link>,
+    /// One for each link.
+    throttles: Vec<Throttle>,
     routes: Routes,
     flights: Slab<Flight>,
     bytes: usize,
@@ -99,6 +102,7 @@ impl Driver {
     ) -> Self {
         let link = |&node| Link::new(Dialler::node(&topology, node, credentials));
         Self {
+            throttles: topology.coordinators().iter().map(|_| Throttle::default()).collect(),
             links: topology.coordinators().iter().map(link).collect(),
             routes: Routes::new(topology, leaders),
             flights: Slab::new(),
@@ -124,6 +128,8 @@ impl Driver {
                 arrived.drain(..).for_each(|call| self.start(call));
             }
             if self.flights.is_empty() {
+                // With nothing in flight there are no sweeps, and nothing to hold back for.
+                self.throttles.fill_with(Throttle::default);
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
@@ -142,7 +148,11 @@ impl Driver {
 
     fn start(&mut self, call: Call) {
         let bytes = call.request.encoded_len();
-        if self.flights.len() == IN_FLIGHT_CALLS || self.bytes + bytes > IN_FLIGHT_BYTES {
+        if self.flights.len() == IN_FLIGHT_CALLS
+            || self.bytes + bytes > IN_FLIGHT_BYTES
+            || matches!(call.request, Encoded::Commit(_))
+                && !self.throttles[self.routes.target(call.route)].admits()
+        {
             let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
             let _ = call.caller.send(Ending { response: Some(overloaded), sends: 0 });
             return;
@@ -174,8 +184,12 @@ impl Driver {
         };
         let Some(refusal @ Response::Unavailable(_)) = &response else {
             self.earn_credit(1);
+            self.throttles[from].note_answer();
             return self.end(place, response);
         };
+        if is_overload(refusal) {
+            self.throttles[from].note_refusal();
+        }
         // If it has been sent elsewhere since, that send may yet be answered.
         if !matches!(flight.state, State::Sent { link, .. } if link == from) {
             return;
@@ -193,6 +207,7 @@ impl Driver {
     fn sweep(&mut self) {
         self.next_sweep = self.now + SWEEP;
         self.earn_credit(ANSWERS_PER_RESEND);
+        self.throttles.iter_mut().for_each(Throttle::sweep);
         for (index, link) in self.links.iter_mut().enumerate() {
             link.sweep(self.worried);
             self.routes.set_trusted(index, link.is_trusted());

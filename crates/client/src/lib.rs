@@ -30,6 +30,7 @@ mod driver;
 mod interactive;
 mod link;
 mod routes;
+mod throttle;
 
 use std::{sync::Arc, time::Duration};
 

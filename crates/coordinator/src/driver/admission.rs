@@ -13,10 +13,11 @@ use ledgerline_protocol::{Moment, probe};
 use super::{Context, Driver, attempt::Attempt};
 use crate::Shared;
 
-/// How long the queue may be in a burst, how long a burst may last, and how long it may be after.
+/// The window is what gets decided in this time, but at least a quarter of the most allowed.
+const WINDOW_TIME: Duration = Duration::from_millis(120);
+/// How old the queue may get in a burst, and how long a burst may last.
 const BURST_WAIT: Duration = Duration::from_millis(1_200);
-const BURST_LENGTH: Duration = Duration::from_secs(2);
-const OVERLOAD_WAIT: Duration = Duration::from_millis(40);
+const BURST_LENGTH: Duration = Duration::from_millis(1_500);
 /// A shard that owes a reply and has said nothing for this long is not busy but away.
 const SILENT_AFTER: Duration = Duration::from_millis(150);
 
@@ -28,18 +29,39 @@ pub struct Admission {
     heard: Vec<(Moment, u64)>,
     /// Attempts that are waiting for something other than capacity, and so take none.
     parked: usize,
+    /// How many attempts may be out.
+    window: usize,
+    /// Since when, and how many.
+    decided: (Moment, usize),
 }
 
 impl Admission {
     pub fn new(shared: &Shared) -> Self {
         let heard = vec![(shared.clock.now, 0); shared.topology.groups().len()];
-        Self { queue: VecDeque::new(), crowded: Default::default(), heard, parked: 0 }
+        Self {
+            queue: VecDeque::new(),
+            crowded: Default::default(),
+            heard,
+            parked: 0,
+            window: shared.tuning.attempts.div_ceil(2),
+            decided: (shared.clock.now, 0),
+        }
     }
 
     pub fn is_shedding(&self, now: Moment) -> bool {
         let is_burst = now - self.crowded.0 < BURST_LENGTH;
-        let longest = if is_burst { BURST_WAIT } else { OVERLOAD_WAIT };
-        self.queue.front().is_some_and(|(since, _)| now - *since > longest)
+        let is_long = self.queue.len() >= self.window * if is_burst { 10 } else { 1 };
+        is_long || self.queue.front().is_some_and(|(since, _)| now - *since > BURST_WAIT)
+    }
+
+    pub fn note_decided(&mut self, now: Moment, most: usize) {
+        let (since, count) = &mut self.decided;
+        *count += 1;
+        if now - *since >= WINDOW_TIME {
+            let lately = *count as f64 * WINDOW_TIME.div_duration_f64(now - *since);
+            self.window = self.window.midpoint(lately as usize).clamp(most.div_ceil(4), most);
+            self.decided = (now, 0);
+        }
     }
 
     pub fn note_reply(&mut self, shard: GroupId, sequence: u64, now: Moment) {
@@ -50,7 +72,7 @@ impl Admission {
 
 impl Driver {
     pub(super) fn admit(&mut self, attempt: Box<Attempt>, cx: &mut Context) {
-        if self.admission.queue.is_empty() && self.has_room(cx) {
+        if self.admission.queue.is_empty() && self.has_room() {
             return self.begin(attempt, cx);
         }
         probe!("a transaction waits to be admitted");
@@ -65,7 +87,7 @@ impl Driver {
     pub(super) fn admit_queued(&mut self, cx: &mut Context) {
         while let Some((_, next)) = self.admission.queue.front()
             && let expired = next.deadline <= cx.now
-            && (expired || self.has_room(cx))
+            && (expired || self.has_room())
         {
             let (_, attempt) = self.admission.queue.pop_front().expect("it was just here");
             let (txn, digest) = (attempt.plan.key, attempt.plan.digest);
@@ -96,7 +118,7 @@ impl Driver {
         self.admission.parked = parked.count();
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
-        self.attempts.len() < cx.shared.tuning.attempts + self.admission.parked
+    fn has_room(&self) -> bool {
+        self.attempts.len() < self.admission.window + self.admission.parked
     }
 }

@@ -123,6 +123,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
+        self.admission.note_decided(cx.now, cx.shared.tuning.attempts);
         self.end_attempt(pending.sequence, decision(decided, self.term, pending.sequence), cx);
         for (caller, digest) in pending.callers {
             cx.shared.respond(caller, response(decided, digest));
