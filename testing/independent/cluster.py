@@ -133,11 +133,14 @@ class Cluster:
 
     async def await_all(self, nodes, path):
         deadline = time.monotonic() + PATIENCE_S
-        for node in nodes:
+
+        async def await_one(node):
             while (await self.client.http(node.url, "GET", path))[0] != 200:
                 if node.has_exited() or time.monotonic() > deadline:
                     raise Stuck(f"{node.name} does not answer {path}; exited: {node.has_exited()}")
-                await asyncio.sleep(0.02)
+                await asyncio.sleep(0.05)
+
+        await asyncio.gather(*map(await_one, nodes))
 
     async def sound_groups(self):
         """Waits until every replica is sound and every group is led, and returns the groups."""
