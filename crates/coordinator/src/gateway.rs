@@ -299,12 +299,13 @@ impl Call {
         self.resend_at = Some(now + RESEND_AFTER);
         match &self.work {
             Work::Forward(request) => {
+                // Some orders must not happen twice, and a second copy of a new token could come
+                // after its revocation. So silence is no reason to send these again.
+                if matches!(request, Request::Admin(..) | Request::Register { .. }) {
+                    self.resend_at = Some(self.deadline);
+                }
                 let to = match (request, group_for(request, &shared.topology)) {
-                    (Request::Admin(node, _), _) => {
-                        // Some of these must not happen twice.
-                        self.resend_at = Some(self.deadline);
-                        Some(*node)
-                    }
+                    (Request::Admin(node, _), _) => Some(*node),
                     (_, group) => group.and_then(|it| Some(shared.directory.leader_of(it)?.node)),
                 };
                 let message =
