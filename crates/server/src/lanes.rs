@@ -13,8 +13,11 @@ use ledgerline_storage::{Job, Lane};
 
 use crate::{disk, os, sleep::Bell};
 
+/// A job, and since when it has been waited for.
+type Submitted<T> = (Job<T>, Instant);
+
 pub struct Lanes<T> {
-    queues: BTreeMap<(GroupId, Lane), Sender<(Job<T>, Instant)>>,
+    queues: BTreeMap<(GroupId, Lane), Sender<Submitted<T>>>,
     report: Sender<(GroupId, T, Duration)>,
     finished: Receiver<(GroupId, T, Duration)>,
     bell: Arc<Bell>,
@@ -52,7 +55,7 @@ impl<T: Send + 'static> Lanes<T> {
 fn work<T: 'static>(
     group: GroupId,
     lane: Lane,
-    jobs: Receiver<(Job<T>, Instant)>,
+    jobs: Receiver<Submitted<T>>,
     report: Sender<(GroupId, T, Duration)>,
     bell: &Bell,
 ) {
