@@ -3,8 +3,8 @@
 use ledgerline_client::{Kv, Ledger};
 use ledgerline_history::{Ask, Script, Terms, check};
 use ledgerline_model::{
-    Answer, Op, Outcome, Page, Read, ReadRequest, Reason, Rejection, Timestamp, Transaction, TxnId,
-    Versioned, kv, limits,
+    Answer, Basis, Op, Outcome, Page, Read, ReadRequest, Reason, Rejection, Timestamp, Transaction,
+    TxnId, Versioned, kv, limits,
 };
 use ledgerline_protocol::{Response, Unavailable};
 
@@ -160,6 +160,15 @@ fn a_buyer_with_money_called_short() {
     assert_breaks("true refusals", |script, _| {
         let short = Outcome::Aborted { reason: Reason::InsufficientFunds, op: Some(1) };
         script.send(checkout("2"), short);
+    });
+}
+
+#[test]
+fn a_false_conflict_at_the_timestamp_of_a_commit() {
+    assert_breaks("true refusals", |script, _| {
+        let basis = Basis { snapshot: Timestamp(2), reads: vec![takings(10).0] };
+        let conflict = Outcome::Aborted { reason: Reason::Conflict, op: None };
+        script.send(Transaction { basis: Some(basis), ..checkout("2") }, conflict);
     });
 }
 

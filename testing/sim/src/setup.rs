@@ -119,7 +119,7 @@ impl Shape {
 fn random_tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     let page = PAGE_BYTES as u64;
-    let mut queue = |usual, least, most| match dice.percent(12) {
+    let mut queue = |usual, least, most| match dice.percent(20) {
         true => dice.scale(least, most) as usize,
         false => usual,
     };

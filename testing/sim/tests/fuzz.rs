@@ -50,7 +50,7 @@ fn a_mangled_message_is_refused_or_is_a_message() -> Result<()> {
         load(&mut sim, &mut clients);
 
         let seen = seen.take();
-        for _ in 0..10_000 {
+        for _ in 0..50_000 {
             let (mut bytes, other) = (dice.pick(&seen), dice.pick(&seen));
             (0..dice.scale(1, 4)).for_each(|_| mangle(&mut bytes, &other, &mut dice));
             let Ok(message) = codec::decode::<Message>(&bytes) else {
@@ -62,14 +62,14 @@ fn a_mangled_message_is_refused_or_is_a_message() -> Result<()> {
             accepted += 1;
         }
     }
-    assert!(refused > 5_000 && accepted > 5_000, "{refused} refused, {accepted} accepted");
+    assert!(refused > 10_000 && accepted > 10_000, "{refused} refused, {accepted} accepted");
     Ok(())
 }
 
 /// Whatever is done to one replica's files, it starts, is repaired, and tells nobody a lie.
 #[test]
 fn mangled_files_cost_nothing_but_a_rebuild() -> Result<()> {
-    (0..100).try_for_each(|seed| mangle_files(seed).with_context(|| format!("seed {seed}")))
+    (0..200).try_for_each(|seed| mangle_files(seed).with_context(|| format!("seed {seed}")))
 }
 
 fn mangle_files(seed: u64) -> Result<()> {

@@ -31,7 +31,7 @@ pub fn history(terms: &Terms, history: &History) -> Result<()> {
     let order = order::check(history, &fates).context("real-time order")?;
     let model = commits::check(&order).context("serializable commits")?;
     reads::check(history, &model).context("exact reads")?;
-    let snapshots = rejections::Snapshots::new(terms, history);
+    let snapshots = rejections::Snapshots::new(terms, history, &fates);
     refusals::check(history, &fates, &order, &model, &snapshots).context("true refusals")?;
     rejections::check(terms, history, &snapshots).context("just rejections")
 }

@@ -4,27 +4,32 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Rejection, Timestamp};
+use ledgerline_model::{Outcome, Rejection, Timestamp};
 use ledgerline_protocol::Response;
 
+use super::outcomes::Fates;
 use crate::history::{Ask, History, Stamp};
 use crate::{Terms, Time};
 
 /// How old each snapshot is.
 pub struct Snapshots {
-    /// When the read that was given it began, and when it ended.
+    /// When the read or commit that was given it began, and when it ended.
     taken: BTreeMap<Timestamp, (Time, Stamp)>,
     kept: Duration,
 }
 
 impl Snapshots {
-    pub fn new(terms: &Terms, history: &History) -> Self {
-        let taken = history.calls.iter().filter_map(|call| {
+    pub fn new(terms: &Terms, history: &History, fates: &Fates) -> Self {
+        let commits = fates.values().filter_map(|fate| {
+            let Outcome::Committed(timestamp) = fate.outcome? else { return None };
+            Some((timestamp, (fate.first_sent.at, fate.first_heard?)))
+        });
+        let reads = history.calls.iter().filter_map(|call| {
             let (request, heard, response) = call.as_read()?;
             request.snapshot.is_none().then_some((response.snapshot, (call.sent.at, heard)))
         });
         let kept = Duration::from_secs(terms.retention.versions_s);
-        Self { taken: taken.collect(), kept }
+        Self { taken: commits.chain(reads).collect(), kept }
     }
 
     /// Nothing is promised of one that a client made up.

@@ -171,7 +171,9 @@ impl Cluster {
         match fault {
             _ if blown => {}
             Some(Fault::Io(_)) if has_failed => {}
-            Some(Fault::Damaged(_)) if is_harmed => self.damage_found += 1,
+            Some(Fault::Damaged(_)) if is_harmed => {
+                self.stopped_by_damage.extend(self.topology.groups_of(node).map(|group| group.id));
+            }
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
         }
         self.bounce(node, cuts_power);

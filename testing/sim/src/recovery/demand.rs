@@ -1,15 +1,15 @@
 //! The five-second bound: clients that want every outcome, free keys, and a new commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::status::{LockHolder, Standing};
-use ledgerline_model::{GroupId, NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
+use ledgerline_model::status::{LockHolder, LockState, Standing};
+use ledgerline_model::{Group, GroupId, NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
 use ledgerline_protocol::{Admin, RequestId, Response};
 
-use super::PATIENCE;
+use super::{PATIENCE, awaiting_a_vouch};
 use crate::clients::{self, ops};
 use crate::{Sim, Time, ms};
 
@@ -18,6 +18,12 @@ const POLL: Duration = ms(100);
 /// How long a client waits for an answer before it tries another coordinator.
 const TIMEOUT: Duration = ms(400);
 
+pub enum Verdict {
+    Met,
+    /// Met, but for what depends on a group that has found damage or needs an operator.
+    MetElsewhere,
+}
+
 pub struct Demand {
     /// The first is the one in use.
     coordinators: Vec<NodeId>,
@@ -25,10 +31,22 @@ pub struct Demand {
     window: usize,
     resolving: BTreeMap<RequestId, TxnId>,
     canary: Option<RequestId>,
+    /// Every id under which the new transaction has been tried.
+    canaries: Vec<TxnId>,
     must_serve: bool,
+    /// The groups whose failure is excused.
+    troubled: BTreeSet<GroupId>,
+    holdings: BTreeMap<GroupId, Holdings>,
     minority: Vec<NodeId>,
     /// How much of snapshots each replica had received, and when that last rose.
     copies: BTreeMap<(NodeId, GroupId), (u64, Option<Time>)>,
+}
+
+/// Who holds a shard's keys. The ages that a leader reports begin again at its election, so an id
+/// counts as having held them since it was last seen not to, or else since the healing.
+struct Holdings {
+    seen_at: Time,
+    since: BTreeMap<TxnId, Time>,
 }
 
 impl Demand {
@@ -36,53 +54,108 @@ impl Demand {
         let mut coordinators = sim.setup.topology.coordinators().to_vec();
         coordinators.retain(|node| !minority.contains(node));
         let window = sim.setup.tuning.transactions.min(sim.setup.tuning.requests) - 1;
-        let (resolving, copies, minority) = (BTreeMap::new(), BTreeMap::new(), minority.into());
-        Self { coordinators, window, resolving, canary: None, must_serve, minority, copies }
+        let unseen = || Holdings { seen_at: sim.now(), since: BTreeMap::new() };
+        Self {
+            coordinators,
+            window,
+            resolving: BTreeMap::new(),
+            canary: None,
+            canaries: Vec::new(),
+            must_serve,
+            troubled: BTreeSet::new(),
+            holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
+            minority: minority.into(),
+            copies: BTreeMap::new(),
+        }
     }
 
-    pub fn meet(mut self, sim: &mut Sim) -> Result<()> {
+    pub fn meet(mut self, sim: &mut Sim) -> Result<Verdict> {
         let (mut deadline, is_throttled) = (sim.now() + BOUND, sim.unsettled.len() > self.window);
-        let (latest, is_partly_cut) = (sim.now() + PATIENCE, !self.must_serve);
+        let (latest, may_begin_late) = (sim.now() + PATIENCE, is_throttled && !self.must_serve);
+        sim.cluster.stopped_by_damage.clear();
         while sim.now() < deadline {
             let poll_at = sim.now() + POLL;
+            if may_begin_late {
+                self.watch_keys(sim);
+            }
             self.ask(sim);
             while let Some(call) = sim.run_until(poll_at) {
                 if self.note_end(sim, call) {
                     self.ask(sim);
                 }
             }
-            if sim.unsettled.is_empty() && self.is_well(sim, |_| false).is_ok() {
-                return Ok(());
+            if sim.unsettled.is_empty() && self.is_well(sim, |_, _| false).is_ok() {
+                return Ok(Verdict::Met);
             }
             if self.awaits_a_copy(sim) {
                 deadline = latest.min(deadline + POLL);
             }
         }
+        self.note_troubles(sim);
+        self.watch_keys(sim);
+
         // An id that is still waiting its turn to be resolved may have begun an attempt since the
         // healing, and be stuck on a link that is still cut. Its own five seconds are not over.
         let (unsettled, mut time_left) = (sim.unsettled.clone(), BOUND);
-        let began_since = |lock: &LockHolder| {
-            time_left = time_left.min(BOUND.saturating_sub(ms(lock.age_ms)));
-            is_throttled
-                && is_partly_cut
-                && unsettled.contains(&lock.transaction)
-                && !time_left.is_zero()
+        let began_since = |shard, lock: &LockHolder| {
+            let holdings = &self.holdings[&shard];
+            let since = *holdings.since.get(&lock.transaction).unwrap_or(&holdings.seen_at);
+            let age = ms(lock.age_ms).max(deadline.saturating_sub(since));
+            time_left = time_left.min(BOUND.saturating_sub(age));
+            may_begin_late && unsettled.contains(&lock.transaction) && !time_left.is_zero()
         };
         self.is_well(sim, began_since).with_context(|| format!("at {deadline:?}"))?;
 
         // A queue of two cannot pass hundreds of questions in the time. Those left over must
         // show that their answers were there to be had: each gets one try at each coordinator.
         for id in unsettled {
+            if self.depends_on_trouble(sim, id) {
+                continue;
+            }
             let mut settles = |&node| {
                 sim.call(node, Ask::Resolve(id), TIMEOUT);
                 !sim.unsettled.contains(&id)
             };
             let is_excused = is_throttled && self.coordinators.iter().any(&mut settles);
+            self.troubled.extend(&sim.cluster.stopped_by_damage);
+            let is_excused = is_excused || self.depends_on_trouble(sim, id);
             ensure!(is_excused, "at {deadline:?}, {id} has no outcome");
         }
         sim.wait((deadline + time_left).saturating_sub(sim.now()), |sim| {
-            self.is_well(sim, |_| false)
+            self.troubled.extend(&sim.cluster.stopped_by_damage);
+            self.is_well(sim, |_, _| false)
+        })?;
+        Ok(if self.troubled.is_empty() { Verdict::Met } else { Verdict::MetElsewhere })
+    }
+
+    fn note_troubles(&mut self, sim: &mut Sim) {
+        self.troubled.extend(&sim.cluster.stopped_by_damage);
+        for group in sim.setup.topology.clone().groups() {
+            let is_in_doubt = !awaiting_a_vouch(&mut sim.cluster, group).is_empty();
+            if is_in_doubt && sim.cluster.leader(group.id).is_none() {
+                self.troubled.insert(group.id);
+            }
+        }
+    }
+
+    /// An outcome needs only the id's own decision group. The new transaction must commit, so it
+    /// also needs the catalog and every shard.
+    fn depends_on_trouble(&self, sim: &Sim, id: TxnId) -> bool {
+        let topology = &sim.setup.topology;
+        let decides = |group| topology.decision_groups().iter().any(|it| it.id == group);
+        self.troubled.iter().any(|&group| {
+            group == topology.decision_group_of(id)
+                || !decides(group) && self.canaries.contains(&id)
         })
+    }
+
+    fn watch_keys(&mut self, sim: &mut Sim) {
+        for (&shard, holdings) in &mut self.holdings {
+            let Ok(locks) = locks_of(sim, shard) else { continue };
+            let since = |id| (id, *holdings.since.get(&id).unwrap_or(&holdings.seen_at));
+            let since = locks.iter().map(|lock| since(lock.transaction)).collect();
+            *holdings = Holdings { seen_at: sim.now(), since };
+        }
     }
 
     fn ask(&mut self, sim: &mut Sim) {
@@ -96,6 +169,7 @@ impl Demand {
         }
         if self.must_serve && self.canary.is_none() {
             let id = sim.new_id(0);
+            self.canaries.push(id);
             let canary =
                 sim.history.add(Transaction { id, ops: write_everywhere(sim, id), basis: None });
             self.canary = Some(sim.send(node, canary, TIMEOUT));
@@ -144,19 +218,34 @@ impl Demand {
     fn is_well(
         &self,
         sim: &mut Sim,
-        mut is_excused: impl FnMut(&LockHolder) -> bool,
+        mut is_excused: impl FnMut(GroupId, &LockHolder) -> bool,
     ) -> Result<()> {
-        ensure!(!self.must_serve, "no new transaction has committed");
-        for shard in sim.setup.topology.clone().shards() {
-            let Some(leader) = sim.cluster.leader(shard.id) else {
-                bail!("{} has no leader", shard.name)
+        let could_not_serve =
+            self.canaries.last().is_some_and(|&id| self.depends_on_trouble(sim, id));
+        ensure!(!self.must_serve || could_not_serve, "no new transaction has committed");
+        let (topology, mut locks) = (sim.setup.topology.clone(), Vec::new());
+        for shard in topology.shards().iter().filter(|shard| !self.troubled.contains(&shard.id)) {
+            locks.extend(locks_of(sim, shard.id)?.into_iter().map(|lock| (shard, lock)));
+        }
+        let (stuck, others): (Vec<_>, Vec<_>) =
+            locks.iter().partition(|(_, lock)| self.depends_on_trouble(sim, lock.transaction));
+        for (shard, lock) in others {
+            // It holds nothing here, and cannot get what a troubled group's id holds.
+            let waits_for = |(at, holder): &&(&Group, LockHolder)| {
+                at.id == shard.id && holder.keys.iter().any(|key| lock.keys.contains(key))
             };
-            match sim.cluster.admin(leader, Admin::Locks { limit: u32::MAX }) {
-                Some(Response::Locks(locks)) if locks.iter().all(&mut is_excused) => {}
-                held => bail!("node {leader} of {} has {held:?}", shard.name),
-            }
+            let is_behind = lock.state == LockState::Waiting && stuck.iter().any(waits_for);
+            ensure!(is_behind || is_excused(shard.id, lock), "{} has {lock:?}", shard.name);
         }
         Ok(())
+    }
+}
+
+fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {
+    let leader = sim.cluster.leader(shard);
+    match leader.and_then(|leader| sim.cluster.admin(leader, Admin::Locks { limit: u32::MAX })) {
+        Some(Response::Locks(locks)) => Ok(locks),
+        _ => bail!("{} has no leader that lists its keys", sim.setup.topology.group(shard).name),
     }
 }
 

@@ -10,7 +10,7 @@ use ledgerline_model::{Group, NodeId};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_storage::Lane;
 
-use self::demand::Demand;
+use self::demand::{Demand, Verdict};
 use crate::clients::Clients;
 use crate::cluster::network::both_ways;
 use crate::cluster::platter::Directory;
@@ -49,7 +49,7 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     demand_progress(sim, &[], true)?;
     for group in topology.groups() {
         let [a, b, c] = sim.wait(PATIENCE, |sim| {
-            vouch_if_stuck(&mut sim.cluster, group);
+            vouch_if_in_doubt(&mut sim.cluster, group);
             digests(&mut sim.cluster, group)
         })?;
         ensure!(a == b && b == c, "the replicas of {} differ: {a:x}, {b:x}, {c:x}", group.name);
@@ -131,31 +131,35 @@ fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) -> bool {
     true
 }
 
-/// The five seconds start again if a node finds old damage, which stops it, or needs an operator.
+/// If a node finds old damage, which stops it, or a group needs an operator, then what depends on
+/// that group has five more seconds. Everything else is held to the first five.
 fn demand_progress(sim: &mut Sim, minority: &[NodeId], must_serve: bool) -> Result<()> {
     let topology = sim.setup.topology.clone();
     for _ in 0..2 * topology.groups().len() {
-        let damage_found = sim.cluster.damage_found;
-        let Err(error) = Demand::new(sim, minority, must_serve).meet(sim) else { return Ok(()) };
-        sim.cluster.trace_replicas();
-        let stuck = topology.groups().iter().filter(|it| vouch_if_stuck(&mut sim.cluster, it));
-        if stuck.count() == 0 && sim.cluster.damage_found == damage_found {
-            return Err(error);
+        let verdict = Demand::new(sim, minority, must_serve).meet(sim);
+        if matches!(verdict, Ok(Verdict::Met)) {
+            return Ok(());
         }
+        sim.cluster.trace_replicas();
+        verdict?;
+        topology.groups().iter().for_each(|group| vouch_if_in_doubt(&mut sim.cluster, group));
     }
     bail!("nodes keep finding damage, or needing an operator")
 }
 
 /// With one disk lost while another is rebooted, nobody on the hosts can know the truth, and the
 /// group may wait: for an answer from the lost one, or for an entry that only it had. The simulator
-/// does know. As the operator, it vouches for the disks that are whole.
-fn vouch_if_stuck(cluster: &mut Cluster, group: &Group) -> bool {
-    let doubts = group.members.map(|node| cluster.doubt(node, group.id));
-    if !cluster.harmed_groups.contains(&group.id) {
-        return false;
+/// does know. These are the disks that are whole.
+fn awaiting_a_vouch(cluster: &mut Cluster, group: &Group) -> Vec<NodeId> {
+    let mut rebooted = group.members.to_vec();
+    rebooted.retain(|&node| cluster.doubt(node, group.id) == Some(Doubt::Rebooted));
+    if cluster.harmed_groups.contains(&group.id) { rebooted } else { Vec::new() }
+}
+
+fn vouch_if_in_doubt(cluster: &mut Cluster, group: &Group) {
+    for node in awaiting_a_vouch(cluster, group) {
+        cluster.admin(node, Admin::Vouch(group.id));
     }
-    let rebooted = group.members.into_iter().zip(doubts).filter(|it| it.1 == Some(Doubt::Rebooted));
-    rebooted.map(|(node, _)| cluster.admin(node, Admin::Vouch(group.id))).count() > 0
 }
 
 /// Fails unless all three replicas are sound, idle and at the same index.

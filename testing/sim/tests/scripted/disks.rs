@@ -130,6 +130,12 @@ fn a_follower_does_not_chase_snapshots_for_ever() -> Result<()> {
         ensure!(follower == leader, "it is at {follower:?} of {leader:?}");
         Ok(())
     })?;
+    let mut installed = || {
+        script.run_for(ms(5_000));
+        script.cluster.replica(C1, decision).map(|replica| replica.storage.snapshots_installed)
+    };
+    let (earlier, later) = (installed(), installed());
+    ensure!(earlier > Some(0) && later == earlier, "{earlier:?} snapshots, and then {later:?}");
     script.finish()
 }
 
