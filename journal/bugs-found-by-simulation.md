@@ -67,6 +67,16 @@ and each that timed out was begun again at once. An heir must now be keeping up.
 its own group but not the catalog. Its queue filled with attempts that could not commit, and it shed
 the very requests that would have cancelled them. An eighth of the queue is now kept for those.
 
+**15. A slow follower still chased snapshots** (the script for bug 9, once its demand had been
+restored). After a snapshot, Raft probes with one message at a time until the follower's log grows.
+The next entry had left the leader's memory by then, so there was a snapshot twice a second. The
+leader now resumes ordinary replication as soon as the snapshot is acknowledged.
+
+**16. A leader kept handing over to an heir that was deaf** (928600845425). Its disk had been slow.
+The heir could send but not receive, and its repeated fetches made it look fit. Each handover timed
+out and the next began in the same tick, so nothing was proposed for over five seconds. An heir must
+now have answered the leader lately.
+
 ## In the simulator
 
 These failures were the test's own. Each correction is one commit, so that it can be reviewed.

@@ -69,3 +69,24 @@ strict, it should refuse the excuse to any id that held keys on that shard at th
 | `ffde5d8`, `cd88a02`, `a5ea229`, `129d46b`, `bed8f8c`, `27f6b70`, `56bf780` | Moves, tracing and new cases. No demand is loosened. |
 
 The other commits in that range only add tests or regression seeds.
+
+## What was restored afterwards
+
+This part is by whoever made the changes, not by the reviewer.
+
+| commit | now |
+|---|---|
+| `9c7ae5d`, and the width of `8a03152` | Damage excuses only the groups of the node that it stopped. A vouch excuses only its own group, and only if that has no leader. Every other shard's keys and every other decision group's ids are held to the first five seconds. The new transaction needs the catalog and every shard, so trouble in any of those still excuses it. |
+| `a0cad3c` | The simulator watches the keys itself. An id counts as holding them since the healing, unless a leader of that shard has been seen without it since. |
+| `f116baa` | Tiny queues in 20% of draws again. |
+| `6dc53ab` | The fuzzing and its floors are as they were. The script demands a snapshot and then no more of them, as well as catching up. **That failed**: the weaker test had hidden [bug 15](bugs-found-by-simulation.md), which is fixed and has a planted mistake. |
+| `9ace0b2` | A commit's timestamp has an age, like a read's snapshot, and excuses a conflict only once it may have expired. A bad history shows it. Nothing is promised of a snapshot that a client made up. |
+
+Of the first 9,000 seeds under these demands, two failed. One was bug 16. The other, 928600848063,
+was a mistake in the first draft of the narrower excuse, which was never on the main branch: an id
+queued for a key, holding none there, behind an id whose decision group was waiting for an operator.
+Such a waiter is now excused with the holder.
+
+Two limits of the product remain: the time to copy a snapshot when a majority depends on it
+(`ad8f8e1`, which still stops the clock for every group), and the wait for an operator after one lost
+disk and one reboot (`8a03152`).

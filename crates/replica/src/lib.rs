@@ -337,8 +337,12 @@ impl Replica {
 
     fn step(&mut self, message: raft::eraftpb::Message) {
         if self.standing.admits(&message) {
+            let copier = Seat::from_raft(message.from).filter(|&peer| self.is_copying(peer));
             // An error means only that Raft had no use for the message.
             let _ = self.raft.step(message);
+            if let Some(peer) = copier {
+                self.resume_if_installed(peer);
+            }
         }
     }
 

@@ -150,6 +150,19 @@ impl Replica {
         self.install(checkpoint);
     }
 
+    pub(crate) fn is_copying(&self, peer: Seat) -> bool {
+        self.progress(peer).state == ProgressState::Snapshot
+    }
+
+    /// Raft would go on probing a follower that has acknowledged its snapshot, one message at a
+    /// time. A slow one would then miss the entries that came meanwhile, and need another.
+    pub(crate) fn resume_if_installed(&mut self, peer: Seat) {
+        if self.is_raft_leader() && self.progress(peer).state == ProgressState::Probe {
+            let progress = self.raft.raft.mut_prs().get_mut(peer.raft_id());
+            progress.expect("membership is fixed").become_replicate();
+        }
+    }
+
     pub(crate) fn tick_transfers(&mut self) {
         for peer in self.me.others() {
             let Some(upload) = &mut self.transfers.uploads[peer.0] else { continue };

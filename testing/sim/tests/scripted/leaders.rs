@@ -137,3 +137,24 @@ fn a_slow_leader_does_not_stop_work_to_wait_for_an_heir_that_needs_a_snapshot() 
     script.release();
     script.finish()
 }
+
+#[test]
+fn a_leader_does_not_keep_handing_over_to_an_heir_that_is_deaf() -> Result<()> {
+    let (mut script, [leader, other, deaf]) = (Script::forgetful(60), SEATS);
+    script.cluster.network.cut(&[(leader, deaf), (other, deaf)]);
+    script.hold(move |link, message| link == (deaf, leader) && message.contains("PreVote"));
+    script.run_for(ms(1_500));
+    let (link, bytes) = script.lose_held().remove(0);
+    // It is heard all the time, and says that it is fit.
+    for step in 0..30 {
+        script.cluster.release(link, bytes.clone());
+        script.run_for(ms(100));
+        if step == 0 {
+            script.cluster.drain(leader);
+        }
+    }
+    let group = script.group_of(leader);
+    let heir = script.cluster.leader(group);
+    ensure!(heir == Some(other), "{heir:?} leads");
+    script.finish()
+}
