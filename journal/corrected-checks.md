@@ -87,6 +87,12 @@ was a mistake in the first draft of the narrower excuse, which was never on the 
 queued for a key, holding none there, behind an id whose decision group was waiting for an operator.
 Such a waiter is now excused with the holder.
 
+Seed 357 then showed the narrower excuse to be wrong once more. The catalog and a payments shard were
+waiting for an operator, and a queue of four had not yet let an id be resolved. It had taken a seat
+three seconds after the healing, and could not commit. The promise is conditional on the coordinators
+and the affected stores, so such an id's keys are excused until it is resolved, which must still
+succeed at the first try. Both cases were excused before the restoration too, with everything else.
+
 Two limits of the product remain: the time to copy a snapshot when a majority depends on it
 (`ad8f8e1`, which still stops the clock for every group), and the wait for an operator after one lost
 disk and one reboot (`8a03152`).

@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{LockHolder, LockState, Standing};
-use ledgerline_model::{Group, GroupId, NodeId, Op, Outcome, StoreKind, Transaction, TxnId, doc};
+use ledgerline_model::{
+    GroupId, NodeId, Op, Outcome, StoreKind, Topology, Transaction, TxnId, doc,
+};
 use ledgerline_protocol::{Admin, RequestId, Response};
 
 use super::{PATIENCE, awaiting_a_vouch};
@@ -29,6 +31,8 @@ pub struct Demand {
     coordinators: Vec<NodeId>,
     /// How many requests the cluster's queues hold, less one for the new transaction.
     window: usize,
+    /// There are more ids to ask about than that.
+    is_throttled: bool,
     resolving: BTreeMap<RequestId, TxnId>,
     canary: Option<RequestId>,
     /// Every id under which the new transaction has been tried.
@@ -58,6 +62,7 @@ impl Demand {
         Self {
             coordinators,
             window,
+            is_throttled: sim.unsettled.len() > window,
             resolving: BTreeMap::new(),
             canary: None,
             canaries: Vec::new(),
@@ -70,7 +75,7 @@ impl Demand {
     }
 
     pub fn meet(mut self, sim: &mut Sim) -> Result<Verdict> {
-        let (mut deadline, is_throttled) = (sim.now() + BOUND, sim.unsettled.len() > self.window);
+        let (mut deadline, is_throttled) = (sim.now() + BOUND, self.is_throttled);
         let (latest, may_begin_late) = (sim.now() + PATIENCE, is_throttled && !self.must_serve);
         sim.cluster.stopped_by_damage.clear();
         while sim.now() < deadline {
@@ -147,6 +152,22 @@ impl Demand {
             group == topology.decision_group_of(id)
                 || !decides(group) && self.canaries.contains(&id)
         })
+    }
+
+    /// An id that is still waiting its turn to be resolved is trying to commit meanwhile, for which
+    /// it needs the catalog and its stores.
+    fn is_held_up(&self, sim: &Sim, id: TxnId) -> bool {
+        let contents = sim.history.contents.get(&id).into_iter().flatten();
+        let stores = contents.flat_map(|content| {
+            let reads = content.basis.iter().flat_map(|basis| &basis.reads);
+            content.ops.iter().map(|op| &op.store).chain(reads.map(|read| &read.store))
+        });
+        let stores = stores.filter_map(|name| sim.setup.topology.store_named(name));
+        let mut needed =
+            stores.flat_map(|store| store.shards.iter().copied()).chain([Topology::CATALOG]);
+        let is_trying = self.is_throttled && sim.unsettled.contains(&id);
+        self.depends_on_trouble(sim, id)
+            || is_trying && needed.any(|it| self.troubled.contains(&it))
     }
 
     fn watch_keys(&mut self, sim: &mut Sim) {
@@ -227,15 +248,19 @@ impl Demand {
         for shard in topology.shards().iter().filter(|shard| !self.troubled.contains(&shard.id)) {
             locks.extend(locks_of(sim, shard.id)?.into_iter().map(|lock| (shard, lock)));
         }
-        let (stuck, others): (Vec<_>, Vec<_>) =
-            locks.iter().partition(|(_, lock)| self.depends_on_trouble(sim, lock.transaction));
-        for (shard, lock) in others {
-            // It holds nothing here, and cannot get what a troubled group's id holds.
-            let waits_for = |(at, holder): &&(&Group, LockHolder)| {
-                at.id == shard.id && holder.keys.iter().any(|key| lock.keys.contains(key))
-            };
-            let is_behind = lock.state == LockState::Waiting && stuck.iter().any(waits_for);
-            ensure!(is_behind || is_excused(shard.id, lock), "{} has {lock:?}", shard.name);
+        let ids = locks.iter().map(|(_, lock)| lock.transaction);
+        let mut stuck = Vec::from_iter(ids.filter(|&id| self.is_held_up(sim, id)));
+        // Whoever queues for a key of a stuck id is stuck too.
+        while let Some(id) = stuck.pop() {
+            let its = Vec::from_iter(locks.extract_if(.., |(_, lock)| lock.transaction == id));
+            let behind = locks.iter().filter(|(shard, lock)| {
+                let wants = |key| lock.state == LockState::Waiting && lock.keys.contains(key);
+                its.iter().any(|(at, held)| at.id == shard.id && held.keys.iter().any(wants))
+            });
+            stuck.extend(behind.map(|(_, lock)| lock.transaction));
+        }
+        for (shard, lock) in locks {
+            ensure!(is_excused(shard.id, &lock), "{} has {lock:?}", shard.name);
         }
         Ok(())
     }
