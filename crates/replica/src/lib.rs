@@ -179,7 +179,7 @@ impl Replica {
             table: found.table,
             transfers: transfer::Transfers::default(),
             leadership: leadership::Leadership::default(),
-            pacing: pacing::Pacing::new(me.others()[0]),
+            pacing: pacing::Pacing::new(me.others()[0], topology.shards().len()),
             output: Output::default(),
             stats: StorageStats::default(),
             next_tick: now,

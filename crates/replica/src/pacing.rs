@@ -31,6 +31,8 @@ const LATE_AT_LEAST: Duration = Duration::from_millis(2);
 const REST_FACTOR: u32 = 14;
 const FREE_SYNC: Duration = Duration::from_micros(600);
 const LONGEST_REST: Duration = Duration::from_millis(12);
+/// A few shards cannot make much of a queue, so if their syncs are slow it is just a slow disk.
+const REST_PER_SHARD: Duration = Duration::from_micros(250);
 
 /// Followers are far if their quickest answer took this much longer than the quickest sync here.
 /// The usual times cannot tell distance from crowding, and depend on the pace that they would set.
@@ -40,6 +42,7 @@ const FAR_WINDOW: u32 = 3;
 
 pub struct Pacing {
     pub partner: Seat,
+    longest_rest: Duration,
     bundle: Vec<(NodeId, Envelope)>,
     bundle_bytes: usize,
     bundle_due: Moment,
@@ -67,11 +70,12 @@ impl Timing {
 }
 
 impl Pacing {
-    pub fn new(partner: Seat) -> Self {
+    pub fn new(partner: Seat, shards: usize) -> Self {
         let (bundle, bundle_due, last_proposal, rounds, syncs) = Default::default();
         let (bundle_bytes, proposed) = (0, None);
         Self {
             partner,
+            longest_rest: LONGEST_REST.min(REST_PER_SHARD * shards as u32),
             bundle,
             bundle_bytes,
             bundle_due,
@@ -105,7 +109,7 @@ impl Replica {
     /// disk's have met a queue, for the disk or for a core, and larger batches are what shortens it.
     pub fn rest(&self) -> Duration {
         let queueing = self.pacing.syncs.usual.saturating_sub(FREE_SYNC);
-        let rest = (queueing * REST_FACTOR).min(LONGEST_REST);
+        let rest = (queueing * REST_FACTOR).min(self.pacing.longest_rest);
         if self.is_serving() && !self.pacing.is_far() { rest } else { Duration::ZERO }
     }
 
