@@ -37,4 +37,7 @@ repeated runs. Times are for buyers who bought, in ms.
 - That pinning each store node to one core would keep its caches warm. It gave p99 5,544 ms, because a
   hot shard then shares its core with five others.
 - That the node could time its own syncs. It heard of them only after its rest, so the rest fed
-  itself: at 1,000 checkouts a second p50 was 17 ms. Timed on the disk's thread, it is 4.
+  itself: at 1,000 checkouts a second p50 was 17 ms. Timed on the disk's thread, it was 3.
+- That a slow sync always means a queue. On a machine whose disk was simply slower, `medium` rested
+  at 800 checkouts a second and had a p50 of 15 ms. The rest is now also capped at 0.25 ms for each
+  shard in the cluster. At 162 processes and half of peak the rest still costs more than it saves.

@@ -1,0 +1,38 @@
+# Journal
+
+One page for each key decision: the problem, the options with their numbers, and the wrong guesses.
+
+**The protocol**
+
+- [The job and the number](job-and-target.md)
+- [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
+- [Undo](undo.md)
+- [One order, without clocks](ordering.md)
+- [How many decision groups](decision-groups.md)
+
+**Replicas and disks**
+
+- [raft-rs, behind one wrapper](consensus-library.md)
+- [One small table for everything](storage.md)
+- [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
+
+**Speed**
+
+- [Pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
+- [A shard's time is cache misses](cache-misses.md)
+- [Overload](overload.md)
+- [What a real network changed](real-networks.md)
+- [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
+- [The API moves batches](the-api-moves-batches.md)
+- [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
+
+**Users and security**
+
+- [Clients that cannot mislead](clients-that-cannot-mislead.md)
+- [Tokens without a round trip](tokens-without-a-round-trip.md), and [cheap handshakes](cheap-handshakes.md)
+
+**Testing**
+
+- [Simulating the whole cluster](simulating-the-whole-cluster.md)
+- Bugs found [by simulation](bugs-found-by-simulation.md) and [on real processes](bugs-found-by-chaos.md)
+- [Were the corrected checks as strict?](corrected-checks.md)
