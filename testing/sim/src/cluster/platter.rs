@@ -4,7 +4,7 @@
 //! back to any state that a real disk could be found in.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use crate::Dice;
 
@@ -100,6 +100,8 @@ pub struct Directory {
     pub files: BTreeMap<String, Inode>,
     synced: BTreeMap<String, Inode>,
     unsynced: Vec<Edit>,
+    /// Files with a flipped bit. One that is removed can still be read by whoever has it open.
+    rotted: Vec<Weak<Mutex<Content>>>,
 }
 
 /// A creation, a removal or (with both) a renaming. It reaches the medium whole or not at all.
@@ -145,13 +147,14 @@ impl Directory {
             (name.clone(), Inode(Arc::new(Mutex::new(content))))
         };
         let files: BTreeMap<_, _> = self.files.iter().map(copy).collect();
-        Self { synced: files.clone(), files, unsynced: Vec::new() }
+        Self { synced: files.clone(), files, ..Self::default() }
     }
 
     /// Flips a bit, most likely one that means something: log files are mostly padding.
-    pub fn rot(&self, dice: &mut Dice) {
+    pub fn rot(&mut self, dice: &mut Dice) {
         let files: Vec<_> = self.files.values().filter(|f| !f.content().bytes.is_empty()).collect();
         let Some(file) = dice.choice(files) else { return };
+        self.rotted.push(Arc::downgrade(&file.0));
         let mut content = file.content();
         let start = dice.usize(..content.bytes.len());
         let used = content.bytes[..=start].iter().rposition(|&byte| byte != 0).unwrap_or(start);
@@ -160,7 +163,9 @@ impl Directory {
 
     /// Whether a flipped bit could still be read, now or after a power loss.
     pub fn is_rotten(&self) -> bool {
-        self.files.values().chain(self.synced.values()).any(|file| !file.content().rot.is_empty())
+        let open: Vec<_> = self.rotted.iter().filter_map(Weak::upgrade).map(Inode).collect();
+        let mut files = self.files.values().chain(self.synced.values()).chain(&open);
+        files.any(|file| !file.content().rot.is_empty())
     }
 
     pub fn bytes(&self) -> usize {

@@ -113,6 +113,12 @@ impl Demand {
 
         // A queue of two cannot pass hundreds of questions in the time. Those left over must
         // show that their answers were there to be had: each gets one try at each coordinator.
+        // Our own last questions must be out of that queue first.
+        while !self.resolving.is_empty()
+            && let Some(call) = sim.run_until(deadline + TIMEOUT)
+        {
+            self.resolving.remove(&call);
+        }
         for id in unsettled {
             if self.depends_on_trouble(sim, id) {
                 continue;
