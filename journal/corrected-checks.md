@@ -96,3 +96,12 @@ succeed at the first try. Both cases were excused before the restoration too, wi
 Two limits of the product remain: the time to copy a snapshot when a majority depends on it
 (`ad8f8e1`, which still stops the clock for every group), and the wait for an operator after one lost
 disk and one reboot (`8a03152`).
+
+## After 100,304 fresh seeds of `4f3fe0a`
+
+Two failed, and both were mistakes in the simulator. These corrections have not yet had an outside review.
+
+| seed | what happened | now |
+|---|---|---|
+| 7015458 | A file with a flipped bit was removed, so the simulator forgot the harm. But the leader had it open for a snapshot, found the damage and stopped, as it should. | A file counts as rotten for as long as anyone has it open. |
+| 7114943 | With a queue of two and the catalog awaiting an operator, a leftover id's one try at each coordinator was turned away, because the test's own last `resolve` was still in the queue. | The tries begin when that has ended, at most 400 ms later. Only throttled runs are excused by them, as before. |
