@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from client import final_outcome
+from client import final_outcome, hash_of
 from model import addresses
 from workload import CANARY, POOR, POOR_FUNDS
 
@@ -190,10 +190,12 @@ def commits_survive(history):
 
 
 def no_false_acknowledgment(history):
-    """What is first sent while no decision group has a majority does not commit meanwhile."""
+    """What is first sent while its decision group has no majority does not commit meanwhile."""
     for mark in history.lines["no_majority"]:
         for txn in history.transactions:
-            if mark["since"] < txn.sent < mark["at"]:
+            if not mark["since"] < txn.sent < mark["at"]:
+                continue
+            if "only" not in mark or hash_of(txn.id) % mark["groups"] in mark["only"]:
                 is_false = txn.outcome == "committed" and txn.known < mark["at"]
                 yield unless(not is_false, f"{txn.id} was acknowledged without a majority")
 
@@ -224,11 +226,24 @@ def lock_waits(history):
 def commit_gaps(history):
     """The stretches in which no newly sent checkout committed in all three stores."""
     spans = history.connected_spans()
-    sales = sorted(
-        txn.known for txn in history.commits if len({op["store"] for op in txn.ops}) == 3
-    )
-    for start, end in zip(sales, sales[1:] + [mark["at"] for mark in history.lines["load_ends"]]):
-        yield f"the gap from {start:.3f}", longest_connected(spans, start, end)
+    sales = (txn for txn in history.commits if len({op["store"] for op in txn.ops}) == 3)
+    for mark in history.lines["load_ends"]:
+        end = mark["at"]
+        for txn in sorted(sales, key=lambda txn: txn.sent, reverse=True):
+            yield f"the gap from {txn.sent:.3f}", longest_connected(spans, txn.sent, end)
+            end = min(end, txn.known)
+
+
+def silences(history):
+    """How long each shard has been missing from the list of locks, or the list itself has."""
+    spans, since = history.connected_spans(), {}
+    for call in history.lines["locks"]:
+        if call["status"] == 200:
+            since = {name: since.get(name, call["sent"]) for name in call["answer"]["silent"]}
+        else:
+            since.setdefault("the list", call["sent"])
+        for name, start in since.items():
+            yield f"the silence of {name}", longest_connected(spans, start, call["sent"])
 
 
 def within_bound(waits):
@@ -244,6 +259,11 @@ def outcomes_in_time(history):
 def locks_in_time(history):
     """Nothing holds or awaits keys after five connected seconds, even if its client has gone."""
     return within_bound(lock_waits(history))
+
+
+def locks_are_listed(history):
+    """No shard hides its locks by staying silent for five connected seconds."""
+    return within_bound(silences(history))
 
 
 def sales_resume(history):
@@ -283,6 +303,7 @@ CHECKERS = [
     no_false_acknowledgment,
     outcomes_in_time,
     locks_in_time,
+    locks_are_listed,
     sales_resume,
     turned_away,
     nodes_recover,

@@ -25,6 +25,18 @@ def new_id(age_s=0):
     return str(uuid.UUID(bytes=bytes(raw)))
 
 
+def hash_of(txn_id):
+    """XXH3-64 of an id's 16 bytes, which chooses its decision group."""
+    raw, word = uuid.UUID(txn_id).bytes, 2**64
+    low = int.from_bytes(raw[:8], "little") ^ 0x6782737BEA4239B9
+    high = int.from_bytes(raw[8:], "little") ^ 0xAF56BC3B0996523A
+    swapped = int.from_bytes(low.to_bytes(8, "little"), "big")
+    upper, lower = divmod(low * high, word)
+    mixed = (len(raw) + swapped + high + (upper ^ lower)) % word
+    mixed = (mixed ^ mixed >> 37) * 0x165667919E3779F9 % word
+    return mixed ^ mixed >> 32
+
+
 def final_outcome(call):
     """Returns "committed" or "aborted" if the call's answer says so, otherwise None."""
     outcome = call["answer"].get("outcome")

@@ -17,6 +17,7 @@ from links import Links
 MOST_NODES_WITH_PROXIES = 12  # The number of links grows with the square.
 PATIENCE_S = 60
 DEAD_ADDRESS = "127.0.0.1:1"
+ESTABLISHED = "01"  # In /proc/net/tcp.
 
 
 class Stuck(Exception):
@@ -51,6 +52,16 @@ class Node:
         self.pidfd = os.pidfd_open(self.child.pid)
         self.killed = False
 
+    def ports_dialled(self):
+        """The far ports of the running process's established TCP connections."""
+        sockets = set()
+        for descriptor in Path(f"/proc/{self.child.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                sockets.add(os.readlink(descriptor))
+        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+        own = (row for row in rows if row[3] == ESTABLISHED and f"socket:[{row[9]}]" in sockets)
+        return {int(row[2].split(":")[1], 16) for row in own}
+
     def save_disk(self):
         shutil.rmtree(self.old_disk, ignore_errors=True)
         shutil.copytree(self.data_dir, self.old_disk)
@@ -66,6 +77,7 @@ class Node:
 class Cluster:
     def __init__(self, binary, directory, shape, secure):
         self.directory, self.nodes, self.links, self.client = directory, {}, None, None
+        self.peer_ports = set()
         command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
         self.dev = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
@@ -103,6 +115,7 @@ class Cluster:
         text = (self.directory / "cluster.toml").read_text()
         peers = {node["name"]: node["peer"] for node in tomllib.loads(text)["node"]}
         self.links = Links({name: tuple(peer.split(":")) for name, peer in peers.items()})
+        self.peer_ports = {int(peer.split(":")[1]) for peer in peers.values()}
         await self.kill(self.all)
         for node in self.all:
             own = text.replace(f'"{peers[node.name]}"', f'"{DEAD_ADDRESS}"')
@@ -114,6 +127,14 @@ class Cluster:
             node.command[node.command.index("--cluster") + 1] = str(path)
             node.command += ["--listen-peer", peers[node.name]]
         await self.start(self.all)
+
+    async def heal_links(self):
+        """Ends a cut, and complains if any node had got round it."""
+        dialled = asyncio.to_thread(lambda: {n.name: n.ports_dialled() for n in self.all})
+        for name, ports in (await dialled).items():
+            if ports & self.peer_ports:
+                self.client.mark("trouble", detail=f"the cut was none: {name} avoids the proxies")
+        await self.links.cut([])
 
     async def kill(self, nodes):
         for node in nodes:

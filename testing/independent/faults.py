@@ -1,7 +1,8 @@
 """The faults, one episode at a time, with marks in the record that the checkers go by.
 
 `outage` to `connected`: some group may lack a majority. At all other times the five seconds apply.
-`no_majority`: from `since` to `at`, every decision group certainly lacked a majority.
+`no_majority`: from `since` to `at`, every decision group certainly lacked a majority, or else those
+numbered in `only`, out of `groups`.
 """
 
 import asyncio
@@ -34,6 +35,9 @@ class Faults:
         ]
         if self.cluster.links:
             episodes += [self.cut_off_leaders, self.deafen_leaders, self.cut_coordinators_apart]
+        self.groups = await self.cluster.sound_groups()
+        if self.apart_from_the_catalog():
+            episodes.append(self.pause_decision_followers)
         end = time.monotonic() + seconds
         while True:
             for episode in self.rng.sample(episodes, len(episodes)):
@@ -44,6 +48,15 @@ class Faults:
                 self.client.mark("fault", name=episode.__name__)
                 await episode()
                 await asyncio.sleep(0.3)
+
+    def of_kind(self, kind):
+        return [group for group in self.groups if group["kind"] == kind]
+
+    def apart_from_the_catalog(self):
+        """The decision groups that share no node with the catalog, by number."""
+        (catalog,) = self.of_kind("catalog")
+        decisions = enumerate(self.of_kind("decision"))
+        return {n: g for n, g in decisions if set(g["members"]).isdisjoint(catalog["members"])}
 
     def one_of_each_group(self, leaders=True, besides=()):
         """Picks as many nodes as it can without taking two members of any group."""
@@ -63,11 +76,11 @@ class Faults:
         self.client.mark("connected")
         await asyncio.sleep(OUTLAST_BOUND_S)
 
-    async def hold_without_majority(self):
+    async def hold_without_majority(self, **which):
         await asyncio.sleep(0.1)  # For signals to take effect.
         since = time.monotonic()
         await asyncio.sleep(OUTAGE_S)
-        self.client.mark("no_majority", since=since)
+        self.client.mark("no_majority", since=since, **which)
 
     @contextlib.contextmanager
     def harming(self, nodes):
@@ -115,11 +128,19 @@ class Faults:
 
     async def pause_coordinator_majority(self):
         """One decision group keeps its leader alone; the others keep one member at most."""
-        decisions = [group for group in self.groups if group["kind"] == "decision"]
-        spared = self.rng.choice(decisions)["leader"]
+        spared = self.rng.choice(self.of_kind("decision"))["leader"]
         async with self.outage():
             with self.pausing([n for n in self.cluster.coordinators if n.name != spared]):
                 await self.hold_without_majority()
+
+    async def pause_decision_followers(self):
+        """Their leaders still get votes and timestamps, and lack only a majority to decide."""
+        groups = self.apart_from_the_catalog()
+        followers = [m for g in groups.values() for m in g["members"] if m != g["leader"]]
+        async with self.outage():
+            with self.pausing([self.cluster.nodes[name] for name in followers]):
+                count = len(self.of_kind("decision"))
+                await self.hold_without_majority(only=list(groups), groups=count)
 
     async def wipe_leaders(self):
         nodes = self.one_of_each_group()
@@ -181,7 +202,7 @@ class Faults:
         with self.harming(nodes):
             await self.cluster.links.cut(cut, reset=both_ways and self.rng.random() < 0.5)
             await asyncio.sleep(OUTLAST_BOUND_S)
-            await self.cluster.links.cut([])
+            await self.cluster.heal_links()
 
     async def cut_off_leaders(self):
         await self.cut_leaders(both_ways=True)
@@ -195,4 +216,4 @@ class Faults:
         async with self.outage():
             await self.cluster.links.cut([(a, b) for a in names for b in names])
             await self.hold_without_majority()
-            await self.cluster.links.cut([])
+            await self.cluster.heal_links()
