@@ -1,0 +1,29 @@
+# How many decision groups
+
+More groups spread the coordinators' work. They also split every batch, so there are more syncs,
+messages and wake-ups for the same checkouts.
+
+We ran `peak.toml` at `be6a027` on [the usual machine](../docs/benchmarks.md), in turns, with
+`--rate-scale 0.5 --time-scale 0.1 --accounts 100000` and the shape
+`coordinators=12,groups=N,seats=2,payments=2,orders=2` (9 coordinators for two groups, which cannot
+occupy 12). Every run bought 40,500 to 40,600 a second and passed its audit. Times are in ms.
+
+| groups | p50 bought | p99, the worse of bought and refused | coordinators' cores | busiest node's |
+|--:|--:|--:|--:|--:|
+| 2 | 8, 8, 9 | 27, 24, 24 | 3.5 | 1.3 |
+| 4 | 9, 11, 13 | 24, 67, 294* | 5.0 to 5.2 | 1.0 |
+| 8 | 15, 15, 18 | 365*, 351*, 324* | 7.0 to 7.2 | 0.8 to 0.9 |
+| 12 | 21, 18, 25 | 224*, 36, 100* | 7.5 to 8.2 | 0.7 to 0.8 |
+
+\* The generator itself was 40 to 209 ms late at p99, and we do not know why. Trust the medians.
+
+On one machine fewer is better, as long as the leaders keep up: each doubling costs nearly two
+cores. Two groups win at this rate. `brambleway` keeps four, because at its full rate each has the
+load that each of the two had here, when a leader's node was already using 1.3 cores. Two groups at
+the full rate were not measured.
+
+Our first try was at the full rate (`f25c775`, a million accounts), in the belief that more groups
+would help there. The limit was a payments leader instead. Four groups bought 80,600 and 80,800 a
+second at a p99 of 2.2 s. Eight bought 29,200 and 80,200, and twelve 23,400 and 27,300, with
+elections and about half a million buyers giving up in each collapse. The host was busy (68 and
+107 s of wait in the two rounds), and admission has been [reworked](overload.md) since.
