@@ -2,7 +2,8 @@
 //!
 //! Every checkout waits for its coordinator five times, and for the client. If those few threads
 //! have to queue for a core behind a hundred and fifty store nodes, that queue is most of the p99.
-//! So where store nodes far outnumber the cores, they are kept off a quarter of them.
+//! So where store nodes far outnumber the cores, the coordinators get three in ten to themselves.
+//! They are also kept to those, or the scheduler packs them in among the stores all the same.
 
 use std::io;
 use std::process::{Child, Command};
@@ -15,16 +16,17 @@ pub fn spawn(command: &mut Command, node: NodeId, topology: &Topology) -> io::Re
 
     let all = sched_getaffinity(None)?;
     let cores = all.count() as usize;
-    if topology.is_coordinator(node) || topology.shards().len() < cores {
+    if topology.shards().len() < cores || cores < 8 {
         return command.spawn();
     }
-    let mut shared = all;
-    (0..CpuSet::MAX_CPU)
-        .filter(|&core| all.is_set(core))
-        .take(cores / 4)
-        .for_each(|core| shared.unset(core));
+    let mut own = CpuSet::new();
+    for (rank, core) in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).enumerate() {
+        if (rank < cores * 3 / 10) == topology.is_coordinator(node) {
+            own.set(core);
+        }
+    }
     // A child inherits the cores of the thread that starts it.
-    sched_setaffinity(None, &shared)?;
+    sched_setaffinity(None, &own)?;
     let child = command.spawn();
     sched_setaffinity(None, &all)?;
     child
