@@ -28,7 +28,9 @@ repeated runs. Times are for buyers who bought, in ms.
 - *Rests.* A sync slower than a free disk's has met a queue. That one signal sets the rest between a
   leader's entries and between its turns, so a quiet cluster waits for no timer.
 - *Rounds.* A coordinator writes to all shards together, then rests in proportion to how many there were.
-- *Cores.* A local cluster with more shards than cores keeps the stores off a quarter of them.
+- *Cores.* A local cluster with more shards than cores keeps the coordinators to three in ten, and
+  the stores to the rest. Only keeping the stores off a quarter was not enough at full size: that fell
+  behind in three runs of three, and this held in two of two (one of them pinned by hand).
 
 **Wrong guesses.**
 
