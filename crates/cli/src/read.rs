@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use ledgerline_api::json;
 use ledgerline_model::{
-    Answer, Page, Query, Read, ReadRequest, StoreKind, Timestamp, Topology, Versioned, doc, kv,
-    ledger, limits,
+    Answer, Page, Query, Read, ReadRequest, StoreKind, Text, Timestamp, Topology, Versioned, doc,
+    kv, ledger, limits,
 };
 
 use crate::table::{printable, table};
@@ -39,16 +39,16 @@ pub struct Args {
 struct Target {
     /// The store's name
     #[arg(required = false, required_unless_present = "file", requires = "partition")]
-    store: String,
+    store: Text,
     /// A partition, or a ledger's account
     #[arg(required = false)]
-    partition: String,
+    partition: Text,
     /// Without one, a page of the partition is read
     #[arg(conflicts_with_all = ["after", "limit"])]
-    key: Option<String>,
+    key: Option<Text>,
     /// Go on from where an earlier page ended
     #[arg(long, value_name = "CURSOR")]
-    after: Option<String>,
+    after: Option<Text>,
     /// The most items in the page [default: 100]
     #[arg(long)]
     limit: Option<u32>,
@@ -83,7 +83,7 @@ impl Target {
     fn request(self, topology: &Topology) -> Result<ReadRequest> {
         let Self { store, partition, key, after, limit, snapshot } = self;
         let stores = topology.stores();
-        let found = stores.iter().find(|it| it.name == store).with_context(|| {
+        let found = stores.iter().find(|it| store == *it.name).with_context(|| {
             let names: Vec<_> = stores.iter().map(|it| it.name.as_str()).collect();
             format!("there is no store `{store}`, only {}", names.join(", "))
         })?;
@@ -110,7 +110,7 @@ impl Target {
 
 fn show(answer: Answer) -> String {
     let plain = |value| match value {
-        kv::Value::Text(text) => text,
+        kv::Value::Text(text) => text.into(),
         kv::Value::Counter(count) => count.to_string(),
     };
     let one = |name, value, version: Timestamp| {
@@ -123,16 +123,16 @@ fn show(answer: Answer) -> String {
         Answer::Balance(None) => "no such account".into(),
         Answer::Balance(Some(balance)) => format!("balance {balance}"),
         Answer::Values(values) => page(["KEY", "VERSION", "VALUE"], values, |item| {
-            [item.key, item.version.to_string(), plain(item.value)]
+            [item.key.into(), item.version.to_string(), plain(item.value)]
         }),
         Answer::Documents(documents) => page(["KEY", "VERSION", "BODY"], documents, |item| {
-            [item.key, item.version.to_string(), item.body.0]
+            [item.key.into(), item.version.to_string(), item.body.0]
         }),
         Answer::Entries(entries) => {
             page(["TRANSACTION", "AMOUNT", "COUNTERPARTY", "MEMO"], entries, |entry| {
                 let ledger::Entry { transaction, amount, counterparty, memo, .. } = entry;
                 let memo = memo.unwrap_or_default();
-                [transaction.to_string(), format!("{amount:+}"), counterparty, memo]
+                [transaction.to_string(), format!("{amount:+}"), counterparty.into(), memo.into()]
             })
         }
     }

@@ -4,67 +4,68 @@
 //! on anything but a counter, does not compile.
 
 use ledgerline_model::{
-    Action, Condition, Json, Op, Query, Read, Timestamp, doc, kv, ledger, limits,
+    Action, Condition, Json, Op, Query, Read, Text, Timestamp, doc, kv, ledger, limits,
 };
-
-/// Anything that turns into a `String`.
-pub trait Text: Into<String> {}
-impl<T: Into<String>> Text for T {}
 
 /// A key-value store, by name.
 #[derive(Clone, Debug)]
-pub struct Kv(String);
+pub struct Kv(Text);
 
 impl Kv {
-    pub fn new(store: impl Text) -> Self {
+    pub fn new(store: impl Into<Text>) -> Self {
         Self(store.into())
     }
 
-    pub fn put(&self, partition: impl Text, key: impl Text, value: impl Text) -> Change<kv::Op> {
+    pub fn put(
+        &self,
+        partition: impl Into<Text>,
+        key: impl Into<Text>,
+        value: impl Into<Text>,
+    ) -> Change<kv::Op> {
         self.change(partition.into(), key.into(), kv::Change::Put(value.into()))
     }
 
-    pub fn delete(&self, partition: impl Text, key: impl Text) -> Change<kv::Op> {
+    pub fn delete(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Change<kv::Op> {
         self.change(partition.into(), key.into(), kv::Change::Delete)
     }
 
     /// Changes nothing: give it a condition.
-    pub fn check(&self, partition: impl Text, key: impl Text) -> Change<kv::Op> {
+    pub fn check(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Change<kv::Op> {
         self.change(partition.into(), key.into(), kv::Change::Check)
     }
 
     /// A missing key counts as 0. Additions to one counter do not wait for each other.
-    pub fn add(&self, partition: impl Text, key: impl Text, delta: i64) -> Add {
+    pub fn add(&self, partition: impl Into<Text>, key: impl Into<Text>, delta: i64) -> Add {
         Add { target: self.check(partition, key), delta, min: None, max: None }
     }
 
-    pub fn get(&self, partition: impl Text, key: impl Text) -> Read {
+    pub fn get(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Read {
         let query = kv::Query::Get { partition: partition.into(), key: key.into() };
         Read { store: self.0.clone(), query: Query::Kv(query) }
     }
 
-    pub fn scan(&self, partition: impl Text) -> Scan<Self> {
+    pub fn scan(&self, partition: impl Into<Text>) -> Scan<Self> {
         Scan::new(self.clone(), partition.into())
     }
 
-    fn change(&self, partition: String, key: String, change: kv::Change) -> Change<kv::Op> {
+    fn change(&self, partition: Text, key: Text, change: kv::Change) -> Change<kv::Op> {
         Change { store: self.0.clone(), op: kv::Op { partition, key, change, condition: None } }
     }
 }
 
 /// A document store, by name.
 #[derive(Clone, Debug)]
-pub struct Documents(String);
+pub struct Documents(Text);
 
 impl Documents {
-    pub fn new(store: impl Text) -> Self {
+    pub fn new(store: impl Into<Text>) -> Self {
         Self(store.into())
     }
 
     pub fn put(
         &self,
-        partition: impl Text,
-        key: impl Text,
+        partition: impl Into<Text>,
+        key: impl Into<Text>,
         body: impl Into<Json>,
     ) -> Change<doc::Op> {
         self.change(partition.into(), key.into(), doc::Change::Put(body.into()))
@@ -73,60 +74,60 @@ impl Documents {
     /// Applies an RFC 7396 merge patch.
     pub fn patch(
         &self,
-        partition: impl Text,
-        key: impl Text,
+        partition: impl Into<Text>,
+        key: impl Into<Text>,
         patch: impl Into<Json>,
     ) -> Change<doc::Op> {
         self.change(partition.into(), key.into(), doc::Change::Patch(patch.into()))
     }
 
-    pub fn delete(&self, partition: impl Text, key: impl Text) -> Change<doc::Op> {
+    pub fn delete(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Change<doc::Op> {
         self.change(partition.into(), key.into(), doc::Change::Delete)
     }
 
     /// Changes nothing: give it a condition.
-    pub fn check(&self, partition: impl Text, key: impl Text) -> Change<doc::Op> {
+    pub fn check(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Change<doc::Op> {
         self.change(partition.into(), key.into(), doc::Change::Check)
     }
 
-    pub fn get(&self, partition: impl Text, key: impl Text) -> Read {
+    pub fn get(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Read {
         let query = doc::Query::Get { partition: partition.into(), key: key.into() };
         Read { store: self.0.clone(), query: Query::Doc(query) }
     }
 
-    pub fn scan(&self, partition: impl Text) -> Scan<Self> {
+    pub fn scan(&self, partition: impl Into<Text>) -> Scan<Self> {
         Scan::new(self.clone(), partition.into())
     }
 
-    fn change(&self, partition: String, key: String, change: doc::Change) -> Change<doc::Op> {
+    fn change(&self, partition: Text, key: Text, change: doc::Change) -> Change<doc::Op> {
         Change { store: self.0.clone(), op: doc::Op { partition, key, change, condition: None } }
     }
 }
 
 /// A ledger, by name.
 #[derive(Clone, Debug)]
-pub struct Ledger(String);
+pub struct Ledger(Text);
 
 impl Ledger {
-    pub fn new(store: impl Text) -> Self {
+    pub fn new(store: impl Into<Text>) -> Self {
         Self(store.into())
     }
 
-    pub fn open(&self, account: impl Text) -> Open {
+    pub fn open(&self, account: impl Into<Text>) -> Open {
         Open { store: self.0.clone(), account: account.into(), overdraft: false }
     }
 
-    pub fn transfer(&self, from: impl Text, to: impl Text, amount: i64) -> Transfer {
+    pub fn transfer(&self, from: impl Into<Text>, to: impl Into<Text>, amount: i64) -> Transfer {
         Transfer { store: self.0.clone(), from: from.into(), to: to.into(), amount, memo: None }
     }
 
-    pub fn balance(&self, account: impl Text) -> Read {
+    pub fn balance(&self, account: impl Into<Text>) -> Read {
         let query = ledger::Query::Balance { account: account.into() };
         Read { store: self.0.clone(), query: Query::Ledger(query) }
     }
 
     /// The account's history, oldest first.
-    pub fn entries(&self, account: impl Text) -> Scan<Self> {
+    pub fn entries(&self, account: impl Into<Text>) -> Scan<Self> {
         Scan::new(self.clone(), account.into())
     }
 }
@@ -134,7 +135,7 @@ impl Ledger {
 /// An operation on one key, which may be given a condition.
 #[derive(Clone, Debug)]
 pub struct Change<O> {
-    store: String,
+    store: Text,
     op: O,
 }
 
@@ -202,8 +203,8 @@ impl From<Add> for Op {
 
 #[derive(Clone, Debug)]
 pub struct Open {
-    store: String,
-    account: String,
+    store: Text,
+    account: Text,
     overdraft: bool,
 }
 
@@ -222,15 +223,15 @@ impl From<Open> for Op {
 
 #[derive(Clone, Debug)]
 pub struct Transfer {
-    store: String,
-    from: String,
-    to: String,
+    store: Text,
+    from: Text,
+    to: Text,
     amount: i64,
-    memo: Option<String>,
+    memo: Option<Text>,
 }
 
 impl Transfer {
-    pub fn memo(self, memo: impl Text) -> Self {
+    pub fn memo(self, memo: impl Into<Text>) -> Self {
         Self { memo: Some(memo.into()), ..self }
     }
 }
@@ -245,19 +246,19 @@ impl From<Transfer> for Op {
 #[derive(Clone, Debug)]
 pub struct Scan<S> {
     store: S,
-    partition: String,
-    after: Option<String>,
+    partition: Text,
+    after: Option<Text>,
     limit: u32,
     filter: Option<Json>,
 }
 
 impl<S> Scan<S> {
-    fn new(store: S, partition: String) -> Self {
+    fn new(store: S, partition: Text) -> Self {
         Self { store, partition, after: None, limit: limits::PAGE_ITEMS_DEFAULT, filter: None }
     }
 
     /// Goes on from the `next` of an earlier page.
-    pub fn after(self, next: impl Text) -> Self {
+    pub fn after(self, next: impl Into<Text>) -> Self {
         Self { after: Some(next.into()), ..self }
     }
 

@@ -46,7 +46,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::{task::coop::unconstrained, time::Instant};
 
 pub use admin::NodeClient;
-pub use builders::{Add, Change, Documents, Kv, Ledger, Open, Scan, Text, Transfer};
+pub use builders::{Add, Change, Documents, Kv, Ledger, Open, Scan, Transfer};
 pub use dial::Credentials;
 use dial::Dialler;
 use driver::{Call, Ending};

@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, Json, Timestamp};
+use crate::{Condition, Json, Text, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
-    pub partition: String,
-    pub key: String,
+    pub partition: Text,
+    pub key: Text,
     pub change: Change,
     pub condition: Option<Condition<Json>>,
 }
@@ -25,12 +25,12 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     Get {
-        partition: String,
-        key: String,
+        partition: Text,
+        key: Text,
     },
     Scan {
-        partition: String,
-        after: Option<String>,
+        partition: Text,
+        after: Option<Text>,
         limit: u32,
         /// An object. A document matches if each of these top-level fields is equal in it.
         filter: Option<Json>,
@@ -39,7 +39,7 @@ pub enum Query {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
-    pub key: String,
+    pub key: Text,
     pub body: Json,
     pub version: Timestamp,
 }

@@ -2,17 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Condition;
+use crate::{Condition, Text, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {
-    Text(String),
+    Text(Text),
     Counter(i64),
 }
 
 impl From<String> for Value {
     fn from(text: String) -> Self {
-        Self::Text(text)
+        Self::Text(text.into())
     }
 }
 
@@ -30,15 +30,15 @@ impl From<i64> for Value {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
-    pub partition: String,
-    pub key: String,
+    pub partition: Text,
+    pub key: Text,
     pub change: Change,
     pub condition: Option<Condition<Value>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    Put(String),
+    Put(Text),
     Delete,
     /// Changes nothing: the operation is its condition.
     Check,
@@ -52,13 +52,13 @@ pub enum Change {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    Get { partition: String, key: String },
-    Scan { partition: String, after: Option<String>, limit: u32 },
+    Get { partition: Text, key: Text },
+    Scan { partition: Text, after: Option<Text>, limit: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
-    pub key: String,
+    pub key: Text,
     pub value: Value,
-    pub version: crate::Timestamp,
+    pub version: Timestamp,
 }

@@ -2,32 +2,32 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, TxnId};
+use crate::{Text, Timestamp, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     /// Money enters the ledger from accounts that may overdraw.
     Open {
-        account: String,
+        account: Text,
         overdraft: bool,
     },
     Transfer {
-        from: String,
-        to: String,
+        from: Text,
+        to: Text,
         amount: i64,
-        memo: Option<String>,
+        memo: Option<Text>,
     },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     Balance {
-        account: String,
+        account: Text,
     },
     /// The account's history, oldest first. `after` is the `next` of an earlier page.
     Entries {
-        account: String,
-        after: Option<String>,
+        account: Text,
+        after: Option<Text>,
         limit: u32,
     },
 }
@@ -38,6 +38,6 @@ pub struct Entry {
     pub timestamp: Timestamp,
     /// Negative for a debit.
     pub amount: i64,
-    pub counterparty: String,
-    pub memo: Option<String>,
+    pub counterparty: Text,
+    pub memo: Option<Text>,
 }

@@ -14,6 +14,7 @@ mod outcome;
 pub mod overview;
 mod read;
 pub mod status;
+mod text;
 mod topology;
 mod transaction;
 
@@ -21,5 +22,6 @@ pub use id::{AppId, GroupId, NodeId, Term, Timestamp, TxnId};
 pub use json::Json;
 pub use outcome::{Invalid, Outcome, Reason, Rejection};
 pub use read::{Answer, Page, Query, Read, ReadRequest, ReadResponse, Versioned};
+pub use text::Text;
 pub use topology::{Group, GroupKind, Store, Topology, partition_hash};
 pub use transaction::{Action, Basis, Condition, Op, StoreKind, Transaction};

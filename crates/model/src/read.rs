@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Json, StoreKind, Timestamp, doc, kv, ledger};
+use crate::{Json, StoreKind, Text, Timestamp, doc, kv, ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
@@ -13,7 +13,7 @@ pub struct ReadRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
-    pub store: String,
+    pub store: Text,
     pub query: Query,
 }
 
@@ -78,5 +78,5 @@ pub struct Versioned<T> {
 pub struct Page<T> {
     pub items: Vec<T>,
     /// Pass it as `after` to go on. A short page may still have one; the last page has none.
-    pub next: Option<String>,
+    pub next: Option<Text>,
 }

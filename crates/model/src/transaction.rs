@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, Read, Timestamp, TxnId, doc, kv, ledger};
+use crate::{Invalid, Read, Text, Timestamp, TxnId, doc, kv, ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -40,7 +40,7 @@ impl Basis {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
-    pub store: String,
+    pub store: Text,
     pub action: Action,
 }
 
@@ -70,7 +70,7 @@ impl Action {
             Self::Ledger(ledger::Op::Open { account, .. }) => (account, None),
             Self::Ledger(ledger::Op::Transfer { from, to, .. }) => (from, Some(to)),
         };
-        std::iter::once(first).chain(second).map(String::as_str)
+        std::iter::once(first).chain(second).map(Text::as_str)
     }
 }
 

@@ -1,14 +1,16 @@
 //! The messages of `proto/`, and their conversions to and from the model.
 //!
-//! Conversions take their argument by value and move its strings, so each is allocated only once.
+//! Conversions take their argument by value and move its strings: a long one is allocated once,
+//! and a short one never.
 
 pub mod codec;
+mod inline;
 mod outcome;
 mod read;
 mod transaction;
 
 use bytes::Bytes;
-use ledgerline_model::{Invalid, limits};
+use ledgerline_model::{Invalid, Json, Text, limits};
 
 #[allow(clippy::all)]
 pub mod pb {
@@ -59,6 +61,10 @@ pub enum Encoded {
 /// Protobuf cannot require a field, and drops a choice that it does not know.
 fn required<T>(field: &str, value: Option<T>) -> Result<T, Invalid> {
     value.ok_or_else(|| Invalid::new(field, "is missing, or of a kind that is not known here"))
+}
+
+fn json(text: Text) -> Json {
+    Json(text.into())
 }
 
 fn convert_all<A, B: From<A>>(list: Vec<A>) -> Vec<B> {

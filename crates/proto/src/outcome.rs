@@ -1,6 +1,6 @@
 //! How requests end, and who leads.
 
-use ledgerline_model::{Invalid, NodeId, Outcome, Reason, Rejection, Timestamp};
+use ledgerline_model::{Invalid, NodeId, Outcome, Reason, Rejection, Text, Timestamp};
 
 use crate::pb::{self, outcome, rejection};
 use crate::required;
@@ -36,7 +36,7 @@ impl From<Outcome> for pb::Outcome {
 
 impl pb::Outcome {
     pub fn unknown(detail: impl ToString) -> Self {
-        Self { id: Vec::new(), kind: Some(outcome::Kind::Unknown(detail.to_string())) }
+        Self { id: Vec::new(), kind: Some(outcome::Kind::Unknown(detail.to_string().into())) }
     }
 
     /// `None` if the outcome is unknown.
@@ -55,7 +55,7 @@ impl pb::Outcome {
 
 impl From<Rejection> for pb::Rejection {
     fn from(rejection: Rejection) -> Self {
-        let (field, message) = (rejection.field().to_owned(), rejection.to_string());
+        let (field, message) = (Text::from(rejection.field()), rejection.to_string());
         let kind = match rejection {
             Rejection::Invalid(Invalid { too_large: false, .. }) => rejection::Kind::Invalid,
             Rejection::Invalid(_) => rejection::Kind::TooLarge,
@@ -65,7 +65,7 @@ impl From<Rejection> for pb::Rejection {
             Rejection::Unauthenticated => rejection::Kind::Unauthenticated,
             Rejection::Forbidden(_) => rejection::Kind::Forbidden,
         };
-        let problem = message[field.len() + ": ".len()..].to_owned();
+        let problem = message[field.len() + ": ".len()..].into();
         Self { kind: kind.into(), field, problem }
     }
 }
@@ -81,8 +81,8 @@ impl From<pb::Rejection> for Rejection {
                 Self::Forbidden(Invalid::new(rejection.field, rejection.problem))
             }
             kind => Self::Invalid(Invalid {
-                field: rejection.field,
-                problem: rejection.problem,
+                field: rejection.field.into(),
+                problem: rejection.problem.into(),
                 too_large: kind == rejection::Kind::TooLarge,
             }),
         }

@@ -1,12 +1,12 @@
 //! Reads and their answers.
 
 use ledgerline_model::{
-    Answer, Invalid, Json, Page, Query, Read, ReadRequest, ReadResponse, Timestamp, TxnId,
+    Answer, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Text, Timestamp, TxnId,
     Versioned, doc, kv, ledger, limits,
 };
 
 use crate::pb::{self, answer, read};
-use crate::{convert_all, required, try_all};
+use crate::{convert_all, json, required, try_all};
 
 impl From<ReadRequest> for pb::ReadRequest {
     fn from(ReadRequest { snapshot, reads }: ReadRequest) -> Self {
@@ -35,7 +35,7 @@ impl From<Read> for pb::Read {
                 read::Query::DocGet(pb::Get { partition, key })
             }
             Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
-                let r#where = filter.map(|filter| filter.0);
+                let r#where = filter.map(|filter| filter.0.into());
                 read::Query::DocScan(pb::DocScan { partition, after, limit: Some(limit), r#where })
             }
             Query::Ledger(ledger::Query::Balance { account }) => read::Query::Balance(account),
@@ -63,7 +63,7 @@ impl TryFrom<pb::Read> for Read {
                 Query::Doc(doc::Query::Get { partition, key })
             }
             read::Query::DocScan(pb::DocScan { partition, after, limit, r#where }) => {
-                let (limit, filter) = (or_default(limit), r#where.map(Json));
+                let (limit, filter) = (or_default(limit), r#where.map(json));
                 Query::Doc(doc::Query::Scan { partition, after, limit, filter })
             }
             read::Query::Balance(account) => Query::Ledger(ledger::Query::Balance { account }),
@@ -123,7 +123,7 @@ impl TryFrom<pb::Answer> for Answer {
 
 impl<V: Into<pb::Value>> From<Option<Versioned<V>>> for pb::Item {
     fn from(found: Option<Versioned<V>>) -> Self {
-        found.map(|found| item(String::new(), found.value, found.version)).unwrap_or_default()
+        found.map(|found| item(Text::default(), found.value, found.version)).unwrap_or_default()
     }
 }
 
@@ -179,7 +179,7 @@ impl TryFrom<pb::Entry> for ledger::Entry {
     }
 }
 
-fn item(key: String, value: impl Into<pb::Value>, version: Timestamp) -> pb::Item {
+fn item(key: Text, value: impl Into<pb::Value>, version: Timestamp) -> pb::Item {
     pb::Item { key, value: Some(value.into()), version: version.0 }
 }
 
@@ -191,7 +191,7 @@ where
     Ok(value.map(|value| Versioned { value, version: Timestamp(item.version) }))
 }
 
-fn page_of<A, B>(items: Vec<A>, next: Option<String>) -> Result<Page<B>, Invalid>
+fn page_of<A, B>(items: Vec<A>, next: Option<Text>) -> Result<Page<B>, Invalid>
 where
     B: TryFrom<A, Error = Invalid>,
 {

@@ -5,7 +5,7 @@ use ledgerline_model::{
 };
 
 use crate::pb::{self, Empty, condition, doc_op, kv_op, op, value};
-use crate::{convert_all, required, try_all};
+use crate::{convert_all, json, required, try_all};
 
 impl From<Transaction> for pb::CommitRequest {
     fn from(Transaction { id, ops, basis }: Transaction) -> Self {
@@ -100,8 +100,8 @@ impl TryFrom<pb::KvOp> for kv::Op {
 impl From<doc::Op> for pb::DocOp {
     fn from(doc::Op { partition, key, change, condition }: doc::Op) -> Self {
         let change = match change {
-            doc::Change::Put(body) => doc_op::Change::Put(body.0),
-            doc::Change::Patch(body) => doc_op::Change::Patch(body.0),
+            doc::Change::Put(body) => doc_op::Change::Put(body.0.into()),
+            doc::Change::Patch(body) => doc_op::Change::Patch(body.0.into()),
             doc::Change::Delete => doc_op::Change::Delete(Empty {}),
             doc::Change::Check => doc_op::Change::Check(Empty {}),
         };
@@ -114,8 +114,8 @@ impl TryFrom<pb::DocOp> for doc::Op {
 
     fn try_from(op: pb::DocOp) -> Result<Self, Invalid> {
         let change = match required("op", op.change)? {
-            doc_op::Change::Put(body) => doc::Change::Put(Json(body)),
-            doc_op::Change::Patch(body) => doc::Change::Patch(Json(body)),
+            doc_op::Change::Put(body) => doc::Change::Put(json(body)),
+            doc_op::Change::Patch(body) => doc::Change::Patch(json(body)),
             doc_op::Change::Delete(_) => doc::Change::Delete,
             doc_op::Change::Check(_) => doc::Change::Check,
         };
@@ -174,7 +174,7 @@ impl TryFrom<pb::Value> for kv::Value {
 
 impl From<Json> for pb::Value {
     fn from(json: Json) -> Self {
-        Self { kind: Some(value::Kind::Text(json.0)) }
+        Self { kind: Some(value::Kind::Text(json.0.into())) }
     }
 }
 
@@ -183,7 +183,7 @@ impl TryFrom<pb::Value> for Json {
 
     fn try_from(value: pb::Value) -> Result<Self, Invalid> {
         match value.kind {
-            Some(value::Kind::Text(text)) => Ok(Self(text)),
+            Some(value::Kind::Text(text)) => Ok(json(text)),
             _ => Err(Invalid::new("value", "must be a document, as JSON text")),
         }
     }

@@ -1,8 +1,8 @@
 //! Everything that can be wrong with a request on its face. Fields have their names in the API.
 
 use ledgerline_model::{
-    Action, Condition, Invalid, Json, Op, Query, Read, Store, StoreKind, Topology, doc, kv, ledger,
-    limits,
+    Action, Condition, Invalid, Json, Op, Query, Read, Store, StoreKind, Text, Topology, doc, kv,
+    ledger, limits,
 };
 
 type Checked<T = ()> = Result<T, Invalid>;
@@ -36,7 +36,7 @@ pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
         Query::Ledger(ledger::Query::Balance { .. }) => {}
         Query::Ledger(ledger::Query::Entries { after, limit, .. }) => {
             page(after, *limit)?;
-            let is_cursor = |after: &String| {
+            let is_cursor = |after: &Text| {
                 matches!(after.len(), 16 | 20) && after.bytes().all(|b| b.is_ascii_hexdigit())
             };
             let problem = "must be a timestamp, or the `next` of an earlier page";
@@ -86,7 +86,7 @@ fn ledger_op(op: &ledger::Op) -> Checked {
             name("to", to)?;
             require(from != to, "to", "must differ from `from`")?;
             require(*amount > 0, "amount", "must be positive")?;
-            length("memo", memo.as_ref().map_or(0, String::len), limits::MEMO_BYTES)
+            length("memo", memo.as_deref().map_or(0, str::len), limits::MEMO_BYTES)
         }
     }
 }
@@ -103,8 +103,8 @@ fn doc_op(op: &doc::Op) -> Checked {
     }
 }
 
-fn page(after: &Option<String>, limit: u32) -> Checked {
-    length("after", after.as_ref().map_or(0, String::len), limits::NAME_BYTES)?;
+fn page(after: &Option<Text>, limit: u32) -> Checked {
+    length("after", after.as_deref().map_or(0, str::len), limits::NAME_BYTES)?;
     if (1..=limits::PAGE_ITEMS).contains(&limit) {
         return Ok(());
     }

@@ -67,7 +67,7 @@ fn own(query: &Query) -> &doc::Query {
 
 fn decode(value: Value) -> Json {
     let Value::Blob(bytes) = value else { unreachable!("a document is a blob") };
-    Json(text(bytes))
+    Json(String::from_utf8(bytes.into()).expect("it was text when it was stored"))
 }
 
 /// An object's members, each still as text, so that what is not touched is not changed.

@@ -5,7 +5,7 @@
 //! everyone, whatever order the commits reached the shard in.
 
 use ledgerline_model::ledger::{self, Entry, Op};
-use ledgerline_model::{Action, Answer, Page, Query, Reason, Timestamp, TxnId};
+use ledgerline_model::{Action, Answer, Page, Query, Reason, Text, Timestamp, TxnId};
 use ledgerline_participant::{Bounds, Draft, Found, Key, Span, Stop, Store, Value, View};
 use ledgerline_protocol::{Step, codec};
 use serde::{Deserialize, Serialize};
@@ -73,9 +73,7 @@ impl Store for Ledger {
         let span =
             Span { start: after_entry(timestamp, op), end: after_entry(view.snapshot(), u16::MAX) };
         let page = view.page(&span, *limit, |_, found| Some(decode(found)))?;
-        let hex =
-            |name: Vec<u8>| name[ENTRIES.len()..].iter().map(|b| format!("{b:02x}")).collect();
-        Ok(Answer::Entries(Page { items: page.items, next: page.next.map(hex) }))
+        Ok(Answer::Entries(Page { items: page.items, next: page.next.map(cursor) }))
     }
 }
 
@@ -86,6 +84,10 @@ fn bounds(balance: Option<&Value>) -> Result<Bounds, Reason> {
         None => return Err(Reason::UnknownAccount),
     };
     Ok(Bounds { min, max: i64::MAX, below })
+}
+
+fn cursor(name: Vec<u8>) -> Text {
+    name[ENTRIES.len()..].iter().map(|byte| format!("{byte:02x}")).collect::<String>().into()
 }
 
 /// A timestamp, alone or followed by an operation's index.
@@ -102,6 +104,6 @@ fn decode(Found { value, version }: Found) -> Entry {
         timestamp: version,
         amount: record.amount,
         counterparty: record.counterparty.into(),
-        memo: record.memo.map(String::from),
+        memo: record.memo.map(Text::from),
     }
 }

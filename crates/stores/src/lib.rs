@@ -6,7 +6,7 @@ mod documents;
 mod kv;
 mod ledger;
 
-use ledgerline_model::{Condition, Page, Reason, StoreKind};
+use ledgerline_model::{Condition, Page, Reason, StoreKind, Text};
 use ledgerline_participant::{Current, Draft, Key, RawPage, Stop, Store, Value};
 
 pub fn store_of(kind: StoreKind) -> &'static dyn Store {
@@ -41,8 +41,8 @@ fn blob(text: &str) -> Option<Value<'static>> {
     Some(Value::Blob(text.as_bytes().to_vec().into()))
 }
 
-fn text(bytes: impl Into<Vec<u8>>) -> String {
-    String::from_utf8(bytes.into()).expect("it was text when it was stored")
+fn text(bytes: impl AsRef<[u8]>) -> Text {
+    str::from_utf8(bytes.as_ref()).expect("it was text when it was stored").into()
 }
 
 /// A page whose cursor is a key.

@@ -82,7 +82,7 @@ fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
         Answer::Documents(page) => page.next.clone(),
         // The model knows only this form of cursor. No transaction here posts to an account twice.
         Answer::Entries(page) => {
-            page.next.as_ref().and(page.items.last()).map(|last| last.timestamp.to_string())
+            page.next.as_ref().and(page.items.last()).map(|last| last.timestamp.to_string().into())
         }
         Answer::Value(_) | Answer::Document(_) | Answer::Balance(_) => None,
     }?;

@@ -138,7 +138,7 @@ fn a_page_that_ends_early_unless_it_is_full_and_says_where_to_go_on() {
             let keys = ["a", "b", "c", "d", "e"];
             let puts = keys.map(|key| seats.put("B", key, &text).into());
             script.send(Transaction::new(puts.into()), committed(3));
-            let (value, version) = (kv::Value::Text(text), Timestamp(3));
+            let (value, version) = (kv::Value::from(text), Timestamp(3));
             let items = keys.map(|key| kv::Item { key: key.into(), value: value.clone(), version });
             let page = Page { items: items[..count].into(), next: next.map(Into::into) };
             script.read(3, [(seats.scan("B").into(), Answer::Values(page))]);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ledgerline_history::{Ask, Terms, check};
 use ledgerline_model::{
-    AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Transaction, TxnId, doc, kv,
-    ledger, limits,
+    AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Text, Transaction, TxnId,
+    doc, kv, ledger, limits,
 };
 use ledgerline_protocol::{Admin, CommitPlan, ReadPlan, Request, RequestId, Response, TxnKey};
 
@@ -178,7 +178,7 @@ impl Sim {
         let places = ops.flat_map(|op| op.action.partitions().map(|name| (&op.store, name)));
         let mut reads = Vec::new();
         for (store, name) in places.collect::<BTreeSet<_>>() {
-            let (name, after, limit) = (name.to_owned(), None, limits::PAGE_ITEMS);
+            let (name, after, limit) = (Text::from(name), None, limits::PAGE_ITEMS);
             let queries = match self.setup.topology.store_named(store).map(|store| store.kind) {
                 Some(StoreKind::Ledger) => vec![
                     Query::Ledger(ledger::Query::Balance { account: name.clone() }),

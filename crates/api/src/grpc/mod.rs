@@ -81,7 +81,7 @@ impl Ledgerline for Api {
     }
 
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Answer<pb::Cluster> {
-        Ok(tonic::Response::new(pb::Cluster { file: self.topology.file().to_toml() }))
+        Ok(tonic::Response::new(pb::Cluster { file: self.topology.file().to_toml().into() }))
     }
 }
 

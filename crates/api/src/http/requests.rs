@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_model as model;
 use ledgerline_model::{
-    Action, Basis, Invalid, Json, Query, ReadRequest, Timestamp, Transaction, TxnId, doc, kv,
+    Action, Basis, Invalid, Json, Query, ReadRequest, Text, Timestamp, Transaction, TxnId, doc, kv,
     ledger, limits,
 };
 use serde::Deserialize;
@@ -153,8 +153,8 @@ pub enum Condition {
 
 /// A partition, key or account: 1 to 512 bytes.
 #[derive(Deserialize, ToSchema)]
-#[schema(min_length = 1, max_length = 512)]
-pub struct Name(String);
+#[schema(value_type = String, min_length = 1, max_length = 512)]
+pub struct Name(Text);
 
 /// The most items in a page. 100 if it is not given.
 #[derive(Deserialize, ToSchema)]
@@ -170,7 +170,7 @@ impl Op {
     fn into_model(self) -> Result<model::Op, Invalid> {
         let (store, action) = match self {
             Self::KvPut { store, partition, key, value, r#if } => {
-                (store, kv_op(partition, key, kv::Change::Put(value), r#if)?)
+                (store, kv_op(partition, key, kv::Change::Put(value.into()), r#if)?)
             }
             Self::KvDelete { store, partition, key, r#if } => {
                 (store, kv_op(partition, key, kv::Change::Delete, r#if)?)
@@ -186,6 +186,7 @@ impl Op {
                 (store, Action::Ledger(ledger::Op::Open { account, overdraft }))
             }
             Self::LedgerTransfer { store, from: Name(from), to: Name(to), amount, memo } => {
+                let memo = memo.map(Text::from);
                 (store, Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }))
             }
             Self::DocPut { store, partition, key, body, r#if } => {
@@ -201,7 +202,7 @@ impl Op {
                 (store, doc_op(partition, key, doc::Change::Check, r#if)?)
             }
         };
-        Ok(model::Op { store, action })
+        Ok(model::Op { store: store.into(), action })
     }
 }
 
@@ -227,31 +228,34 @@ fn doc_op(
 
 impl Read {
     fn into_model(self) -> Result<model::Read, Invalid> {
-        let or_default = |limit: Option<Limit>| limit.map_or(limits::PAGE_ITEMS_DEFAULT, |l| l.0);
+        let page = |after: Option<String>, limit: Option<Limit>| {
+            (after.map(Text::from), limit.map_or(limits::PAGE_ITEMS_DEFAULT, |limit| limit.0))
+        };
         let (store, query) = match self {
             Self::KvGet { store, partition: Name(partition), key: Name(key) } => {
                 (store, Query::Kv(kv::Query::Get { partition, key }))
             }
             Self::KvScan { store, partition: Name(partition), after, limit } => {
-                (store, Query::Kv(kv::Query::Scan { partition, after, limit: or_default(limit) }))
+                let (after, limit) = page(after, limit);
+                (store, Query::Kv(kv::Query::Scan { partition, after, limit }))
             }
             Self::DocGet { store, partition: Name(partition), key: Name(key) } => {
                 (store, Query::Doc(doc::Query::Get { partition, key }))
             }
             Self::DocScan { store, partition: Name(partition), after, limit, r#where } => {
                 let filter = r#where.map(|fields| fields.canonical("where")).transpose()?;
-                let limit = or_default(limit);
+                let (after, limit) = page(after, limit);
                 (store, Query::Doc(doc::Query::Scan { partition, after, limit, filter }))
             }
             Self::LedgerBalance { store, account: Name(account) } => {
                 (store, Query::Ledger(ledger::Query::Balance { account }))
             }
             Self::LedgerEntries { store, account: Name(account), after, limit } => {
-                let limit = or_default(limit);
+                let (after, limit) = page(after, limit);
                 (store, Query::Ledger(ledger::Query::Entries { account, after, limit }))
             }
         };
-        Ok(model::Read { store, query })
+        Ok(model::Read { store: store.into(), query })
     }
 }
 
@@ -279,7 +283,7 @@ impl Document {
     }
 
     fn kv_value(self, field: &str) -> Result<kv::Value, Invalid> {
-        let text = String::deserialize(&*self.0).map(kv::Value::Text);
+        let text = Text::deserialize(&*self.0).map(kv::Value::Text);
         let value = text.or_else(|_| i64::deserialize(&*self.0).map(kv::Value::Counter));
         value.map_err(|_| Invalid::new(field, "must be a string, or a counter's 64-bit integer"))
     }

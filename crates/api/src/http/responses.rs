@@ -138,25 +138,27 @@ impl From<Answer> for ReadResult {
 
 impl<T: Into<Item>> From<Page<T>> for ReadResult {
     fn from(Page { items, next }: Page<T>) -> Self {
-        Self::Page { items: items.into_iter().map(Into::into).collect(), next }
+        let items = items.into_iter().map(Into::into).collect();
+        Self::Page { items, next: next.map(Into::into) }
     }
 }
 
 impl From<kv::Item> for Item {
     fn from(kv::Item { key, value, version }: kv::Item) -> Self {
-        Self::Value { key, value: value.into(), version }
+        Self::Value { key: key.into(), value: value.into(), version }
     }
 }
 
 impl From<doc::Item> for Item {
     fn from(doc::Item { key, body, version }: doc::Item) -> Self {
-        Self::Document { key, body: body.into(), version }
+        Self::Document { key: key.into(), body: body.into(), version }
     }
 }
 
 impl From<ledger::Entry> for Item {
     fn from(entry: ledger::Entry) -> Self {
         let ledger::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        let (counterparty, memo) = (counterparty.into(), memo.map(Into::into));
         Self::Entry { transaction, timestamp, amount, counterparty, memo }
     }
 }
@@ -164,7 +166,7 @@ impl From<ledger::Entry> for Item {
 impl From<kv::Value> for KvValue {
     fn from(value: kv::Value) -> Self {
         match value {
-            kv::Value::Text(text) => Self::Text(text),
+            kv::Value::Text(text) => Self::Text(text.into()),
             kv::Value::Counter(count) => Self::Counter(count),
         }
     }

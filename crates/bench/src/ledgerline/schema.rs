@@ -7,9 +7,11 @@
 //! | `payments` | `RUN/buyer`, `RUN/slot-slot` | | |
 //! | `orders` | `RUN/buyer` | the order's number | `{"amount", "payload", "status"}` |
 
+use std::fmt::{self, Write};
+
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_client::{Documents, Kv, Ledger};
-use ledgerline_model::{Json, Op, Read, Store, Timestamp, kv, ledger, limits};
+use ledgerline_model::{Json, Op, Read, Store, Text, Timestamp, kv, ledger, limits};
 use serde::Deserialize;
 
 use crate::{Account, Payment, Places, Sale, Seat, Section, StoredOrder, Ticket, Venue};
@@ -59,7 +61,7 @@ impl Schema {
             let add = self.seats.add(&section, COUNTER, sale.places.count.into());
             ops.push(add.max(self.venue.places).into());
         }
-        let take = |seat: &u32| self.seats.put(&section, seat.to_string(), &owner).if_absent();
+        let take = |seat: &u32| self.seats.put(&section, decimal(*seat), &owner).if_absent();
         ops.extend(sale.places.seats().iter().map(take).map(Op::from));
 
         let (buyer, amount) = (self.account(sale.payer()), sale.amount);
@@ -80,7 +82,7 @@ impl Schema {
         }
         for seat in sale.places.seats() {
             let owner = kv::Value::Text(owner(order, sale));
-            ops.push(self.seats.delete(&section, seat.to_string()).if_equals(owner).into());
+            ops.push(self.seats.delete(&section, decimal(*seat)).if_equals(owner).into());
         }
         let (payee, buyer) = (self.account(sale.payee()), self.account(sale.payer()));
         ops.push(self.payments.transfer(payee, &buyer, sale.amount.into()).into());
@@ -91,7 +93,7 @@ impl Schema {
 
     /// Opens accounts that are all in one shard of `store`. Their money comes from a new
     /// overdrawn account in the same shard, so the transaction has a single branch.
-    pub fn opening(&self, store: &Store, accounts: &[(String, i64)]) -> Vec<Op> {
+    pub fn opening(&self, store: &Store, accounts: &[(Text, i64)]) -> Vec<Op> {
         let first = &accounts[0].0;
         let mint = (0..).map(|salt| format!("{MINT}{salt}-{first}"));
         let mut mint = mint.filter(|mint| store.shard_of(mint) == store.shard_of(first));
@@ -112,7 +114,7 @@ impl Schema {
             return vec![self.scan_section(places.section)];
         }
         let section = self.section(places.section);
-        places.seats().iter().map(|seat| self.seats.get(&section, seat.to_string())).collect()
+        places.seats().iter().map(|seat| self.seats.get(&section, decimal(*seat))).collect()
     }
 
     pub fn scan_section(&self, section: Section) -> Read {
@@ -139,12 +141,12 @@ impl Schema {
         self.orders.scan(self.account(Account::Buyer(buyer))).limit(limits::PAGE_ITEMS).into()
     }
 
-    pub fn account(&self, account: Account) -> String {
+    pub fn account(&self, account: Account) -> Text {
         let (kind, number) = match account {
             Account::Buyer(number) => ("/", number),
             Account::Slot(number) => ("/slot-", number),
         };
-        [&self.venue.run, kind, itoa::Buffer::new().format(number)].concat()
+        [&*self.venue.run, kind, itoa::Buffer::new().format(number)].into_iter().collect()
     }
 
     /// `None` for an opening balance.
@@ -162,17 +164,27 @@ impl Schema {
         Ok(Some(Payment { transaction: entry.transaction, amount: entry.amount, counterparty }))
     }
 
-    fn section(&self, section: Section) -> String {
-        format!("{}/{section}", self.venue.run)
+    fn section(&self, section: Section) -> Text {
+        text(format_args!("{}/{section}", self.venue.run))
     }
 }
 
-pub fn owner(order: Ticket, sale: &Sale) -> String {
-    format!("{:x}/{}", order.number(), sale.places.count)
+pub fn owner(order: Ticket, sale: &Sale) -> Text {
+    text(format_args!("{:x}/{}", order.number(), sale.places.count))
 }
 
-fn order_key(order: Ticket) -> String {
-    format!("{:x}", order.number())
+fn order_key(order: Ticket) -> Text {
+    text(format_args!("{:x}", order.number()))
+}
+
+fn decimal(number: u32) -> Text {
+    itoa::Buffer::new().format(number).into()
+}
+
+fn text(pieces: fmt::Arguments) -> Text {
+    let mut text = Text::new();
+    text.write_fmt(pieces).expect("text has room");
+    text
 }
 
 pub fn ticket(order_key: &str) -> Result<Ticket> {

@@ -56,8 +56,10 @@ pub fn observed<'a>(read: &'a Read, answer: &Answer) -> Option<(&'a str, Vec<i64
 pub fn appended(op: &Op) -> Option<(&str, i64)> {
     let name = op.action.partitions().find(|name| name.starts_with(KIND))?;
     match &op.action {
-        Action::Kv(kv::Op { change: kv::Change::Put(text), .. })
-        | Action::Doc(doc::Op { change: doc::Change::Put(Json(text)), .. }) => {
+        Action::Kv(kv::Op { change: kv::Change::Put(text), .. }) => {
+            Some((name, parse(text).pop()?))
+        }
+        Action::Doc(doc::Op { change: doc::Change::Put(Json(text)), .. }) => {
             Some((name, parse(text).pop()?))
         }
         Action::Ledger(ledger::Op::Transfer { amount, .. }) => Some((name, *amount)),

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use ledgerline_model::{
-    Action, Answer, Condition, Json, Page, Query, Reason, Timestamp, Transaction, Versioned, doc,
-    kv, ledger,
+    Action, Answer, Condition, Json, Page, Query, Reason, Text, Timestamp, Transaction, Versioned,
+    doc, kv, ledger,
 };
 use serde_json::Value;
 
@@ -16,7 +16,7 @@ pub struct Model {
     documents: Table<Value>,
     /// Under the account's name and an empty key.
     accounts: Table<Account>,
-    entries: BTreeMap<String, Vec<ledger::Entry>>,
+    entries: BTreeMap<Text, Vec<ledger::Entry>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,7 +102,7 @@ impl Model {
     /// Whether a commit after `start`, up to `end`, wrote where the query looks.
     pub fn was_written(&self, query: &Query, start: Timestamp, end: Timestamp) -> bool {
         let partition = query.partition();
-        let covers = |written: &String| match query {
+        let covers = |written: &Text| match query {
             Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
                 written == key
             }
@@ -156,7 +156,7 @@ impl Expected {
 }
 
 /// For each partition and key, what it became at each commit that wrote it.
-struct Table<V>(BTreeMap<String, BTreeMap<String, Versions<V>>>);
+struct Table<V>(BTreeMap<Text, BTreeMap<Text, Versions<V>>>);
 type Versions<V> = Vec<(Timestamp, Option<V>)>;
 type Writes<'a, V> = BTreeMap<(&'a str, &'a str), Option<V>>;
 
@@ -176,9 +176,9 @@ impl<V: Clone> Table<V> {
     fn scan(
         &self,
         partition: &str,
-        after: &Option<String>,
+        after: &Option<Text>,
         at: Timestamp,
-    ) -> impl Iterator<Item = (String, Versioned<V>)> {
+    ) -> impl Iterator<Item = (Text, Versioned<V>)> {
         let keys = self.0.get(partition).into_iter().flat_map(BTreeMap::keys);
         keys.filter(|key| Some(*key) > after.as_ref())
             .filter_map(move |key| Some((key.clone(), self.get(partition, key, at)?)))
@@ -189,7 +189,7 @@ impl<V: Clone> Table<V> {
         partition: &str,
         start: Timestamp,
         end: Timestamp,
-    ) -> impl Iterator<Item = &String> {
+    ) -> impl Iterator<Item = &Text> {
         let keys = self.0.get(partition).into_iter().flatten();
         keys.filter_map(move |(key, versions)| {
             let next = versions.get(versions.partition_point(|it| it.0 <= start))?;

@@ -33,6 +33,7 @@ pub fn open(account: &str, overdraft: bool) -> Op {
 }
 
 pub fn transfer(from: &str, to: &str, amount: i64, memo: Option<String>) -> Op {
+    let memo = memo.map(Into::into);
     let op = ledger::Op::Transfer { from: from.into(), to: to.into(), amount, memo };
     Op { store: PAYMENTS.into(), action: Action::Ledger(op) }
 }

@@ -91,7 +91,7 @@ impl Workload {
             Kind::Guarded => {
                 let when = self.dice.pick(&[Condition::Absent, Condition::Present]);
                 let check = ops::kv(&self.block(), &self.key(), kv::Change::Check, Some(when));
-                let change = [kv::Change::Put(self.text()), kv::Change::Delete];
+                let change = [kv::Change::Put(self.text().into()), kv::Change::Delete];
                 vec![check, ops::kv(&self.block(), &self.key(), self.dice.pick(&change), None)]
             }
             Kind::Medley => (0..count).map(|_| self.any_op()).collect(),
@@ -150,7 +150,8 @@ impl Workload {
     fn kv_op(&mut self) -> Op {
         let key = if self.dice.percent(85) { self.key() } else { COUNTER.into() };
         let add = kv::Change::Add { delta: 1, min: None, max: None };
-        let changes = [kv::Change::Put(self.text()), kv::Change::Delete, kv::Change::Check, add];
+        let changes =
+            [kv::Change::Put(self.text().into()), kv::Change::Delete, kv::Change::Check, add];
         let value = kv::Value::Counter(self.dice.i64(..4).max(0));
         let when = self.condition(value);
         ops::kv(&self.block(), &key, self.dice.pick(&changes), when)
@@ -186,12 +187,12 @@ impl Workload {
 
     fn query(&mut self) -> Query {
         let limit = self.dice.pick(&[1, 3, 100]);
-        let after = self.dice.percent(25).then(|| self.key());
-        let (block, account, key) = (self.block(), self.account(), self.key());
+        let after = self.dice.percent(25).then(|| self.key().into());
+        let [block, account, key] = [self.block(), self.account(), self.key()].map(Into::into);
         match self.dice.u32(..8) {
             0 if self.has_payments => Query::Ledger(ledger::Query::Balance { account }),
             1 if self.has_payments => {
-                let after = after.map(|_| self.version().to_string());
+                let after = after.map(|_| self.version().to_string().into());
                 Query::Ledger(ledger::Query::Entries { account, after, limit })
             }
             2 if self.has_orders => Query::Doc(doc::Query::Get { partition: account, key }),
