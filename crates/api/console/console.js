@@ -18,7 +18,7 @@ const PHASES = [
   ["read", "Snapshot read", "From arrival to answer"],
 ];
 const WORK = { catalog: "timestamps", decision: "decisions", shard: "branches" };
-const STANDINGS = { silent: "bad", suspect: "warn", catching_up: "warn", sound: "sound" };
+const STANDINGS = { silent: "bad", suspect: "warn", catching_up: "warn", copying: "warn", sound: "sound" };
 
 const $ = (selector) => document.querySelector(selector);
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -192,7 +192,7 @@ function drawLocks(locks, allHeard) {
 }
 
 function drawGroups(groups, rate) {
-  const standing = (it) => (it == null ? "silent" : it === "sound" ? it : Object.keys(it)[0]);
+  const standing = (it) => (it == null ? "silent" : typeof it === "string" ? it : Object.keys(it)[0]);
   const replicas = ({ members, standings, leader }) => span("", ...members.map((name, index) => {
     const state = standing(standings[index]);
     const text = state === "sound" ? name : `${name}: ${words(state)}`;

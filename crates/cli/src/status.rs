@@ -87,6 +87,9 @@ impl View<'_> {
             None => "does not answer".into(),
             Some(Standing::Suspect { lost: true, .. }) => "has an empty or incomplete disk".into(),
             Some(Standing::Suspect { lost: false, .. }) => "has a disk that may be old".into(),
+            Some(Standing::Copying) => {
+                "is copying a table, and counts for a majority meanwhile".into()
+            }
             Some(Standing::CatchingUp { floor_index }) => {
                 format!("is catching up to {floor_index}")
             }

@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
             let group = &topology.group(replica.group).name;
             match replica.standing {
                 _ if only.as_ref().is_some_and(|only| only != group) => {}
-                Standing::Sound => {}
+                Standing::Sound | Standing::Copying => {}
                 Standing::CatchingUp { .. } if !even_if_behind => behind = true,
                 Standing::CatchingUp { .. } | Standing::Suspect { .. } => {
                     node.vouch(replica.group).await?;

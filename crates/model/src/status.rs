@@ -59,6 +59,8 @@ pub enum Standing {
     CatchingUp {
         floor_index: u64,
     },
+    /// Its log is up to date and counts for a majority, but it is still copying a table.
+    Copying,
     Sound,
 }
 
@@ -72,7 +74,7 @@ pub struct StorageStats {
     pub checkpoints: u64,
     pub merges: u64,
     pub snapshots_installed: u64,
-    /// While this rises, the replica is copying a snapshot and cannot be part of a majority.
+    /// It rises while the replica is copying a table.
     pub snapshot_bytes_received: u64,
     /// Sizes now.
     pub log_disk_bytes: u64,

@@ -13,6 +13,9 @@ pub struct Tuning {
     pub checkpoint_table_bytes: usize,
     /// Checkpointed log kept in memory for a follower that lags. Beyond it, it gets a snapshot.
     pub catch_up_bytes: usize,
+    /// The most log kept in any case. It is reached only if a majority depends on a replica that
+    /// is still copying a snapshot, and new work is then refused until the copy is complete.
+    pub log_bytes: usize,
     /// The unit in which a table's files are checksummed and read.
     pub block_bytes: usize,
     /// How many runs of like size are merged into one. At least 2.
@@ -41,6 +44,7 @@ impl Default for Tuning {
             checkpoint_log_bytes: 32 << 20,
             checkpoint_table_bytes: 16 << 20,
             catch_up_bytes: 64 << 20,
+            log_bytes: 256 << 20,
             block_bytes: 4 << 10,
             merge_runs: 8,
             chunk_bytes: 512 << 10,

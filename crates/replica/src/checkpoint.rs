@@ -12,7 +12,7 @@ use ledgerline_storage::table::{Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Job, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entries, Finished, Position, Replica, persist::Record};
+use crate::{Finished, Position, Replica, persist::Record};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -36,6 +36,10 @@ pub struct Checkpoints {
     taking: Option<(Position, Bytes, Retention)>,
     /// Waiting for their record to be synced.
     recorded: VecDeque<Recorded>,
+    /// The frame that records the last checkpoint that was copied from a peer.
+    pub installed_frame: u64,
+    /// A hollow peer needs a checkpoint at or after this index.
+    pub wanted_index: u64,
     pub logged_bytes: u64,
     /// The share of the limits at which the next is due. It is random so that replicas, which all
     /// fill at the same rate, do not all turn to the disk at once.
@@ -55,6 +59,8 @@ impl Checkpoints {
             retention: None,
             taking: None,
             recorded: VecDeque::new(),
+            installed_frame: 0,
+            wanted_index: 0,
             logged_bytes: 0,
             due_percent: rng.u64(10..=100),
         }
@@ -72,12 +78,14 @@ impl Replica {
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
-        let Checkpoints { latest, taking, logged_bytes, due_percent, .. } = &self.checkpoints;
+        let Checkpoints { latest, taking, wanted_index, logged_bytes, due_percent, .. } =
+            &self.checkpoints;
         let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
         let table_limit = self.tuning.checkpoint_table_bytes as u64;
         taking.is_none()
             && self.applied > latest.manifest.position
-            && (reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
+            && (*wanted_index > latest.manifest.position.index
+                || reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
                 || reaches(self.table.unflushed_bytes() as u64, table_limit))
     }
 
@@ -99,36 +107,38 @@ impl Replica {
     pub(crate) fn handle_merged(&mut self, written: Written) {
         if self.table.adopt(written) {
             self.stats.merges += 1;
-            let Manifest { position, state, .. } = &self.checkpoints.latest.manifest;
-            self.record_checkpoint(*position, state.clone());
+            self.record_latest_again();
         }
     }
 
-    /// Gives up the table and the log for a copy of the leader's checkpoint.
+    /// Gives up the table for a copy of a peer's checkpoint, which lies within the log.
     pub(crate) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
         tracing::info!(group = self.group.name, manifest.position.index, "installing a snapshot");
         self.table.replace(runs);
         (self.checkpoints.taking, self.checkpoints.retention) = (None, None);
-        *self.raft.mut_store() = Entries::after(manifest.position);
+        self.checkpoints.installed_frame = self.log.open_frame();
         self.applied = manifest.position;
-        // Raft would learn this only with the next entry, and look for the old ones if it stood first.
-        self.raft.raft.raft_log.applied = manifest.position.index;
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
-        self.log.append(&Record::Reset);
         self.record_checkpoint(manifest.position, manifest.state);
+    }
+
+    /// The runs have changed, or where the log begins.
+    pub(crate) fn record_latest_again(&mut self) {
+        let Manifest { position, state, .. } = &self.checkpoints.latest.manifest;
+        self.record_checkpoint(*position, state.clone());
     }
 
     fn record_checkpoint(&mut self, position: Position, state: Bytes) {
         let runs = self.table.runs().to_vec();
         let manifest =
             Manifest { position, runs: runs.iter().map(|run| run.info).collect(), state };
-        let frame = self.log.open_frame();
-        let first_frame = self.raft.store().frame_of(position.index + 1).unwrap_or(frame);
-        self.log.append(&Record::Checkpoint { manifest: manifest.clone(), first_frame });
-        self.raft.mut_store().checkpoint = position;
-        self.checkpoints.latest = Checkpoint { manifest, runs };
+        self.checkpoints.latest = Checkpoint { manifest: manifest.clone(), runs };
+        let (frame, entries) = (self.log.open_frame(), self.raft.store());
+        let base = entries.position_of(self.dispensable_index());
+        let first_frame = entries.frame_of(base.index + 1).unwrap_or(frame);
+        self.log.append(&Record::Checkpoint { manifest, base, first_frame });
 
         let remove_obsolete = self.table.remove_obsolete();
         self.checkpoints.recorded.push_back(Recorded { frame, first_frame, remove_obsolete });
@@ -144,16 +154,5 @@ impl Replica {
             self.log.release_before(done.first_frame);
             self.spawn(done.remove_obsolete, |()| Finished::Chore);
         }
-    }
-
-    /// Frees memory, keeping what would spare a follower a snapshot. A follower keeps some too:
-    /// it may be the next leader.
-    pub(crate) fn trim_entries(&mut self) {
-        let limit = self.tuning.catch_up_bytes;
-        let followers = self.raft.raft.prs().iter().filter(|_| self.is_raft_leader());
-        let slowest = followers.map(|(_, peer)| peer.matched.max(peer.pending_snapshot)).min();
-        let entries = self.raft.mut_store();
-        entries.trim(slowest.unwrap_or(u64::MAX), limit / 8);
-        entries.trim(u64::MAX, limit);
     }
 }

@@ -12,8 +12,8 @@ use crate::Position;
 pub struct Entries {
     /// What Raft starts from.
     pub recovered: HardState,
-    /// The latest checkpoint, which is never before `base`.
-    pub checkpoint: Position,
+    /// Two replicas have applied the log up to here (see `hollow`). It is never before `base`.
+    pub secured_index: u64,
     /// The entry just before the first that is held.
     base: Position,
     /// Each with the frame of the write-ahead log that it was written in.
@@ -25,7 +25,7 @@ fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len()
 }
 
-/// Raft's description of a checkpoint. The content travels separately.
+/// What Raft calls a snapshot is only a position to skip to. The table travels separately.
 pub fn snapshot_at(position: Position) -> Snapshot {
     let mut snapshot = Snapshot::default();
     let metadata = snapshot.mut_metadata();
@@ -39,8 +39,16 @@ fn members() -> ConfState {
 }
 
 impl Entries {
-    pub fn after(checkpoint: Position) -> Self {
-        Self { checkpoint, base: checkpoint, ..Self::default() }
+    pub fn after(base: Position) -> Self {
+        Self { secured_index: base.index, base, ..Self::default() }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn end(&self) -> Position {
@@ -59,14 +67,23 @@ impl Entries {
         self.held.push_back((entry, frame));
     }
 
+    pub fn entry(&self, index: u64) -> Option<&Entry> {
+        self.get(index).map(|(entry, _)| entry)
+    }
+
+    pub fn position_of(&self, index: u64) -> Position {
+        let term = raft::Storage::term(self, index).expect("it is within the log");
+        Position { term, index }
+    }
+
     pub fn frame_of(&self, index: u64) -> Option<u64> {
         self.get(index).map(|(_, frame)| *frame)
     }
 
-    /// Drops checkpointed entries up to `index`, for as long as more than `keep_bytes` are held.
+    /// Drops entries up to `index`, for as long as more than `keep_bytes` are held.
     pub fn trim(&mut self, index: u64, keep_bytes: usize) {
-        while self.bytes > keep_bytes && self.base.index < index.min(self.checkpoint.index) {
-            let (entry, _) = self.held.pop_front().expect("the checkpoint's entry is held");
+        while self.bytes > keep_bytes && self.base.index < index {
+            let (entry, _) = self.held.pop_front().expect("it is within the log");
             self.bytes -= weight(&entry);
             self.base = Position { term: entry.term, index: entry.index };
         }
@@ -123,6 +140,6 @@ impl raft::Storage for Entries {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(snapshot_at(self.checkpoint))
+        Ok(snapshot_at(self.position_of(self.secured_index)))
     }
 }

@@ -50,6 +50,8 @@ pub struct Leadership {
 /// How good a leader a replica would make now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fitness {
+    /// It has no table to serve from.
+    Hollow,
     /// It is not sound, is draining, has a stalled disk, or has not been heard from.
     Unfit,
     /// Its disk was slow not long ago, which is still better than one that has stalled.
@@ -143,7 +145,9 @@ impl Replica {
 
     pub(crate) fn fitness(&self) -> Fitness {
         let Leadership { draining, stalled_ticks, slow_disk_ticks, .. } = self.leadership;
-        if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
+        if self.is_hollow() {
+            Fitness::Hollow
+        } else if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
             Fitness::Unfit
         } else if slow_disk_ticks > 0 {
             Fitness::Doubtful
@@ -252,6 +256,9 @@ impl Replica {
             (*lag, self.leadership.slow_disk_ticks) = (0, SLOW_DISK_TICKS);
         }
 
+        if self.is_hollow() {
+            probe!("a hollow replica is elected");
+        }
         if self.fitness() < Fitness::Fit {
             self.hand_over_to_better_than(self.fitness());
         } else if self.keeps_up(Seat(0)) && self.links[0].fit_for_ticks > RETURN_TICKS {

@@ -3,7 +3,8 @@
 //! Raft itself is `raft-rs`, and no other crate knows that. This one adds what Raft leaves open:
 //!
 //! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
-//! - `checkpoint` and `transfer`: truncating the log, and copying a table to a replica left behind;
+//! - `checkpoint`: truncating the log;
+//! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
 //! - `rejoin` and `link`: coming back safely with an old or empty disk, which Raft assumes away;
 //! - `leadership`: elections, handing over, and confirming that a leader still leads.
 //!
@@ -12,6 +13,7 @@
 
 mod checkpoint;
 mod entries;
+mod hollow;
 mod leadership;
 mod link;
 mod message;
@@ -20,7 +22,7 @@ mod persist;
 mod rejoin;
 mod transfer;
 
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
@@ -38,6 +40,9 @@ use self::{entries::Entries, link::Link, message::Message, rejoin::Standing};
 /// reads what has arrived before it concludes that nothing has.
 const TICK: Duration = Duration::from_millis(25);
 
+/// A long backlog is applied over several turns, so that messages are answered meanwhile.
+const APPLIED_BYTES_PER_TURN: usize = 4 << 20;
+
 pub struct Replica {
     group: Group,
     me: Seat,
@@ -50,9 +55,9 @@ pub struct Replica {
     disk: Arc<dyn Disk>,
     log: Log,
     table: Table,
-    /// The last entry handed to the owner, and the replicated entries that follow it.
+    /// The last entry handed to the owner, and how much it has been handed in this turn.
     applied: Position,
-    to_apply: VecDeque<raft::eraftpb::Entry>,
+    applied_bytes: usize,
     to_restore: Option<Bytes>,
 
     links: [Link; 3],
@@ -143,6 +148,10 @@ impl Seat {
     fn others(self) -> [Self; 2] {
         [Self((self.0 + 1) % 3), Self((self.0 + 2) % 3)]
     }
+
+    fn third(self, second: Self) -> Self {
+        Self(3 - self.0 - second.0)
+    }
 }
 
 impl Replica {
@@ -164,20 +173,20 @@ impl Replica {
         let found = persist::recover(&disk, &owner, &tuning, &mut rng)?;
 
         let applied = found.checkpoint.position;
-        let config = leadership::raft_config(me, applied.index);
+        let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut replica = Self {
             persistence: persist::Persistence::new(found.entries.end(), found.provenance),
             raft: RawNode::new(&config, found.entries, &silence).expect("a valid configuration"),
             log: found.log,
             applied,
-            to_apply: VecDeque::new(),
+            applied_bytes: 0,
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
             links: [Link::new(rng.u64(1..)); 3],
             standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
             checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             table: found.table,
-            transfers: transfer::Transfers::default(),
+            transfers: transfer::Transfers::new(me.others()[0]),
             leadership: leadership::Leadership::default(),
             pacing: pacing::Pacing::new(me.others()[0], topology.shards().len()),
             output: Output::default(),
@@ -210,7 +219,8 @@ impl Replica {
             Message::Raft(message) => self.step(message.into_raft(from, self.me)),
             Message::Confirm(round) => self.answer_confirm(from, round),
             Message::Confirmed { round, term } => self.handle_confirmed(round, term),
-            Message::Offer { term, manifest } => self.handle_offer(from, term, manifest),
+            Message::Want { index } => self.handle_want(from, index),
+            Message::Offer(manifest) => self.handle_offer(from, manifest),
             Message::Fetch { run, offset } => self.handle_fetch(from, run, offset),
             Message::Chunk { run, offset, bytes } => self.handle_chunk(run, offset, bytes),
             Message::BadCopy { run } => self.handle_bad_copy(from, run),
@@ -224,7 +234,7 @@ impl Replica {
             Finished::Flush(written) => self.handle_flushed(written),
             Finished::Merge(written) => self.handle_merged(written),
             Finished::ChunkRead { to, run, offset, bytes } => {
-                self.send(to, Message::Chunk { run, offset, bytes });
+                self.handle_chunk_read(to, run, offset, bytes);
             }
             Finished::ChunkWritten(partial) => self.handle_chunk_written(partial),
             Finished::Copy(run) => self.handle_copied(run),
@@ -243,15 +253,16 @@ impl Replica {
         }
         self.finish_download();
         loop {
-            if let Some(change) = self.poll_leadership() {
-                return Some(change);
-            } else if let Some(state) = self.to_restore.take() {
+            // First, because the checkpoint may be what lets a hollow leader serve.
+            if let Some(state) = self.to_restore.take() {
                 return Some(Event::Restore(state));
-            } else if let Some(entry) = self.to_apply.pop_front() {
-                self.applied = Position { term: entry.term, index: entry.index };
-                self.raft.advance_apply_to(entry.index);
-                if !entry.data.is_empty() {
-                    return Some(Event::Apply(Term(entry.term), entry.data));
+            } else if let Some(change) = self.poll_leadership() {
+                return Some(change);
+            } else if let Some((position, data)) = self.next_to_apply() {
+                self.applied = position;
+                self.applied_bytes += data.len();
+                if !data.is_empty() {
+                    return Some(Event::Apply(Term(position.term), data));
                 }
             } else if self.raft.has_ready() {
                 self.take_ready();
@@ -263,7 +274,9 @@ impl Replica {
 
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
     pub fn flush(&mut self) -> (&mut Output, Moment) {
-        let due = [self.pace(), self.send_confirm(), self.pacing.proposal_due.take()];
+        self.applied_bytes = 0;
+        let backlog = self.next_to_apply().map(|_| self.now);
+        let due = [self.pace(), self.send_confirm(), self.pacing.proposal_due.take(), backlog];
         self.write_frame();
         (&mut self.output, due.into_iter().flatten().fold(self.next_tick, Moment::min))
     }
@@ -275,6 +288,7 @@ impl Replica {
             && self.raft.raft.lead_transferee.is_none()
             && self.has_room_for_entry()
             && !self.is_table_overfull()
+            && !self.is_log_full()
             && self.has_rested()
     }
 
@@ -337,13 +351,23 @@ impl Replica {
 
     fn step(&mut self, message: raft::eraftpb::Message) {
         if self.standing.admits(&message) {
-            let copier = Seat::from_raft(message.from).filter(|&peer| self.is_copying(peer));
             // An error means only that Raft had no use for the message.
             let _ = self.raft.step(message);
-            if let Some(peer) = copier {
-                self.resume_if_installed(peer);
-            }
         }
+    }
+
+    /// The last entry that is known to be replicated, and is synced here. Raft takes it for applied.
+    fn replicated_index(&self) -> u64 {
+        self.raft.raft.raft_log.applied
+    }
+
+    /// A hollow replica does not have it.
+    fn next_to_apply(&self) -> Option<(Position, Bytes)> {
+        let index = self.applied.index + 1;
+        let is_due =
+            index <= self.replicated_index() && self.applied_bytes < APPLIED_BYTES_PER_TURN;
+        let entry = self.raft.store().entry(index).filter(|_| is_due)?;
+        Some((Position { term: entry.term, index }, entry.data.clone()))
     }
 
     fn is_raft_leader(&self) -> bool {

@@ -63,7 +63,8 @@ impl Replica {
 
     pub(crate) fn envelope(&self, to: Seat, message: Message) -> Envelope {
         let link = &self.links[to.0];
-        Envelope { from: link.mine, to: link.theirs, fitness: self.fitness(), message }
+        let (fitness, holding) = (self.fitness(), self.holding());
+        Envelope { from: link.mine, to: link.theirs, fitness, holding, message }
     }
 
     pub(crate) fn unwrap_envelope(&mut self, from: Seat, envelope: Envelope) -> Option<Message> {
@@ -83,6 +84,8 @@ impl Replica {
         }
         link.silent_ticks = 0;
         link.note_fitness(envelope.fitness);
+        self.note_holding(envelope.holding);
+        self.transfers.end_upload_if_held(from, envelope.holding.applied_index);
         Some(envelope.message)
     }
 

@@ -4,13 +4,15 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Round, Seat, checkpoint::Manifest, leadership::Fitness, link::End};
+use crate::{Position, Round, Seat, entries};
+use crate::{checkpoint::Manifest, hollow::Holding, leadership::Fitness, link::End};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub(crate) from: End,
     pub(crate) to: End,
     pub(crate) fitness: Fitness,
+    pub(crate) holding: Holding,
     pub(crate) message: Message,
 }
 
@@ -37,11 +39,11 @@ pub enum Message {
         term: u64,
     },
 
-    /// From a leader whose log no longer reaches back far enough. Runs go by their hash.
-    Offer {
-        term: u64,
-        manifest: Manifest,
+    /// From a hollow replica: a checkpoint at or after this index. Its runs go by their hash.
+    Want {
+        index: u64,
     },
+    Offer(Manifest),
     Fetch {
         run: u64,
         offset: u64,
@@ -91,15 +93,20 @@ macro_rules! kinds {
 
 kinds! {
     MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote,
-    MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow
+    MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse, MsgSnapshot,
+    MsgTimeoutNow
 }
 
 impl RaftMessage {
     pub fn from_raft(message: eraftpb::Message) -> Option<Self> {
+        let position = match message.snapshot.as_ref().map(|it| it.get_metadata()) {
+            Some(skip) => Position { term: skip.term, index: skip.index },
+            None => Position { term: message.log_term, index: message.index },
+        };
         Some(Self {
             kind: Kind::from_raft(message.msg_type)?,
             term: message.term,
-            position: Position { term: message.log_term, index: message.index },
+            position,
             commit: Position { term: message.commit_term, index: message.commit },
             reject: message.reject,
             reject_hint: message.reject_hint,
@@ -112,7 +119,9 @@ impl RaftMessage {
         let entries = (self.entries.into_iter().zip(self.position.index + 1..)).map(
             |((term, data), index)| eraftpb::Entry { term, index, data, ..Default::default() },
         );
+        let is_skip = matches!(self.kind, Kind::MsgSnapshot);
         eraftpb::Message {
+            snapshot: is_skip.then(|| entries::snapshot_at(self.position)).into(),
             msg_type: self.kind.to_raft(),
             from: from.raft_id(),
             to: to.raft_id(),

@@ -208,7 +208,7 @@ impl Replica {
 
     /// The follower that is not the partner.
     pub(crate) fn bystander(&self) -> Seat {
-        Seat(3 - self.me.0 - self.pacing.partner.0)
+        self.me.third(self.pacing.partner)
     }
 
     pub(crate) fn progress(&self, peer: Seat) -> &raft::Progress {

@@ -17,10 +17,11 @@ use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
 pub enum Record {
     /// Replaces any entries at or after its index.
     Entry(Position, Bytes),
-    /// Every earlier entry is void: a snapshot has taken their place.
+    /// Every earlier entry is void: the replica has skipped ahead.
     Reset,
-    /// Recovery starts from the last of these, and needs the frames from `first_frame` on.
-    Checkpoint { manifest: Manifest, first_frame: u64 },
+    /// Recovery starts from the last of these, and needs the entries after `base`, which are in the
+    /// frames from `first_frame` on. If `base` is beyond the manifest, the replica is hollow.
+    Checkpoint { manifest: Manifest, base: Position, first_frame: u64 },
     /// Ends every frame.
     Vows(Vows),
 }
@@ -74,7 +75,8 @@ impl Replica {
         let mut ready = self.raft.ready();
         let frame = self.log.open_frame();
         if !ready.snapshot().is_empty() {
-            self.install_download();
+            let skip = ready.snapshot().get_metadata();
+            self.skip_to(Position { term: skip.term, index: skip.index });
         }
         for entry in ready.take_entries() {
             let position = Position { term: entry.term, index: entry.index };
@@ -85,9 +87,10 @@ impl Replica {
         if ready.must_sync() {
             self.log_vows();
         }
-        self.to_apply.extend(ready.take_committed_entries());
+        let replicated = ready.committed_entries().last().map(|entry| entry.index);
 
         for message in ready.take_messages() {
+            self.follow_up_skip(&message);
             self.send_raft(message);
         }
         let mut messages = Vec::new();
@@ -102,6 +105,9 @@ impl Replica {
         let (frame, ready_number) = (self.persistence.needed_frame, ready.number());
         self.persistence.waiting.push_back(Waiting { frame, ready_number, messages });
         self.raft.advance_append_async(ready);
+        if let Some(index) = replicated {
+            self.raft.advance_apply_to(index);
+        }
         self.release_waiting();
     }
 
@@ -166,12 +172,9 @@ impl Replica {
         }
     }
 
-    pub(crate) fn address(&mut self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
+    pub(crate) fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
         let to = Seat::from_raft(message.to)?;
-        let message = match message.msg_type {
-            MessageType::MsgSnapshot => self.offer_checkpoint(to, message.term),
-            _ => Message::Raft(RaftMessage::from_raft(message)?),
-        };
+        let message = Message::Raft(RaftMessage::from_raft(message)?);
         Some((self.group.members[to.0], self.envelope(to, message)))
     }
 }
@@ -213,7 +216,8 @@ fn replay(disk: &Arc<dyn Disk>, salt: u64, life: u64, tuning: &Tuning) -> Result
     let damaged = |what: &str| Fault::Damaged(format!("the log {what}"));
 
     let mut vows = Vows { term: 0, vote: 0, replicated_index: 0, lost: true };
-    let (mut checkpoint, mut needed_from) = (Manifest::default(), 1);
+    let (mut checkpoint, mut start, mut needed_from) =
+        (Manifest::default(), Position::default(), 1);
     let mut logged: Vec<(Entry, u64)> = Vec::new();
     for frame in &frames {
         for record in codec::decode_each(&frame.records) {
@@ -223,8 +227,8 @@ fn replay(disk: &Arc<dyn Disk>, salt: u64, life: u64, tuning: &Tuning) -> Result
                     logged.push((Entry { term, index, data, ..Entry::default() }, frame.number));
                 }
                 Record::Reset => logged.clear(),
-                Record::Checkpoint { manifest, first_frame } => {
-                    (checkpoint, needed_from) = (manifest, first_frame);
+                Record::Checkpoint { manifest, base, first_frame } => {
+                    (checkpoint, start, needed_from) = (manifest, base, first_frame);
                 }
                 Record::Vows(latest) => vows = latest,
             }
@@ -236,7 +240,6 @@ fn replay(disk: &Arc<dyn Disk>, salt: u64, life: u64, tuning: &Tuning) -> Result
     }
     log.release_before(needed_from);
 
-    let start = checkpoint.position;
     let mut entries = Entries::after(start);
     for (entry, frame) in logged.into_iter().filter(|(entry, _)| entry.index > start.index) {
         if entry.index != entries.end().index + 1 {
@@ -245,7 +248,8 @@ fn replay(disk: &Arc<dyn Disk>, salt: u64, life: u64, tuning: &Tuning) -> Result
         entries.put(entry, frame);
     }
     (entries.recovered.term, entries.recovered.vote) = (vows.term, vows.vote);
-    entries.recovered.commit = vows.replicated_index.max(start.index);
+    entries.recovered.commit =
+        vows.replicated_index.max(start.index).max(checkpoint.position.index);
 
     let table = Table::open(disk.clone(), &checkpoint.runs, tuning)?;
     let unused = vows.term == 0 && directory::set_aside(&**disk)?.is_empty();

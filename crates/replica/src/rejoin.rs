@@ -11,7 +11,8 @@
 //! 3. It *catches up*: it follows, but neither stands for election nor votes for a log below the
 //!    floor, until its own log is there.
 //!
-//! A replica that is known to have lost data gives no answers until then. With two such replicas
+//! A replica that is known to have lost data gives no answers until then, nor while it is
+//! hollow. With two such replicas
 //! the group waits for an operator, rather than take the word of the blind.
 
 use ledgerline_model::status;
@@ -149,7 +150,9 @@ impl Replica {
     }
 
     pub(crate) fn check_floor(&mut self) {
-        if matches!(self.standing, Standing::CatchingUp { floor, .. } if self.synced_position() >= floor)
+        if let Standing::CatchingUp { lost, floor } = self.standing
+            && self.synced_position() >= floor
+            && (self.is_whole() || !lost)
         {
             self.become_sound();
         }
@@ -177,9 +180,12 @@ impl Replica {
             Standing::CatchingUp { floor, .. } => {
                 status::Standing::CatchingUp { floor_index: floor.index }
             }
-            Standing::Sound if self.is_witnessed() => status::Standing::Sound,
             // An operator takes "sound" to mean that the node can be restarted without help.
-            Standing::Sound => status::Standing::CatchingUp { floor_index: self.applied.index },
+            Standing::Sound if !self.is_witnessed() => {
+                status::Standing::CatchingUp { floor_index: self.applied.index }
+            }
+            Standing::Sound if !self.is_whole() => status::Standing::Copying,
+            Standing::Sound => status::Standing::Sound,
         }
     }
 }

@@ -1,8 +1,9 @@
-//! Copies the leader's checkpoint to a follower that its log no longer reaches.
+//! Copies a checkpoint to a hollow replica, from either of the others.
 //!
-//! The leader *offers* a manifest. The follower fetches the runs one chunk at a time, which paces
-//! the copy to its disk, and shows the offer to Raft only when it has them all. If the leader's log
-//! has moved on by then it offers again, and the follower fetches only the runs that it lacks.
+//! The hollow one says what it *wants*, and its source *offers* a manifest. It then fetches the runs
+//! one chunk at a time, which paces the copy to its disk. If its log has skipped further meanwhile it
+//! asks again, and fetches only the runs that it lacks. Raft knows nothing of this, and so neither
+//! terms nor leaders matter: whatever a replica has applied is replicated.
 
 use std::{io, mem, sync::Arc};
 
@@ -10,39 +11,33 @@ use bytes::Bytes;
 use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo};
 use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
-use raft::eraftpb::{self, MessageType};
-use raft::{ProgressState, SnapshotStatus};
 
 use crate::checkpoint::{Checkpoint, Manifest};
-use crate::{Finished, Replica, Seat, entries, message::Message};
+use crate::{Finished, Replica, Seat, message::Message};
 
-/// Ticks of silence after which a fetch is repeated, an offer is renewed, or a download is dropped.
-const REFETCH_TICKS: u32 = 8;
-const REOFFER_TICKS: u32 = 40;
+/// Ticks without progress after which a request is repeated.
+const REPEAT_TICKS: u32 = 8;
+/// The other peer's runs are not the same, so a copy that has begun is not lightly given up: only
+/// when its source has been silent for the shorter time, or has sent nothing of use for the longer.
+const SILENCE_TICKS: u32 = 40;
 const ABANDON_TICKS: u32 = 400;
 
-#[derive(Default)]
 pub struct Transfers {
     uploads: [Option<Upload>; 3],
-    download: Option<Download>,
-    /// Outlives a download, because its job may still be running.
+    pub source: Seat,
+    offer: Option<Manifest>,
+    idle_ticks: u32,
+    /// Outlives an offer, because its job may still be running.
     copy: Copy,
     /// Runs copied so far.
     copied: Vec<Arc<Run>>,
-    /// Accepted by Raft, and waiting to be installed.
-    accepted: Option<Checkpoint>,
 }
 
 struct Upload {
     checkpoint: Checkpoint,
     idle_ticks: u32,
-}
-
-struct Download {
-    from: Seat,
-    term: u64,
-    manifest: Manifest,
-    idle_ticks: u32,
+    /// Repeated fetches must not pile up behind a slow disk.
+    is_reading: bool,
 }
 
 #[derive(Default)]
@@ -61,16 +56,42 @@ pub struct Partial {
     offset: u64,
 }
 
+impl Transfers {
+    pub fn new(source: Seat) -> Self {
+        let (uploads, copy, copied) = Default::default();
+        Self { uploads, source, offer: None, idle_ticks: 0, copy, copied }
+    }
+
+    pub fn end_upload_if_held(&mut self, peer: Seat, applied_index: u64) {
+        self.uploads[peer.0].take_if(|it| it.checkpoint.manifest.position.index <= applied_index);
+    }
+}
+
 impl Replica {
-    pub(crate) fn offer_checkpoint(&mut self, to: Seat, term: u64) -> Message {
-        let checkpoint = self.checkpoints.latest.clone();
-        let manifest = checkpoint.manifest.clone();
-        self.transfers.uploads[to.0] = Some(Upload { checkpoint, idle_ticks: 0 });
-        Message::Offer { term, manifest }
+    pub(crate) fn handle_want(&mut self, to: Seat, index: u64) {
+        let suffices = |checkpoint: &Checkpoint| checkpoint.manifest.position.index >= index;
+        let upload = &mut self.transfers.uploads[to.0];
+        if !upload.as_ref().is_some_and(|upload| suffices(&upload.checkpoint)) {
+            let checkpoint = Some(self.checkpoints.latest.clone()).filter(suffices);
+            *upload = checkpoint.map(|checkpoint| Upload {
+                checkpoint,
+                idle_ticks: 0,
+                is_reading: false,
+            });
+        }
+        if let Some(manifest) = upload.as_ref().map(|it| it.checkpoint.manifest.clone()) {
+            self.send(to, Message::Offer(manifest));
+        } else if index <= self.applied.index {
+            probe!("a checkpoint is taken for a hollow replica");
+            self.checkpoints.wanted_index = self.checkpoints.wanted_index.max(index);
+        }
     }
 
     pub(crate) fn handle_fetch(&mut self, to: Seat, hash: u64, offset: u64) {
-        let Some(run) = self.offered_run(to, hash) else { return };
+        let Some(upload) = &mut self.transfers.uploads[to.0] else { return };
+        upload.idle_ticks = 0;
+        let Some(run) = upload.run(hash).filter(|_| !upload.is_reading) else { return };
+        upload.is_reading = true;
         let chunk_bytes = self.tuning.chunk_bytes;
         let read = Job::new(Lane::Checkpoint, move || run.read_raw(offset, chunk_bytes));
         self.spawn(read, move |bytes| Finished::ChunkRead {
@@ -81,29 +102,31 @@ impl Replica {
         });
     }
 
-    /// The follower's copy did not match its hash. If the original does not either, this stops
-    /// the replica; otherwise the follower simply tries again.
+    pub(crate) fn handle_chunk_read(&mut self, to: Seat, run: u64, offset: u64, bytes: Bytes) {
+        if let Some(upload) = &mut self.transfers.uploads[to.0] {
+            upload.is_reading = false;
+            self.send(to, Message::Chunk { run, offset, bytes });
+        }
+    }
+
+    /// The peer's copy did not match its hash. If the original does not either, this stops
+    /// the replica; otherwise the peer simply tries again.
     pub(crate) fn handle_bad_copy(&mut self, from: Seat, hash: u64) {
-        if let Some(run) = self.offered_run(from, hash) {
+        if let Some(run) = self.transfers.uploads[from.0].as_ref().and_then(|it| it.run(hash)) {
             probe!("a copy of a run is bad");
             self.spawn(Job::new(Lane::Checkpoint, move || run.verify()), |()| Finished::Chore);
         }
     }
 
-    fn offered_run(&mut self, to: Seat, hash: u64) -> Option<Arc<Run>> {
-        let upload = self.transfers.uploads[to.0].as_mut()?;
-        let run = upload.checkpoint.runs.iter().find(|run| run.info.hash == hash)?;
-        upload.idle_ticks = 0;
-        Some(run.clone())
-    }
-
-    pub(crate) fn handle_offer(&mut self, from: Seat, term: u64, manifest: Manifest) {
-        let superseded = self.transfers.download.as_ref().is_some_and(|current| {
-            (current.term, current.manifest.position) > (term, manifest.position)
+    pub(crate) fn handle_offer(&mut self, from: Seat, manifest: Manifest) {
+        let is_news = self.transfers.offer.as_ref().is_none_or(|offer| {
+            offer.position <= manifest.position
+                && (offer.position, &offer.runs) != (manifest.position, &manifest.runs)
         });
-        if term >= self.raft.raft.term && !superseded {
-            self.transfers.download = Some(Download { from, term, manifest, idle_ticks: 0 });
-            self.continue_download();
+        if from == self.transfers.source && self.is_hollow() && is_news {
+            self.discard_copies_except(&manifest.runs);
+            self.transfers.offer = Some(manifest);
+            self.note_progress();
         }
     }
 
@@ -137,132 +160,112 @@ impl Replica {
 
     pub(crate) fn handle_copied(&mut self, copy: Option<Run>) {
         let Copy::Writing(run) = mem::take(&mut self.transfers.copy) else { unreachable!() };
-        match (copy, &self.transfers.download) {
-            (Some(copy), _) => self.transfers.copied.push(Arc::new(copy)),
-            (None, Some(download)) => self.send(download.from, Message::BadCopy { run }),
-            (None, None) => {}
+        match copy {
+            Some(copy) => self.transfers.copied.push(Arc::new(copy)),
+            None => self.send(self.transfers.source, Message::BadCopy { run }),
         }
         self.note_progress();
     }
 
-    pub(crate) fn install_download(&mut self) {
-        let checkpoint = self.transfers.accepted.take().expect("Raft was shown a whole download");
-        self.install(checkpoint);
-    }
-
-    pub(crate) fn is_copying(&self, peer: Seat) -> bool {
-        self.progress(peer).state == ProgressState::Snapshot
-    }
-
-    /// Raft would go on probing a follower that has acknowledged its snapshot, one message at a
-    /// time. A slow one would then miss the entries that came meanwhile, and need another.
-    pub(crate) fn resume_if_installed(&mut self, peer: Seat) {
-        if self.is_raft_leader() && self.progress(peer).state == ProgressState::Probe {
-            let progress = self.raft.raft.mut_prs().get_mut(peer.raft_id());
-            progress.expect("membership is fixed").become_replicate();
-        }
-    }
-
     pub(crate) fn tick_transfers(&mut self) {
-        for peer in self.me.others() {
-            let Some(upload) = &mut self.transfers.uploads[peer.0] else { continue };
-            upload.idle_ticks += 1;
-            let progress = self.raft.raft.prs().get(peer.raft_id()).expect("membership is fixed");
-            if progress.state != ProgressState::Snapshot || upload.idle_ticks > REOFFER_TICKS {
-                self.transfers.uploads[peer.0] = None;
-                self.raft.report_snapshot(peer.raft_id(), SnapshotStatus::Failure);
-            }
+        for slot in &mut self.transfers.uploads {
+            slot.take_if(|upload| {
+                upload.idle_ticks += 1;
+                upload.idle_ticks > ABANDON_TICKS
+            });
         }
-        let Some(download) = &mut self.transfers.download else { return };
-        download.idle_ticks += 1;
-        if download.idle_ticks > ABANDON_TICKS {
-            self.end_download();
-        } else if download.idle_ticks % REFETCH_TICKS == 0 {
-            self.continue_download();
+        if !self.is_hollow() || matches!(self.transfers.copy, Copy::Writing(_)) {
+            return;
         }
+        let Transfers { source, offer, idle_ticks, .. } = &mut self.transfers;
+        *idle_ticks += 1;
+        let is_sending = offer.is_some() && self.links[source.0].silent_ticks < SILENCE_TICKS;
+        if *idle_ticks > if is_sending { ABANDON_TICKS } else { SILENCE_TICKS } {
+            probe!("a hollow replica turns to its other peer");
+            (*source, *offer, *idle_ticks) = (self.me.third(*source), None, 0);
+            self.ask_for_offer();
+        } else if *idle_ticks % REPEAT_TICKS == 0 {
+            // The source may have restarted, and forgotten what it offered.
+            self.ask_for_offer();
+            self.fetch();
+        }
+    }
+
+    /// Installs a copy that is complete, once the log is known to lead on from it.
+    pub(crate) fn finish_download(&mut self) {
+        let Transfers { offer: Some(offer), copy: Copy::None, copied, .. } = &self.transfers else {
+            return;
+        };
+        let logged = self.raft.store().base().index..=self.replicated_index();
+        if logged.contains(&offer.position.index)
+            && let Ok(runs) = match_copies(&offer.runs, copied, self.table.runs())
+        {
+            self.transfers.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
+            self.discard_copies_except(&[]);
+            let manifest = self.transfers.offer.take().expect("it was just here");
+            self.install(Checkpoint { manifest, runs });
+        }
+    }
+
+    pub(crate) fn continue_download(&mut self) {
+        let base = self.raft.store().base();
+        if self.transfers.offer.as_ref().is_none_or(|offer| offer.position < base) {
+            self.ask_for_offer();
+        }
+        self.fetch();
     }
 
     fn note_progress(&mut self) {
-        match &mut self.transfers.download {
-            Some(download) => download.idle_ticks = 0,
-            None => return self.end_download(),
-        }
+        self.transfers.idle_ticks = 0;
         self.continue_download();
     }
 
-    fn continue_download(&mut self) {
-        let Transfers { download: Some(download), copy, copied, accepted: None, .. } =
-            &mut self.transfers
-        else {
-            return;
-        };
-        let (from, runs) = (download.from, &download.manifest.runs);
-        match copy {
-            Copy::Writing(_) => {}
-            Copy::Fetching(Partial { info, offset, .. })
-                if runs.iter().any(|run| run.hash == info.hash) =>
-            {
-                let fetch = Message::Fetch { run: info.hash, offset: *offset };
-                self.send(from, fetch);
-            }
-            Copy::Fetching(_) => {
-                probe!("a newer offer makes a half-copied run useless");
-                self.discard_partial();
-                self.continue_download();
-            }
-            Copy::None => {
-                if let Err(mut info) = match_copies(runs, copied, self.table.runs()) {
-                    info.name = self.table.new_name();
-                    *copy = Copy::Fetching(Partial { info, file: None, offset: 0 });
-                    self.continue_download();
-                }
-            }
-        }
+    fn ask_for_offer(&mut self) {
+        self.send(self.transfers.source, Message::Want { index: self.raft.store().base().index });
     }
 
-    /// Shows Raft a download that is complete. It may count on runs of the present table, so no
-    /// merge may be adopted between this and its installation.
-    pub(crate) fn finish_download(&mut self) {
-        let Transfers { download: Some(download), copy: Copy::None, copied, .. } = &self.transfers
-        else {
+    /// Asks for the next chunk that is missing, if one is.
+    fn fetch(&mut self) {
+        let Transfers { source, offer: Some(offer), copy, copied, .. } = &mut self.transfers else {
             return;
         };
-        let Ok(runs) = match_copies(&download.manifest.runs, copied, self.table.runs()) else {
-            return;
-        };
-        let Download { from, term, manifest, .. } = self.transfers.download.take().expect("done");
-        let mut message = eraftpb::Message::default();
-        (message.msg_type, message.term) = (MessageType::MsgSnapshot, term);
-        (message.from, message.to) = (from.raft_id(), self.me.raft_id());
-        message.set_snapshot(entries::snapshot_at(manifest.position));
-        self.step(message);
-        if self.raft.snap().is_some() {
-            self.transfers.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
-            self.transfers.accepted = Some(Checkpoint { manifest, runs });
-        }
-        self.end_download();
-    }
-
-    fn end_download(&mut self) {
-        self.transfers.download = None;
-        self.discard_partial();
-        for run in mem::take(&mut self.transfers.copied) {
-            self.table.discard(run.info.name);
-        }
-    }
-
-    fn discard_partial(&mut self) {
-        if let Copy::Fetching(partial) = &self.transfers.copy {
+        if let Copy::Fetching(partial) = copy
+            && offer.runs.iter().all(|run| run.hash != partial.info.hash)
+        {
+            probe!("a newer offer makes a half-copied run useless");
             if partial.file.is_some() {
                 self.table.discard(partial.info.name);
             }
-            self.transfers.copy = Copy::None;
+            *copy = Copy::None;
+        }
+        if let Copy::None = copy
+            && let Err(mut info) = match_copies(&offer.runs, copied, self.table.runs())
+        {
+            info.name = self.table.new_name();
+            *copy = Copy::Fetching(Partial { info, file: None, offset: 0 });
+        }
+        if let Copy::Fetching(Partial { info, offset, .. }) = copy {
+            let (source, fetch) = (*source, Message::Fetch { run: info.hash, offset: *offset });
+            self.send(source, fetch);
+        }
+    }
+
+    fn discard_copies_except(&mut self, runs: &[RunInfo]) {
+        let is_useless = |copy: &mut Arc<Run>| runs.iter().all(|run| run.hash != copy.info.hash);
+        for copy in self.transfers.copied.extract_if(.., is_useless) {
+            self.table.discard(copy.info.name);
         }
     }
 }
 
+impl Upload {
+    fn run(&self, hash: u64) -> Option<Arc<Run>> {
+        self.checkpoint.runs.iter().find(|run| run.info.hash == hash).cloned()
+    }
+}
+
 /// A copy of its own for each of the runs, or else the first run that has none. The table has
-/// most of them if the last snapshot was out of date by the time it had been installed.
+/// some of them if its last copy came from the same source, not long ago.
 fn match_copies(
     runs: &[RunInfo],
     copied: &[Arc<Run>],

@@ -135,6 +135,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         checkpoint_log_bytes: dice.scale(page / 2, 256 * page),
         checkpoint_table_bytes: dice.scale(256, 64 << 10) as usize,
         catch_up_bytes: dice.scale(1, 64 << 10) as usize,
+        log_bytes: usual.log_bytes,
         block_bytes: dice.scale(64, 4 << 10) as usize,
         merge_runs: dice.usize(2..=5),
         chunk_bytes: dice.scale(1 << 10, 64 << 10) as usize,

@@ -222,6 +222,7 @@ impl Driver {
         if self.pending.len() + reserved >= tuning.transactions
             || is_commit && self.pending_bytes >= tuning.transaction_bytes
             || is_commit && self.admission.is_shedding(cx.now)
+            || is_commit && cx.replica.is_short_of_log()
         {
             probe!("a decision group sheds a request");
             cx.stats.shed += 1;

@@ -65,7 +65,7 @@ impl Leader {
         let Ok(body) = codec::decode(&stage.body) else { return Ok(()) };
         let arrival = Arrival { coordinator: from, stage, body, since: cx.now };
         self.heat.sample(&arrival.body, cx.now);
-        if self.batches.bytes() > cx.setup.tuning.backlog_bytes {
+        if self.batches.bytes() > cx.setup.tuning.backlog_bytes || cx.replica.is_short_of_log() {
             probe!("a shard's backlog is full");
             self.refuse(&arrival, Reason::Busy, None, cx);
             return Ok(());

@@ -119,7 +119,11 @@ impl Cluster {
                     self.harmed_groups.remove(&group);
                 }
             }
-            Standing::Sound => {}
+            // Its log is beyond doubt. But a disk that was harmed counts until it has a table again.
+            Standing::Copying if host.doubts.get(&group) == Some(&Doubt::Rebooted) => {
+                host.doubts.remove(&group);
+            }
+            Standing::Sound | Standing::Copying => {}
             // A new disk looks like a lost one until it is bootstrapped.
             _ if !host.was_sound.contains(&group) => {}
             Standing::Suspect { lost: true, .. } => assert!(

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::status::{LockHolder, LockState, Standing};
+use ledgerline_model::status::{LockHolder, LockState};
 use ledgerline_model::{
     GroupId, NodeId, Op, Outcome, StoreKind, Topology, Transaction, TxnId, doc,
 };
 use ledgerline_protocol::{Admin, RequestId, Response};
 
-use super::{PATIENCE, awaiting_a_vouch};
+use super::awaiting_a_vouch;
 use crate::clients::{self, ops};
 use crate::{Sim, Time, ms};
 
@@ -41,9 +41,6 @@ pub struct Demand {
     /// The groups whose failure is excused.
     troubled: BTreeSet<GroupId>,
     holdings: BTreeMap<GroupId, Holdings>,
-    minority: Vec<NodeId>,
-    /// How much of snapshots each replica had received, and when that last rose.
-    copies: BTreeMap<(NodeId, GroupId), (u64, Option<Time>)>,
 }
 
 /// Who holds a shard's keys. The ages that a leader reports begin again at its election, so an id
@@ -69,14 +66,12 @@ impl Demand {
             must_serve,
             troubled: BTreeSet::new(),
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
-            minority: minority.into(),
-            copies: BTreeMap::new(),
         }
     }
 
     pub fn meet(mut self, sim: &mut Sim) -> Result<Verdict> {
-        let (mut deadline, is_throttled) = (sim.now() + BOUND, self.is_throttled);
-        let (latest, may_begin_late) = (sim.now() + PATIENCE, is_throttled && !self.must_serve);
+        let (deadline, is_throttled) = (sim.now() + BOUND, self.is_throttled);
+        let may_begin_late = is_throttled && !self.must_serve;
         sim.cluster.stopped_by_damage.clear();
         while sim.now() < deadline {
             let poll_at = sim.now() + POLL;
@@ -91,9 +86,6 @@ impl Demand {
             }
             if sim.unsettled.is_empty() && self.is_well(sim, |_, _| false).is_ok() {
                 return Ok(Verdict::Met);
-            }
-            if self.awaits_a_copy(sim) {
-                deadline = latest.min(deadline + POLL);
             }
         }
         self.note_troubles(sim);
@@ -216,30 +208,6 @@ impl Demand {
             self.coordinators.rotate_left(1);
         }
         is_answered
-    }
-
-    /// Whether some group's majority depends on a replica that is busy copying a snapshot. That
-    /// takes as long as the disks need for the data, so the clock stops meanwhile.
-    fn awaits_a_copy(&mut self, sim: &mut Sim) -> bool {
-        let mut awaits = false;
-        for group in sim.setup.topology.clone().groups() {
-            let (mut copying, mut usable) = (0, 0);
-            for node in group.members.into_iter().filter(|node| !self.minority.contains(node)) {
-                let Some(replica) = sim.cluster.replica(node, group.id) else { continue };
-                let bytes = replica.storage.snapshot_bytes_received;
-                let copy = self.copies.entry((node, group.id)).or_insert((bytes, None));
-                if bytes != copy.0 {
-                    *copy = (bytes, Some(sim.now()));
-                }
-                if copy.1.is_some_and(|rose_at| sim.now() < rose_at + 2 * POLL) {
-                    copying += 1;
-                } else if replica.standing == Standing::Sound {
-                    usable += 1;
-                }
-            }
-            awaits |= copying > 0 && usable < 2;
-        }
-        awaits
     }
 
     fn is_well(

@@ -1,8 +1,8 @@
 //! Disks that fail, forget or lie.
 
 use anyhow::{Result, ensure};
+use ledgerline_model::Transaction;
 use ledgerline_model::status::Standing;
-use ledgerline_model::{NodeId, Transaction};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Doubt;
@@ -12,11 +12,6 @@ use ledgerline_sim::{Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
 use crate::{C0, C1, C2, SEATS, Script, forgetful};
-
-fn standing(script: &mut Script, node: NodeId) -> Option<Standing> {
-    let group = script.group_of(node);
-    script.cluster.replica(node, group).map(|replica| replica.standing)
-}
 
 /// The pages of a failed sync can still be read, even by the next process, but are not on the disk.
 #[test]
@@ -52,7 +47,7 @@ fn a_bad_frame_in_mid_log_is_not_its_end() -> Result<()> {
     SEATS.iter().for_each(|&node| script.cluster.start(node));
     script.run_for(ms(5_000));
     ensure!(script.cluster.leader(seats).is_none(), "the shard serves without a commit");
-    ensure!(matches!(standing(&mut script, a), Some(Standing::Suspect { lost: true, .. })));
+    ensure!(matches!(script.standing(a), Some(Standing::Suspect { lost: true, .. })));
     Ok(())
 }
 
@@ -96,7 +91,7 @@ fn a_replica_that_says_it_is_sound_can_be_restarted_without_help() -> Result<()>
     script.cluster.cut_power(rebooted);
     script.cluster.host(rebooted).disk_delay = ms(300);
     script.cluster.start(rebooted);
-    while standing(&mut script, rebooted) != Some(Standing::Sound) {
+    while script.standing(rebooted) != Some(Standing::Sound) {
         ensure!(script.now() < ms(5_000), "it never became sound");
         script.run_for(ms(1));
     }

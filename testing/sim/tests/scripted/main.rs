@@ -8,12 +8,14 @@ mod commit;
 mod deposed;
 mod disks;
 mod growth;
+mod hollow;
 mod leaders;
 
 use std::ops::{Deref, DerefMut};
 
 use anyhow::{Context, Result, bail};
 use ledgerline_model::cluster::Retention;
+use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId, Op, Outcome};
 use ledgerline_node::Message;
 use ledgerline_protocol::{RequestId, Response, Tuning};
@@ -48,6 +50,11 @@ impl Script {
     /// For a coordinator, the catalog.
     fn group_of(&self, node: NodeId) -> GroupId {
         self.setup.topology.groups_of(node).next().expect("every node has a group").id
+    }
+
+    fn standing(&mut self, node: NodeId) -> Option<Standing> {
+        let group = self.group_of(node);
+        self.cluster.replica(node, group).map(|replica| replica.standing)
     }
 
     fn await_leader(&mut self, group: GroupId) -> Result<NodeId> {

@@ -1,0 +1,116 @@
+//! How a replica that the log no longer reaches counts for a majority again at once.
+//!
+//! Copying a table takes as long as the table is large, so it must not come first. The leader has
+//! such a follower *skip* to a recent position, from which it logs and acknowledges entries like any
+//! other. It is then *hollow*: there is a gap between its table and its log. It applies nothing
+//! until it has fetched a checkpoint that closes the gap (see `transfer`), and is *whole* again.
+//!
+//! What keeps that safe is the *secured* position: the furthest that two replicas have applied.
+//!
+//! - A follower skips to the secured position, so the two others each have all that it skips.
+//! - No log is cut beyond that position. While one replica is hollow, the log therefore still
+//!   reaches the two others, and neither of them needs to skip.
+//!
+//! So two disks can always rebuild whatever has been replicated. A hollow replica may have entries
+//! that only a dead leader shared with it. That is why it votes and stands as usual: if it wins, it
+//! serves nobody, but brings the third replica up to date and hands over.
+
+use ledgerline_protocol::probe;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entries, Position, Replica, Seat, persist::Record};
+
+/// What every message says of its sender's table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    /// Its own disk can rebuild the table up to here.
+    pub applied_index: u64,
+    secured_index: u64,
+}
+
+impl Replica {
+    /// The log is close to its bound, because nothing is being secured. The owner must refuse new
+    /// work, so that the rest of the room can go to finishing what has been begun.
+    pub fn is_short_of_log(&self) -> bool {
+        self.raft.store().bytes() > self.tuning.log_bytes / 4 * 3
+    }
+
+    pub(crate) fn is_log_full(&self) -> bool {
+        self.raft.store().bytes() > self.tuning.log_bytes
+    }
+
+    pub(crate) fn is_hollow(&self) -> bool {
+        self.applied.index < self.raft.store().base().index
+    }
+
+    /// It is not hollow, and would not be after a crash either.
+    pub(crate) fn is_whole(&self) -> bool {
+        !self.is_hollow() && self.checkpoints.installed_frame <= self.log.synced_frame()
+    }
+
+    pub(crate) fn holding(&self) -> Holding {
+        let applied_index = if self.is_whole() { self.applied.index } else { 0 };
+        Holding { applied_index, secured_index: self.raft.store().secured_index }
+    }
+
+    pub(crate) fn note_holding(&mut self, theirs: Holding) {
+        let both = theirs.applied_index.min(self.holding().applied_index);
+        let known = both.max(theirs.secured_index).min(self.replicated_index());
+        let entries = self.raft.mut_store();
+        entries.secured_index = entries.secured_index.max(known);
+    }
+
+    /// Raft would wait for an answer, and then probe with one message at a time. A slow follower
+    /// would miss the entries that came meanwhile, and have to skip again.
+    pub(crate) fn follow_up_skip(&mut self, message: &eraftpb::Message) {
+        if message.msg_type != MessageType::MsgSnapshot || !self.is_raft_leader() {
+            return;
+        }
+        let progress = self.raft.raft.mut_prs().get_mut(message.to).expect("membership is fixed");
+        progress.become_replicate();
+        progress.next_idx = message.get_snapshot().get_metadata().index + 1;
+        self.raft.raft.send_append(message.to);
+    }
+
+    /// Gives up the log. The table stays as it is until there is a better one.
+    pub(crate) fn skip_to(&mut self, position: Position) {
+        tracing::info!(group = self.group.name, position.index, "skipping ahead of the table");
+        if self.is_hollow() {
+            probe!("a hollow replica skips again");
+        } else if let Some(leader) = Seat::from_raft(self.raft.raft.leader_id) {
+            self.transfers.source = leader;
+        }
+        *self.raft.mut_store() = Entries::after(position);
+        // Raft would learn this only with the next entry, and look for the old ones if it stood first.
+        self.raft.raft.raft_log.applied = position.index;
+        self.log.append(&Record::Reset);
+        self.record_latest_again();
+        self.continue_download();
+    }
+
+    /// The furthest entry that the log can do without.
+    pub(crate) fn dispensable_index(&self) -> u64 {
+        let entries = self.raft.store();
+        let checkpointed = self.checkpoints.latest.manifest.position.index;
+        checkpointed.min(entries.secured_index).max(entries.base().index)
+    }
+
+    /// Frees memory, keeping what would spare a follower a copy. A follower keeps some too: it may
+    /// be the next leader.
+    pub(crate) fn trim_entries(&mut self) {
+        let (limit, dispensable) = (self.tuning.catch_up_bytes, self.dispensable_index());
+        let followers = self.raft.raft.prs().iter().filter(|_| self.is_raft_leader());
+        let slowest = followers.map(|(_, peer)| peer.matched).min().unwrap_or(u64::MAX);
+        let entries = self.raft.mut_store();
+        entries.trim(dispensable.min(slowest), limit / 8);
+        entries.trim(dispensable, limit);
+
+        // A copy may outlast the room for the log. What the two others have applied can go.
+        let (base, secured) = (entries.base(), entries.secured_index);
+        if self.is_hollow() && self.is_log_full() && secured > base.index {
+            self.raft.mut_store().trim(secured, self.tuning.log_bytes / 2);
+            self.record_latest_again();
+        }
+    }
+}

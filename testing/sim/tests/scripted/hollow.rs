@@ -1,0 +1,149 @@
+//! Replicas that the log has left behind. No chunk of a table arrives until a script releases it, so
+//! these hold for a table of any size.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{NodeId, Outcome, Reason};
+use ledgerline_protocol::Response;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Setup, ms};
+
+use crate::{C0, SEATS, Script, forgetful};
+
+const LEADER: NodeId = SEATS[0];
+const OTHER: NodeId = SEATS[1];
+const BEHIND: NodeId = SEATS[2];
+
+impl Script {
+    fn left_behind(setup: Setup, down: Option<NodeId>) -> Result<Self> {
+        let mut script = Self::with(setup);
+        script.cluster.crash(BEHIND);
+        script.bring_back(down).map(|()| script)
+    }
+
+    /// `BEHIND` comes back too late for the log, and perhaps just as another fails.
+    fn bring_back(&mut self, down: Option<NodeId>) -> Result<()> {
+        self.sell("early", 3)?;
+        down.into_iter().for_each(|node| self.cluster.crash(node));
+        self.hold(|_, message| message.contains("Chunk"));
+        self.cluster.start(BEHIND);
+        self.sell("meanwhile", 3)?;
+        self.expect(BEHIND, Standing::Copying)
+    }
+
+    fn sell(&mut self, block: &str, seats: usize) -> Result<()> {
+        for seat in 0..seats {
+            self.commit(C0, vec![ops::take(block, &seat.to_string(), "ann")])?;
+            self.run_for(ms(100));
+        }
+        Ok(())
+    }
+
+    fn expect(&mut self, node: NodeId, wanted: Standing) -> Result<()> {
+        let standing = self.standing(node);
+        ensure!(standing == Some(wanted), "node {node} is {standing:?}");
+        Ok(())
+    }
+}
+
+#[test]
+fn a_majority_does_not_wait_for_a_copy_even_if_the_copier_restarts() -> Result<()> {
+    let mut script = Script::left_behind(forgetful(60), Some(OTHER))?;
+    script.cluster.crash(BEHIND);
+    script.cluster.start(BEHIND);
+    script.sell("later", 3)?;
+    script.expect(BEHIND, Standing::Copying)?;
+    script.release();
+    script.run_for(ms(2_000));
+    script.expect(BEHIND, Standing::Sound)?;
+    script.finish()
+}
+
+/// Of the two that are left, one has the table and the other has the end of the log.
+#[test]
+fn a_hollow_replica_passes_on_what_only_a_dead_leader_shared_with_it() -> Result<()> {
+    let mut script = Script::left_behind(forgetful(60), Some(OTHER))?;
+    script.cluster.crash(LEADER);
+    script.cluster.start(OTHER);
+    script.sell("later", 3)?;
+    script.expect(BEHIND, Standing::Copying)?;
+    script.release();
+    script.run_for(ms(3_000));
+    script.expect(BEHIND, Standing::Sound)?;
+    script.finish()
+}
+
+#[test]
+fn one_lost_disk_is_never_the_only_one_with_a_table() -> Result<()> {
+    let mut script = Script::left_behind(forgetful(60), Some(OTHER))?;
+    // Not even a restart lets the leader forget what the other will need.
+    script.cluster.crash(LEADER);
+    script.cluster.start(LEADER);
+    script.sell("later", 3)?;
+    script.cluster.start(OTHER);
+    script.run_for(ms(1_000));
+
+    let seats = script.group_of(LEADER);
+    script.cluster.crash(LEADER);
+    script.cluster.swap_files(LEADER, seats, Directory::default());
+    script.lose_held();
+    script.finish()
+}
+
+/// The checkpoint that it copies is of its own term, so it may serve the moment that is installed.
+#[test]
+fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()> {
+    let mut script = Script::with(forgetful(60));
+    // The table that it is left with has an intent, which is finished in what it skips.
+    script.hold(|_, message| message.contains("Finish("));
+    script.commit(C0, vec![ops::take("first", "1", "ann")])?;
+    script.run_for(ms(200));
+    script.cluster.crash(BEHIND);
+    script.release();
+    script.bring_back(Some(OTHER))?;
+    script.cluster.crash(LEADER);
+    script.hold(|_, message| message.contains("Want") || message.contains("TimeoutNow"));
+    script.cluster.start(OTHER);
+    script.run_for(ms(2_000));
+    script.hold(|_, message| message.contains("TimeoutNow"));
+    script.run_for(ms(3_000));
+    let seats = script.group_of(LEADER);
+    ensure!(
+        script.cluster.leader(seats) == Some(BEHIND),
+        "the script has lost track of the protocol"
+    );
+    script.sell("later", 3)?;
+    script.lose_held();
+    script.finish()
+}
+
+fn with_little_room() -> Setup {
+    let mut setup = forgetful(60);
+    setup.tuning.log_bytes = 8 << 10;
+    setup
+}
+
+#[test]
+fn when_a_copy_outlasts_the_log_new_work_is_refused_and_nothing_is_left_in_doubt() -> Result<()> {
+    let mut script = Script::left_behind(with_little_room(), Some(OTHER))?;
+    ensure!(script.sell("later", 100).is_err(), "the log has no bound");
+    let ask = script.transaction(vec![ops::take("last", "1", "bob")]);
+    let response = script.call(C0, ask, ms(1_000));
+    let busy = Outcome::Aborted { reason: Reason::Busy, op: None };
+    ensure!(matches!(response, Some(Response::Decided(it)) if it == busy), "{response:?}");
+    script.release();
+    script.run_for(ms(2_000));
+    script.sell("afterwards", 3)?;
+    script.finish()
+}
+
+#[test]
+fn a_copy_that_no_majority_needs_may_take_any_time() -> Result<()> {
+    let mut script = Script::left_behind(with_little_room(), None)?;
+    script.sell("later", 100)?;
+    script.cluster.crash(OTHER);
+    script.sell("last", 3)?;
+    script.release();
+    script.finish()
+}
