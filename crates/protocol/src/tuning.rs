@@ -44,7 +44,7 @@ impl Default for Tuning {
             checkpoint_log_bytes: 32 << 20,
             checkpoint_table_bytes: 16 << 20,
             catch_up_bytes: 64 << 20,
-            log_bytes: 256 << 20,
+            log_bytes: 1 << 30,
             block_bytes: 4 << 10,
             merge_runs: 8,
             chunk_bytes: 512 << 10,
