@@ -38,7 +38,6 @@ pub fn run(args: Args) -> Result<()> {
 fn row(ShardLock { shard, holder }: &ShardLock) -> [String; 5] {
     let state = match holder.state {
         LockState::Waiting => "waiting",
-        LockState::Claimed => "claimed",
         LockState::Voted => "voted",
         LockState::InDoubt => "in doubt",
     };

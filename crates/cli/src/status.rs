@@ -4,7 +4,7 @@ use std::{io::Write, time::Duration};
 
 use anyhow::{Result, bail};
 use ledgerline_model::overview::{ClusterStatus, GroupStatus};
-use ledgerline_model::status::{ReplicaStatus, Standing};
+use ledgerline_model::status::{ReplicaStatus, Standing, Work};
 use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
@@ -101,6 +101,15 @@ impl View<'_> {
     fn why_waiting(&self, group: &Group, status: &GroupStatus) -> Option<String> {
         if status.leader.is_some() {
             return None;
+        }
+        let awaited =
+            group.members.iter().find_map(|&node| match &self.replica(group, node)?.work {
+                Work::Shard(stats) => stats.awaited.first(),
+                _ => None,
+            });
+        if let Some(&awaited) = awaited {
+            let name = &self.topology.group(awaited).name;
+            return Some(format!("its new leader needs {name}, which may keep commits for it."));
         }
         let those = |wanted: fn(Option<&Standing>) -> bool| {
             let is_wanted = |node: &NodeId| wanted(self.replica(group, *node).map(|r| &r.standing));

@@ -1,47 +1,39 @@
 //! One replica of a decision group.
 
-use ledgerline_model::NodeId;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_protocol::{Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe};
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_protocol::{Fence, Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
 use crate::driver::{Context, Driver};
-use crate::{Shared, outcomes::Horizons};
+use crate::{Shared, outcomes::Applied, outcomes::State};
 
 pub struct Decider {
     pub replica: Replica,
-    horizons: Horizons,
+    state: State,
     /// Only on the leader, and only for one term.
     driver: Option<Driver>,
     stats: DecisionStats,
 }
 
 impl Decider {
-    pub fn new(replica: Replica) -> Self {
-        Self { replica, horizons: Horizons::default(), driver: None, stats: Default::default() }
+    pub fn new(replica: Replica, topology: &Topology) -> Self {
+        Self { replica, state: State::new(topology), driver: None, stats: Default::default() }
     }
 
     pub fn driver<'a>(
         &'a mut self,
         shared: &'a mut Shared,
     ) -> Option<(&'a mut Driver, Context<'a>)> {
-        let Self { replica, horizons, driver, stats } = self;
-        Some((
-            driver.as_mut()?,
-            Context { now: shared.clock.now, replica, horizons, stats, shared },
-        ))
+        let Self { replica, state, driver, stats } = self;
+        Some((driver.as_mut()?, Context { now: shared.clock.now, replica, state, stats, shared }))
     }
 
-    pub fn handle_inquiry(
-        &mut self,
-        from: NodeId,
-        inquiry: Inquiry,
-        shared: &mut Shared,
-    ) -> Result<(), Fault> {
+    pub fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry, shared: &mut Shared) {
         let asker = inquiry.asker;
         if let Some((driver, cx)) = self.driver(shared) {
-            let finishes = driver.answer_inquiry(&inquiry, &cx)?;
+            let finishes = driver.answer_inquiry(&inquiry, &cx);
             if from == asker {
                 deliver(asker, finishes, shared);
             } else if !finishes.is_empty() {
@@ -51,47 +43,67 @@ impl Decider {
         } else if let Some(leader) = self.replica.leader().filter(|_| from == asker) {
             shared.send(leader, ToCoordinator::Inquire(inquiry));
         }
-        Ok(())
+    }
+
+    /// Any replica that has applied the fence can answer it.
+    pub fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
+        if fence.leader.term <= self.state.feeds.of(fence.shard).fence {
+            self.send_page(fence, shared);
+        } else if let Some((driver, _)) = self.driver(shared) {
+            driver.fence(fence);
+        } else if let Some(leader) = self.replica.leader().filter(|_| from == fence.asker) {
+            shared.send(leader, ToCoordinator::Fence(fence));
+        }
     }
 
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
-        self.follow_log(shared)?;
+        self.follow_log(shared);
         if let Some((driver, mut cx)) = self.driver(shared) {
             driver.turn(&mut cx)?;
         }
-        self.follow_log(shared)
+        self.follow_log(shared);
+        Ok(())
     }
 
     pub fn status(&self) -> ReplicaStatus {
         let in_flight = self.driver.as_ref().map_or(0, Driver::in_flight) as u64;
-        self.replica
-            .status(Work::Decision(DecisionStats { in_flight, ..self.stats.clone() }.into()))
+        let kept = self.state.feeds.commits() as u64;
+        let stats = DecisionStats { in_flight, kept, ..self.stats.clone() };
+        self.replica.status(Work::Decision(stats.into()))
     }
 
     pub fn digest(&self) -> Result<u64, Fault> {
-        self.horizons.digest(self.replica.table())
+        self.state.digest(self.replica.table())
     }
 
-    fn follow_log(&mut self, shared: &mut Shared) -> Result<(), Fault> {
+    fn send_page(&self, fence: Fence, shared: &mut Shared) {
+        if let Some(page) = self.state.feeds.of(fence.shard).page(fence, shared.tuning.chunk_bytes)
+        {
+            shared.send(fence.asker, ToShard::Page(page));
+        }
+    }
+
+    fn follow_log(&mut self, shared: &mut Shared) {
         let group = self.replica.group();
         while let Some(event) = self.replica.poll() {
             match event {
-                Event::Restore(state) => {
-                    self.horizons = codec::decode(&state).expect("checksummed")
-                }
+                Event::Restore(state) => self.state = codec::decode(&state).expect("checksummed"),
                 Event::Apply(term, entry) => {
                     for record in codec::decode_each(&entry) {
                         let (record, table) =
                             (record.expect("checksummed"), self.replica.table_mut());
-                        if let Some((txn, decided)) = self.horizons.apply(record, term, table)?
-                            && let Some((driver, mut cx)) = self.driver(shared)
+                        match (self.state.apply(record, (term, &entry), table), self.driver(shared))
                         {
-                            driver.handle_decided(txn, decided, &mut cx);
+                            (Applied::Decided(txn, decided), Some((driver, mut cx))) => {
+                                driver.handle_decided(txn, decided, &mut cx);
+                            }
+                            (Applied::Fenced(fence), Some(_)) => self.send_page(fence, shared),
+                            _ => {}
                         }
                     }
                 }
                 Event::Lead(term) => {
-                    self.driver = Some(Driver::new(group, term, shared));
+                    self.driver = Some(Driver::new(group, term, &self.state, shared));
                     shared.announce(group, term);
                     // So that they ask about the attempts that the last leader left in doubt.
                     for shard in shared.topology.shards() {
@@ -101,12 +113,10 @@ impl Decider {
                 }
                 Event::Yield => self.driver = None,
                 Event::CheckpointDue => {
-                    self.replica
-                        .checkpoint(codec::encode(&self.horizons), self.horizons.retention());
+                    self.replica.checkpoint(codec::encode(&self.state), self.state.retention());
                 }
             }
         }
-        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
 //! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point,
+//!   its `feeds` keep each commit until the shards have logged it,
 //!   and while it leads, its `driver` runs two-phase commit for the ids that hash to the group.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group.
@@ -12,6 +13,7 @@ mod catalog;
 mod decider;
 mod directory;
 mod driver;
+mod feeds;
 mod gateway;
 mod outcomes;
 mod stamper;
@@ -78,6 +80,7 @@ impl Coordinator {
         let (catalog, deciders): (Vec<_>, Vec<_>) =
             replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
         Self {
+            deciders: deciders.into_iter().map(|it| Decider::new(it, &topology)).collect(),
             shared: Shared {
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
@@ -87,7 +90,6 @@ impl Coordinator {
                 tuning,
             },
             gateway: Gateway::new(first_number),
-            deciders: deciders.into_iter().map(Decider::new).collect(),
             catalog: catalog.into_iter().next().map(Catalog::new),
         }
     }
@@ -145,12 +147,7 @@ impl Coordinator {
     }
 
     /// `shard` is the one that the sender is a replica of, if it is a store node.
-    pub fn handle(
-        &mut self,
-        from: NodeId,
-        shard: Option<GroupId>,
-        message: ToCoordinator,
-    ) -> Result<(), Fault> {
+    pub fn handle(&mut self, from: NodeId, shard: Option<GroupId>, message: ToCoordinator) {
         match (message, shard) {
             (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
                 if let Some((driver, mut cx)) = self.driver_of(attempt.group) {
@@ -158,17 +155,24 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
-            (ToCoordinator::Inquire(inquiry), _) if shard.is_none() || from == inquiry.asker => {
+            (ToCoordinator::Inquire(inquiry), _)
+                if self.speaks_for(from, inquiry.asker, inquiry.shard.0) =>
+            {
                 if let Some(decider) = find(&mut self.deciders, inquiry.group) {
-                    decider.handle_inquiry(from, inquiry, &mut self.shared)?;
+                    decider.handle_inquiry(from, inquiry, &mut self.shared);
+                }
+            }
+            (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
+                if let Some(decider) = find(&mut self.deciders, fence.group) {
+                    decider.handle_fence(from, fence, &mut self.shared);
                 }
             }
             (ToCoordinator::Relay { to, finishes }, None) => {
                 decider::deliver(to, finishes, &mut self.shared);
             }
-            (ToCoordinator::Surveyed { group, survey, oldest_ms }, Some(shard)) => {
-                if let Some((driver, _)) = self.driver_of(group) {
-                    driver.handle_surveyed(shard, survey, oldest_ms);
+            (ToCoordinator::Surveyed { group, logged }, Some(shard)) => {
+                if let Some((driver, cx)) = self.driver_of(group) {
+                    driver.handle_surveyed(shard, logged, &cx);
                 }
             }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
@@ -185,7 +189,6 @@ impl Coordinator {
             // The sender has no business sending that.
             _ => {}
         }
-        Ok(())
     }
 
     pub fn turn(&mut self) -> Result<(), Fault> {
@@ -227,6 +230,13 @@ impl Coordinator {
             Some(decider) => decider.digest(),
             None => Ok(self.catalog.as_ref().map_or(0, Catalog::digest)),
         }
+    }
+
+    /// A store node speaks only for itself and its own shard. A coordinator may pass that on.
+    fn speaks_for(&self, sender: NodeId, node: NodeId, shard: GroupId) -> bool {
+        let topology = &self.shared.topology;
+        (sender == node || topology.is_coordinator(sender))
+            && topology.shards().iter().any(|it| it.id == shard && it.members.contains(&node))
     }
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, term: Term, first: Option<Timestamp>) {

@@ -1,26 +1,40 @@
-//! What a decision group's log builds: each id's one outcome, which is the first in the log.
+//! What a decision group's log builds: each id's one outcome, which is the first in the log, and
+//! the `feeds`.
 //!
-//! A transaction is committed at the instant its record here is replicated. The same record answers
-//! a client that asks again and a shard that is in doubt. Records lie in the table in the order of
-//! their ids' own times, so looking for a new id reads nothing from the disk.
+//! A transaction is committed at the instant its record here is replicated. Outcomes lie in the
+//! table in the order of their ids' own times, so looking for a new id reads nothing from the disk.
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use ledgerline_model::{Outcome, Term};
-use ledgerline_protocol::{TxnKey, codec, probe};
+use bytes::Bytes;
+use ledgerline_model::{GroupId, Outcome, Term, Topology};
+use ledgerline_protocol::{Fence, Place, TxnKey, codec, probe};
 use ledgerline_storage::table::{Retention, Verdict, group_of};
 use ledgerline_storage::{Fault, Table};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::feeds::Feeds;
 
 /// An entry of a decision group's log is these, end to end.
 #[derive(Serialize, Deserialize)]
-pub enum Record {
-    /// `sequence` names the attempt, whose term is the entry's own.
-    Decide { txn: TxnKey, digest: Option<u64>, sequence: u64, outcome: Outcome },
-    /// Ids dated before this can no longer get an outcome, or be asked about by clients.
+pub enum Record<'a> {
+    Decide {
+        txn: TxnKey,
+        decided: Decided,
+        /// Names the attempt, whose term is the entry's own.
+        sequence: u64,
+        /// Empty unless it commits.
+        #[serde(borrow)]
+        branches: SmallVec<[(GroupId, &'a serde_bytes::Bytes); 4]>,
+    },
+    /// No later record rests on the word of the shard's earlier leaders.
+    Fence(Fence),
+    /// The shard's own log has its feed up to here.
+    Logged(GroupId, Place),
+    /// Ids dated before this can no longer get an outcome, or be asked about.
     Expire { before_ms: u64 },
-    /// No shard can need the outcomes of ids dated before this.
-    Collect { before_ms: u64 },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -28,55 +42,69 @@ pub struct Decided {
     pub outcome: Outcome,
     /// Of the transaction's content. `None` if the id was cancelled, whatever its content.
     pub digest: Option<u64>,
-    /// The attempt that a commit belongs to. Any other attempt under the id is aborted.
-    pub attempt: (Term, u64),
+}
+
+/// What somebody may be waiting to hear.
+pub enum Applied {
+    /// The id's outcome, which is `None` if it has expired.
+    Decided(TxnKey, Option<Decided>),
+    Fenced(Fence),
+    Nothing,
 }
 
 /// Saved with each checkpoint of the table.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Horizons {
+#[derive(Serialize, Deserialize)]
+pub struct State {
     pub expired_before_ms: u64,
-    pub collected_before_ms: u64,
+    pub feeds: Feeds,
 }
 
-impl Horizons {
+impl State {
+    pub fn new(topology: &Topology) -> Self {
+        Self { expired_before_ms: 0, feeds: Feeds::new(topology) }
+    }
+
     pub fn has_expired(&self, txn: TxnKey) -> bool {
         txn.id.unix_ms() < self.expired_before_ms
     }
 
-    /// For a decision, returns the id and its outcome, which is `None` if it has expired.
     pub fn apply(
         &mut self,
         record: Record,
-        term: Term,
+        (term, entry): (Term, &Bytes),
         table: &mut Table,
-    ) -> Result<Option<(TxnKey, Option<Decided>)>, Fault> {
+    ) -> Applied {
         match record {
             Record::Decide { txn, .. } if self.has_expired(txn) => {
                 probe!("an id expires on its way to the log");
-                return Ok(Some((txn, None)));
+                return Applied::Decided(txn, None);
             }
-            Record::Decide { txn, digest, sequence, outcome } => {
-                let first = find(table, txn)?.unwrap_or_else(|| {
-                    let decided = Decided { outcome, digest, attempt: (term, sequence) };
-                    table.push(&key(txn), |row| codec::encode_into(&decided, row));
-                    decided
-                });
-                return Ok(Some((txn, Some(first))));
+            // A leader has applied every earlier term's entries, and proposes once for each id.
+            Record::Decide { txn, decided, sequence, branches } => {
+                debug_assert!(!matches!(find(table, txn), Ok(Some(_))), "one outcome for each id");
+                table.push(&key(txn), |row| codec::encode_into(&decided, row));
+                if let Outcome::Committed(at) = decided.outcome {
+                    for (shard, body) in branches {
+                        let feed = self.feeds.of_mut(shard);
+                        feed.push((term, sequence), txn.id, at, entry.slice_ref(body));
+                    }
+                }
+                return Applied::Decided(txn, Some(decided));
             }
+            Record::Fence(fence) => {
+                self.feeds.of_mut(fence.shard).fence = fence.leader.term;
+                return Applied::Fenced(fence);
+            }
+            Record::Logged(shard, place) => self.feeds.of_mut(shard).drop_through(place),
             Record::Expire { before_ms } => {
                 self.expired_before_ms = self.expired_before_ms.max(before_ms);
             }
-            Record::Collect { before_ms } => {
-                probe!("outcomes are collected");
-                self.collected_before_ms = self.collected_before_ms.max(before_ms);
-            }
         }
-        Ok(None)
+        Applied::Nothing
     }
 
     pub fn retention(&self) -> Retention {
-        let lowest_group = self.collected_before_ms;
+        let lowest_group = self.expired_before_ms;
         let sieve = move |key: &[u8], _: &[u8]| {
             if group_of(key) < lowest_group { Verdict::Tombstone } else { Verdict::Keep }
         };
@@ -84,7 +112,9 @@ impl Horizons {
     }
 
     pub fn digest(&self, table: &Table) -> Result<u64, Fault> {
-        table.digest(|key, row| (group_of(key) >= self.collected_before_ms).then(|| row.to_vec()))
+        let kept = |key: &[u8]| group_of(key) >= self.expired_before_ms;
+        let outcomes = table.digest(|key, row| kept(key).then(|| row.to_vec()))?;
+        Ok(xxh3_64_with_seed(&codec::encode(&self.feeds), outcomes))
     }
 }
 

@@ -94,13 +94,15 @@ pub enum Work {
 pub struct DecisionStats {
     /// Transactions being driven now.
     pub in_flight: u64,
+    /// Committed branches that it keeps now, because their shards may not have logged them.
+    pub kept: u64,
     pub committed: u64,
     pub aborted: BTreeMap<Reason, u64>,
     /// Requests turned away, with no outcome, because too many were in flight.
     pub shed: u64,
     /// Attempts undone in order to try again.
     pub restarts: u64,
-    /// From a request's arrival until its first branch is claimed or refused.
+    /// From a request's arrival until its first branch is voted for or refused.
     pub validate: Histogram,
     /// From then until the last vote.
     pub vote: Histogram,
@@ -114,6 +116,8 @@ pub struct DecisionStats {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardStats {
+    /// The decision groups that a new leader has yet to hear from before it may serve.
+    pub awaited: Vec<GroupId>,
     /// Attempts that hold keys now.
     pub holders: u64,
     /// Those of them that have gone so long without a decision that the shard is asking.
@@ -121,11 +125,12 @@ pub struct ShardStats {
     pub waiters: u64,
     /// Stage requests and finishes received from coordinators.
     pub messages: u64,
-    /// Branches claimed and put in the log.
+    /// Branches voted for.
     pub staged: u64,
     /// Those of them that were then undone: wasted work.
     pub undone: u64,
-    pub undone_bytes: u64,
+    /// Committed branches that it had to run again, on taking over.
+    pub replayed: u64,
     pub refused: u64,
     /// Branches that had to queue.
     pub queued: u64,
@@ -153,7 +158,6 @@ pub struct LockHolder {
 #[serde(rename_all = "snake_case")]
 pub enum LockState {
     Waiting,
-    Claimed,
     Voted,
     InDoubt,
 }

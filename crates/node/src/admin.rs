@@ -1,7 +1,7 @@
 //! What an operator can ask of one node.
 
 use ledgerline_model::Invalid;
-use ledgerline_model::status::{Histogram, NodeStatus, Standing};
+use ledgerline_model::status::{Histogram, NodeStatus, ReplicaStatus, Standing};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
@@ -46,7 +46,8 @@ impl Node {
             Role::Coordinator(it) => (it.status(), it.knows_every_leader()),
             Role::Store(shard) => ((vec![shard.status()], Histogram::default()), true),
         };
-        let well = replicas.iter().all(|it| it.standing == Standing::Sound && it.leader.is_some());
+        let is_led = |it: &ReplicaStatus| it.serving || it.leader.is_some_and(|it| it != self.me);
+        let well = replicas.iter().all(|it| it.standing == Standing::Sound && is_led(it));
         NodeStatus { node: self.me, ready: routes && well, replicas, reads }
     }
 }

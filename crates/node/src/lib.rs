@@ -217,18 +217,24 @@ impl Node {
         match (message, &mut self.role) {
             (Shard(message), Role::Store(shard)) => {
                 let is_peer = sender_shard == Some(shard.replica.group());
+                let is_decider = |group| {
+                    sender_is_in(group)
+                        && self.topology.decision_groups().iter().any(|it| it.id == group)
+                };
                 let authorised = match &message {
-                    ToShard::Stage(stage) => sender_is_in(stage.attempt.group),
-                    ToShard::Finish(finish) => sender_is_in(finish.attempt.group) || is_peer,
-                    ToShard::Inquire(_) => is_peer,
-                    ToShard::Read { .. } | ToShard::Survey { .. } => sender_shard.is_none(),
+                    ToShard::Stage(stage) => is_decider(stage.attempt.group),
+                    ToShard::Finish(finish) => is_decider(finish.attempt.group) || is_peer,
+                    ToShard::Inquire(_) | ToShard::Fence(_) => is_peer,
+                    ToShard::Read { .. } => sender_shard.is_none(),
+                    ToShard::Survey(group) => is_decider(*group),
+                    ToShard::Page(page) => is_decider(page.group) || is_peer,
                 };
                 if authorised {
                     shard.handle(from, message, &mut self.outbox)?;
                 }
             }
             (Coordinator(message), Role::Coordinator(coordinator)) => {
-                coordinator.handle(from, sender_shard, message)?;
+                coordinator.handle(from, sender_shard, message);
             }
             (WhoLeads(group), role) => {
                 let term =

@@ -1,11 +1,11 @@
 //! What a branch will do if it commits, and what it needs to stay true until it is decided.
 //!
-//! The list of effects is also the branch's undo, staged in the same log record: to abort is to
+//! The list of effects is also the branch's undo, staged with it: to abort is to
 //! release each of them. There is no before-image, because nothing has been changed.
 
 use bytes::Bytes;
-use ledgerline_model::Timestamp;
-use ledgerline_protocol::{TxnKey, codec};
+use ledgerline_model::{Timestamp, TxnId};
+use ledgerline_protocol::codec;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -15,9 +15,8 @@ use crate::version::{Start, Value, Version};
 /// One for each of an intent's additions, in order.
 pub type Starts = SmallVec<[Start; 2]>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
-    pub txn: TxnKey,
+    pub txn: TxnId,
     /// [`Effect`]s, encoded end to end.
     pub effects: Bytes,
 }

@@ -1,20 +1,19 @@
 //! A store's transaction manager: one replica of one shard, of any [`Store`] type.
 //!
 //! It has two layers. `state` is what the log builds, alike on every replica: committed versions
-//! in the table, and the *intents* of attempts that have voted. `leader` is private to one term
-//! and is dropped with it: who holds and who waits for which keys, and commits that it knows of
-//! but has not yet logged. Nothing private is ever checkpointed, and no vote rests on it.
+//! in the table. `leader` is private to one term and is dropped with it: who holds and who waits
+//! for which keys, and commits that are not yet logged here. Nothing private is ever checkpointed.
 //!
 //! A branch goes through like this:
 //!
 //! 1. The store type evaluates its operations in a [`Draft`], which changes nothing. The branch is
-//!    refused, or must wait, or yields a list of *effects*.
-//! 2. The leader *claims* the effects' keys, and puts the effects in its next batch.
-//! 3. When the batch is applied the effects are an intent, and the leader votes.
-//! 4. A commit turns the effects into versions. An abort just forgets them: they never touched
+//!    refused, or must wait, or yields a list of *effects*: its *intent*.
+//! 2. The leader *claims* the effects' keys, and votes.
+//! 3. A commit turns the effects into versions. An abort just forgets them: they never touched
 //!    committed data, so there is nothing to write back and nobody else's write to clobber.
+//! 4. The versions go into the log with many others. Nobody waits for that, because the decision
+//!    group keeps the branch until it is done, and a new leader *takes over* by asking for it.
 
-mod ahead;
 mod draft;
 mod effect;
 mod key;
@@ -29,7 +28,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use ledgerline_model::status::{LockHolder, ReplicaStatus, ShardStats, Work};
 use ledgerline_model::{Answer, GroupId, NodeId, Query, Reason, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
-    Every, Finish, Message, Moment, Outbox, Step, ToShard, Tuning, codec, probe,
+    Every, Finish, Message, Moment, Outbox, Step, ToCoordinator, ToShard, Tuning, codec, probe,
 };
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
@@ -37,7 +36,7 @@ use ledgerline_storage::Fault;
 pub use self::draft::{Bounds, Current, Draft};
 pub use self::key::{Key, Span};
 use self::leader::{Context, Leader};
-use self::state::{Applied, State};
+use self::state::{Entry, State};
 pub use self::version::{Found, Value};
 pub use self::view::{RawPage, View};
 
@@ -97,6 +96,14 @@ struct Setup {
     tuning: Tuning,
 }
 
+impl Setup {
+    /// Asks every replica, since the leader may be the one that cannot be reached.
+    fn ask_group(&self, group: GroupId, question: ToCoordinator, out: &mut Outbox) {
+        let members = self.topology.groups().get(usize::from(group.0)).map(|it| it.members);
+        out.extend(members.into_iter().flatten().map(|member| (member, question.clone().into())));
+    }
+}
+
 impl Shard {
     pub fn new(
         replica: Replica,
@@ -108,8 +115,8 @@ impl Shard {
         let retention = Duration::from_secs(topology.file().retention.versions_s);
         Self {
             replica,
+            state: State::new(&topology),
             setup: Setup { topology, me, store, tuning },
-            state: State::default(),
             leader: None,
             stats: ShardStats::default(),
             now: Moment::default(),
@@ -133,9 +140,19 @@ impl Shard {
         let leader = self.replica.leader().filter(|&leader| leader != self.setup.me);
         match (message, leader) {
             (ToShard::Inquire(inquiry), _) => leader::ask(inquiry, &self.setup, out),
+            (ToShard::Fence(fence), _) => leader::ask_for_page(fence, &self.setup, out),
+            (ToShard::Survey(group), _) => {
+                // Only the log counts: what just the leader has may be lost, and be needed again.
+                let logged = self.state.progress.place(group);
+                out.push((from, ToCoordinator::Surveyed { group, logged }.into()));
+            }
             (ToShard::Finish(finish), Some(leader)) if self.setup.topology.is_coordinator(from) => {
                 probe!("a shard's follower passes on a finish");
                 out.push((leader, ToShard::Finish(Finish { timed: false, ..finish }).into()));
+            }
+            (page @ ToShard::Page(_), Some(leader)) if self.setup.topology.is_coordinator(from) => {
+                probe!("a shard's follower passes on a page");
+                out.push((leader, page.into()));
             }
             (message, _) => self.as_leader(out, |leader, cx| leader.handle(from, message, cx))?,
         }
@@ -164,7 +181,8 @@ impl Shard {
         if let Some(leader) = &self.leader {
             leader.measure(&mut stats, self.now);
         }
-        self.replica.status(Work::Shard(Box::new(stats)))
+        let serving = self.replica.is_serving() && stats.awaited.is_empty();
+        ReplicaStatus { serving, ..self.replica.status(Work::Shard(Box::new(stats))) }
     }
 
     pub fn locks(&self, limit: usize) -> Vec<LockHolder> {
@@ -180,25 +198,20 @@ impl Shard {
             match event {
                 Event::Restore(state) => self.state = codec::decode(&state).expect("checksummed"),
                 Event::Apply(_, entry) => {
-                    for record in codec::decode_each(&entry) {
-                        let record = record.expect("checksummed");
-                        let applied = self.state.apply(record, &entry, self.replica.table_mut());
-                        match (&mut self.leader, applied) {
-                            (Some(leader), Applied::Staged(attempt)) => leader.vote(attempt, out),
-                            (Some(leader), Applied::Committed(attempt, intent, at)) => {
-                                leader.note_logged(attempt, &intent, at);
-                            }
-                            _ => {}
-                        }
-                    }
+                    let Entry { progress, rows } = codec::decode(&entry).expect("checksummed");
+                    self.replica.table_mut().apply(rows);
+                    self.state.progress = progress;
                 }
                 Event::Lead(term) => {
-                    self.leader = Some(Leader::new(term, &self.state, self.now));
+                    self.leader = Some(Leader::new(term, &self.state, &self.setup, self.now));
                     let news = Message::Leads(self.replica.group(), term);
                     let coordinators = self.setup.topology.coordinators();
                     out.extend(coordinators.iter().map(|&node| (node, news.clone())));
                 }
-                Event::Yield => self.leader = None,
+                Event::Yield => {
+                    self.leader = None;
+                    self.replica.table_mut().retract();
+                }
                 Event::CheckpointDue => {
                     let retention = version::retention(self.state.horizon);
                     self.replica.checkpoint(codec::encode(&self.state), retention);
@@ -213,9 +226,9 @@ impl Shard {
         out: &mut Outbox,
         act: impl FnOnce(&mut Leader, &mut Context) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let Self { replica, setup, state, leader: Some(leader), stats, now, .. } = self else {
-            return Ok(());
-        };
+        let Self { replica, setup, state, leader, stats, now, .. } = self;
+        // Votes go out unconfirmed, so none may be given once the table can be another leader's.
+        let Some(leader) = leader.as_mut().filter(|_| replica.is_serving()) else { return Ok(()) };
         act(leader, &mut Context { replica, setup, state, stats, now: *now, out })
     }
 
@@ -224,6 +237,6 @@ impl Shard {
         while let Some((_, old)) = self.marks.pop_front_if(|(at, _)| self.now - *at >= retention) {
             self.state.horizon = self.state.horizon.max(old);
         }
-        self.marks.push_back((self.now, self.state.newest));
+        self.marks.push_back((self.now, self.state.progress.newest));
     }
 }

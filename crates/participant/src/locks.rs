@@ -11,7 +11,7 @@ use ledgerline_storage::table::group_of;
 
 use crate::effect::{Effect, Intent, Kind, Reservation, Starts};
 use crate::key::{Key, KeyMap, between};
-use crate::version::{Found, Start};
+use crate::version::Start;
 
 /// A branch's place in the order of arrival.
 pub type Ticket = u64;
@@ -45,8 +45,8 @@ pub struct Escrow {
     /// If the counter cannot leave this range, no pending change can break its bounds. Releases
     /// do not widen it, so it may be narrower than it need be.
     safe: Option<(i128, i128)>,
-    /// The counter after every change that has committed, settled or not, if that is known.
-    head: Option<Start>,
+    /// The counter after every change that has committed.
+    head: Start,
 }
 
 impl Escrow {
@@ -110,7 +110,7 @@ impl Locks {
         ranges.any(|(_, start, end)| (&start[..]..&end[..]).contains(&key))
     }
 
-    /// `seen` is what each counter held just now, or is empty if that is not known.
+    /// `seen` is what each counter holds now.
     pub fn claim(&mut self, attempt: AttemptId, intent: &Intent, seen: &[Start]) {
         let mut seen = seen.iter().copied();
         for Effect { key, kind } in intent.effects() {
@@ -118,7 +118,7 @@ impl Locks {
                 Kind::Check => self.keys.entry(key).checkers += 1,
                 Kind::Write(_) => assert_eq!(self.keys.entry(key).writer.replace(attempt), None),
                 Kind::Add(reservation) => {
-                    let head = seen.next();
+                    let head = seen.next().expect("one for each addition");
                     let escrow = &mut self.keys.entry(key).escrow;
                     let first = || Box::new(Escrow { head, ..Escrow::default() });
                     escrow.get_or_insert_with(first).add(attempt, reservation);
@@ -133,30 +133,14 @@ impl Locks {
     }
 
     /// Puts the intent's additions next in their counters' running totals, and returns those.
-    pub fn commit_additions<E>(
-        &mut self,
-        intent: &Intent,
-        at: Timestamp,
-        look_up: impl Fn(&[u8]) -> Result<Option<Found>, E>,
-    ) -> Result<Starts, E> {
+    pub fn commit_additions(&mut self, intent: &Intent, at: Timestamp) -> Starts {
         let mut starts = Starts::new();
         for Effect { key, kind } in intent.effects() {
             let Kind::Add(Reservation { delta, .. }) = kind else { continue };
             let head = &mut self.keys.entry(key).escrow.as_mut().expect("it was claimed").head;
-            let start = match *head {
-                Some(known) => known,
-                None => Start::of(look_up(key)?.as_ref()),
-            };
-            *head = Some(start.plus(delta, at));
-            starts.push(start);
+            starts.push(std::mem::replace(head, head.plus(delta, at)));
         }
-        Ok(starts)
-    }
-
-    pub fn is_waited_for(&self, intent: &Intent) -> bool {
-        let is_wanted =
-            |it: Effect| matches!(it.kind, Kind::CheckUntil(_)) || self.queues.contains_key(it.key);
-        self.has_waiters() && intent.effects().any(is_wanted)
+        starts
     }
 
     /// The undo of [`claim`](Self::claim). It touches only what carries this attempt's name.

@@ -1,56 +1,53 @@
-//! What the log builds. This is the only code that writes to the table.
+//! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use ledgerline_model::Timestamp;
-use ledgerline_protocol::{AttemptId, Decision, TxnKey, codec};
-use ledgerline_storage::Table;
+use ledgerline_model::{GroupId, Timestamp, Topology};
+use ledgerline_protocol::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::effect::{Intent, Starts};
-
-/// An entry of a shard's log is these, end to end.
+/// An entry of a shard's log. It holds results, so a follower only copies it into the table.
 #[derive(Serialize, Deserialize)]
-pub enum Record<'a> {
-    Stage(AttemptId, TxnKey, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// A commit says what its counters held, so that followers never read the table.
-    Finish(AttemptId, Decision, Starts),
+pub struct Entry<'a> {
+    pub progress: Progress,
+    #[serde(with = "serde_bytes")]
+    pub rows: &'a [u8],
 }
 
 /// Saved with each checkpoint of the table.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct State {
-    /// Voted for, and not yet finished in the log.
-    pub intents: BTreeMap<AttemptId, Intent>,
-    /// The highest commit applied.
-    pub newest: Timestamp,
+    pub progress: Progress,
     /// Snapshots before this may have lost versions. Each replica moves its own.
     pub horizon: Timestamp,
 }
 
-pub enum Applied {
-    Staged(AttemptId),
-    Committed(AttemptId, Intent, Timestamp),
-    Aborted,
+/// Which commits a table has.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    /// Indexed by group. Each decision group's feed is there up to this place.
+    places: Vec<Place>,
+    /// The highest timestamp among them.
+    pub newest: Timestamp,
 }
 
 impl State {
-    pub fn apply(&mut self, record: Record, entry: &Bytes, table: &mut Table) -> Applied {
-        let (attempt, decision, starts) = match record {
-            Record::Stage(attempt, txn, effects) => {
-                let intent = Intent { txn, effects: entry.slice_ref(effects) };
-                assert!(self.intents.insert(attempt, intent).is_none(), "staged twice");
-                return Applied::Staged(attempt);
-            }
-            Record::Finish(attempt, decision, starts) => (attempt, decision, starts),
-        };
-        let intent = self.intents.remove(&attempt).expect("a finish follows its stage");
-        let Decision::Commit(at) = decision else { return Applied::Aborted };
-        for (key, version) in intent.versions(at, &starts) {
-            table.push(&key, |row| codec::encode_into(&version, row));
-        }
+    pub fn new(topology: &Topology) -> Self {
+        let places = vec![Place::default(); topology.groups().len() - topology.shards().len()];
+        let (newest, horizon) = Default::default();
+        Self { progress: Progress { places, newest }, horizon }
+    }
+}
+
+impl Progress {
+    pub fn place(&self, group: GroupId) -> Place {
+        self.places[usize::from(group.0)]
+    }
+
+    pub fn advance(&mut self, group: GroupId, place: Place, at: Timestamp) {
+        self.places[usize::from(group.0)] = place;
         self.newest = self.newest.max(at);
-        Applied::Committed(attempt, intent, at)
+    }
+
+    pub fn commits(&self) -> u64 {
+        self.places.iter().map(|place| place.0).sum()
     }
 }

@@ -64,7 +64,7 @@ pub struct Found {
 }
 
 /// A counter just before an addition. The default is a missing key.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 pub struct Start {
     pub latest: Timestamp,
     pub total: i64,

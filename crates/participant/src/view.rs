@@ -5,30 +5,17 @@ use std::cell::Cell;
 use ledgerline_model::{Timestamp, limits};
 use ledgerline_storage::{Fault, Table};
 
-use crate::ahead::{Ahead, Unlogged};
 use crate::version::{AsOf, Found, Version};
 use crate::{Key, Span, Stop, key};
 
-pub fn newest(table: &Table, ahead: &Ahead, key: &[u8]) -> Result<Option<Found>, Fault> {
-    Ok(look_up(table, ahead, key, Timestamp::MAX)?.finish())
-}
-
-fn look_up(table: &Table, ahead: &Ahead, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
+fn look_up(table: &Table, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
     let mut as_of = AsOf::new(at);
-    if needs_table(&mut as_of, ahead.get(key)) {
-        table.values(key, |row| as_of.visit(Version::decode(row)))?;
-    }
+    table.values(key, |row| as_of.visit(Version::decode(row)))?;
     Ok(as_of)
-}
-
-fn needs_table(as_of: &mut AsOf, unlogged: Option<&Unlogged>) -> bool {
-    unlogged
-        .is_none_or(|it| it.versions().try_for_each(|version| as_of.visit(version)).is_continue())
 }
 
 pub struct View<'a> {
     table: &'a Table,
-    ahead: &'a Ahead,
     snapshot: Timestamp,
     examined_bytes: Cell<usize>,
     saw_newer: Cell<bool>,
@@ -41,12 +28,12 @@ pub struct RawPage<T> {
 }
 
 impl<'a> View<'a> {
-    pub(crate) fn new(table: &'a Table, ahead: &'a Ahead, snapshot: Timestamp) -> Self {
-        Self { table, ahead, snapshot, examined_bytes: Cell::new(0), saw_newer: Cell::new(false) }
+    pub(crate) fn new(table: &'a Table, snapshot: Timestamp) -> Self {
+        Self { table, snapshot, examined_bytes: Cell::new(0), saw_newer: Cell::new(false) }
     }
 
     pub(crate) fn at(&self, snapshot: Timestamp) -> Self {
-        Self::new(self.table, self.ahead, snapshot)
+        Self::new(self.table, snapshot)
     }
 
     /// Whether anything looked at since the last call has a version after the snapshot.
@@ -59,7 +46,7 @@ impl<'a> View<'a> {
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Found>, Stop> {
-        self.account(key, look_up(self.table, self.ahead, key, self.snapshot)?)
+        self.account(key, look_up(self.table, key, self.snapshot)?)
     }
 
     /// Up to `limit` of the span's keys, in order, that `select` makes an item of. It is given each
@@ -71,13 +58,10 @@ impl<'a> View<'a> {
         mut select: impl FnMut(&[u8], Found) -> Option<T>,
     ) -> Result<RawPage<T>, Stop> {
         let byte_limit = self.examined_bytes.get() + limits::PAGE_BYTES;
-        let mut logged = self.table.seek(&span.start)?;
-        let mut unlogged = self.ahead.between(&span.start, &span.end).peekable();
+        let mut rows = self.table.seek(&span.start)?;
         let (mut items, mut previous) = (Vec::new(), None::<Key>);
         loop {
-            let next_logged = logged.row().map(|(key, _)| key).filter(|key| *key < &span.end[..]);
-            let next_unlogged = unlogged.peek().map(|(key, _)| &key[..]);
-            let Some(key) = next_logged.into_iter().chain(next_unlogged).min() else {
+            let Some((key, _)) = rows.row().filter(|(key, _)| *key < &span.end[..]) else {
                 return Ok(RawPage { items, next: None });
             };
             let key = Key::from_bytes(key);
@@ -86,15 +70,12 @@ impl<'a> View<'a> {
             }
 
             let mut as_of = AsOf::new(self.snapshot);
-            let rows = unlogged.next_if(|(next, _)| next[..] == key[..]).map(|(_, rows)| rows);
-            if needs_table(&mut as_of, rows) {
-                while let Some((_, row)) = logged.row().filter(|(next, _)| *next == &key[..])
-                    && as_of.visit(Version::decode(row)).is_continue()
-                {
-                    logged.advance()?;
-                }
+            while let Some((_, row)) = rows.row().filter(|(next, _)| *next == &key[..])
+                && as_of.visit(Version::decode(row)).is_continue()
+            {
+                rows.advance()?;
             }
-            logged.skip(&key)?;
+            rows.skip(&key)?;
 
             match self.account(&key, as_of)?.and_then(|found| select(key::split(&key).1, found)) {
                 Some(_) if items.len() == limit as usize => break,

@@ -4,6 +4,7 @@
 
 mod check;
 pub mod codec;
+mod feed;
 mod message;
 mod plan;
 pub mod probe;
@@ -11,6 +12,7 @@ mod request;
 mod time;
 mod tuning;
 
+pub use feed::{Commit, Fence, Page, Place};
 pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
     Stage, ToCoordinator, ToShard,

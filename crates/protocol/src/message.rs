@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Request, RequestId, Response, TxnKey};
+use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey};
 
 pub type Outbox = Vec<(NodeId, Message)>;
 
@@ -23,7 +23,7 @@ pub enum Message {
     Response(RequestId, Response),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
     pub node: NodeId,
     pub term: Term,
@@ -51,14 +51,16 @@ pub enum ToShard {
     /// From the shard's leader to its followers, in case it is the one that cannot reach the
     /// coordinators. They ask in their own name, and pass each [`Finish`] on.
     Inquire(Inquiry),
-    /// Answered with [`ToCoordinator::Surveyed`].
-    Survey {
-        group: GroupId,
-        survey: u64,
-    },
+    /// Likewise. They pass the [`Page`] on.
+    Fence(Fence),
+    /// Asks how much of the group's feed is in the shard's log. Answered with
+    /// [`ToCoordinator::Surveyed`].
+    Survey(GroupId),
+    /// The answer to a [`Fence`].
+    Page(Page),
 }
 
-/// Validate this branch, claim its keys, log it and vote. Repeating it changes nothing.
+/// Validate this branch, claim its keys and vote. Repeating it changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub attempt: AttemptId,
@@ -69,8 +71,6 @@ pub struct Stage {
     pub shard_term: Term,
     /// The attempt holds nothing that could close a cycle, so the branch may queue for its keys.
     pub may_wait: bool,
-    /// Other branches are held back until this one is [`Reply::Claimed`].
-    pub report_claim: bool,
     pub body: Bytes,
 }
 
@@ -87,7 +87,7 @@ pub struct Finish {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
-    Commit(Timestamp),
+    Commit { at: Timestamp, place: Place },
     Abort,
 }
 
@@ -102,11 +102,11 @@ pub enum ToCoordinator {
         to: NodeId,
         finishes: Vec<Finish>,
     },
-    /// The oldest id, in Unix milliseconds, among the group's intents in the shard's applied log.
+    /// Also sent to every replica of the group, and passed on by followers.
+    Fence(Fence),
     Surveyed {
         group: GroupId,
-        survey: u64,
-        oldest_ms: u64,
+        logged: Place,
     },
     Readings {
         read: u64,
@@ -124,14 +124,12 @@ pub enum ToCoordinator {
     },
 }
 
-/// A shard's word on one branch.
+/// A shard leader's word on one branch. It counts only until that leader is fenced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// Valid, and its keys are held, though only in the leader's memory so far.
-    Claimed,
-    /// A yes vote: the branch is synced on a majority, and only a decision can end it.
+    /// A yes vote: the branch is valid, and this leader holds its keys until it hears a decision.
     Voted,
-    /// Nothing is held and nothing was logged.
+    /// Nothing is held.
     Refused {
         reason: Reason,
         op: Option<u16>,
@@ -146,11 +144,13 @@ pub enum Reply {
 pub struct Inquiry {
     pub group: GroupId,
     pub asker: NodeId,
-    pub attempts: Vec<(AttemptId, TxnKey)>,
+    /// The shard, and the term of its leader that holds them.
+    pub shard: (GroupId, Term),
+    pub attempts: Vec<AttemptId>,
 }
 
 impl Inquiry {
-    /// Each may cost the coordinator a read from its disk, so a longer inquiry is dropped.
+    /// A longer inquiry is dropped.
     pub const ATTEMPTS: usize = 4_096;
 }
 

@@ -20,7 +20,7 @@ pub struct Tuning {
     pub block_bytes: usize,
     /// How many runs of like size are merged into one. At least 2.
     pub merge_runs: usize,
-    /// One piece of a snapshot in transit.
+    /// One piece of a snapshot or of a feed in transit.
     pub chunk_bytes: usize,
     /// A shard takes no new branch while this much waits for its log.
     pub backlog_bytes: usize,

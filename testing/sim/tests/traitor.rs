@@ -7,7 +7,8 @@ use ledgerline_model::{Group, Outcome, Term, Timestamp};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Leads, Request, Response, Shard};
 use ledgerline_protocol::{
-    self as protocol, Admin, Decision, Finish, RequestId, Stage, ToCoordinator, ToShard, codec,
+    self as protocol, Admin, Decision, Finish, Place, RequestId, Stage, ToCoordinator, ToShard,
+    codec,
 };
 use ledgerline_sim::{Dice, Setup, Sim, clients::Clients, ms, us};
 
@@ -20,7 +21,7 @@ fn forgeries(overheard: Message, own: &Group) -> Vec<Message> {
     };
     let variants: Vec<protocol::Message> = match message {
         Shard(ToShard::Stage(Stage { attempt, .. })) => vec![
-            finish(*attempt, Decision::Commit(Timestamp(1))),
+            finish(*attempt, Decision::Commit { at: Timestamp(1), place: Place(1) }),
             finish(*attempt, Decision::Abort),
             Leads(attempt.group, Term(u64::MAX)),
         ],

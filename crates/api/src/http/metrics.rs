@@ -73,6 +73,7 @@ impl Labelled<'_> {
 
     fn decision(&mut self, stats: &DecisionStats) {
         self.gauge("in_flight", "Transactions being driven now", stats.in_flight);
+        self.gauge("kept", "Committed branches that shards have yet to log", stats.kept);
         self.counter("committed", "Transactions committed", stats.committed);
         for reason in Reason::ALL {
             let count = stats.aborted.get(&reason).copied().unwrap_or(0);
@@ -97,10 +98,10 @@ impl Labelled<'_> {
         self.gauge("in_doubt", "Holders that the shard is asking about", stats.in_doubt);
         self.gauge("waiters", "Branches that wait for keys now", stats.waiters);
         self.counter("shard_messages", "Stage requests and finishes received", stats.messages);
-        self.counter("staged", "Branches claimed and logged", stats.staged);
+        self.counter("staged", "Branches voted for", stats.staged);
         self.counter("undone", "Staged branches that were undone", stats.undone);
-        self.counter("undone_bytes", "Bytes logged for undone branches", stats.undone_bytes);
-        self.counter("refused", "Branches refused before they were logged", stats.refused);
+        self.counter("replayed", "Committed branches run again on taking over", stats.replayed);
+        self.counter("refused", "Branches refused", stats.refused);
         self.counter("queued", "Branches that had to wait for keys", stats.queued);
         self.counter("shard_reads", "Reads taken on", stats.reads);
         self.histogram("held_seconds", "From claim to finish", &stats.held);

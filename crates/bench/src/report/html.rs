@@ -131,11 +131,11 @@ impl Inside {
                     }
                 }
             }
-            @if let Some((branches, bytes)) = self.waste_per_refusal() {
+            @if let Some(branches) = self.waste_per_refusal() {
                 p {
                     strong { "Wasted store work: " }
-                    (format!("{branches:.2} branches and {bytes:.0} bytes"))
-                    " logged and undone for each refusal."
+                    (format!("{branches:.2} branches"))
+                    " voted for and undone for each refusal."
                 }
             }
         }

@@ -21,9 +21,8 @@ pub struct Inside {
     pub restarts: u64,
     pub staged: u64,
     pub queued: u64,
-    /// Wasted work: branches that a store logged and then undid.
+    /// Wasted work: branches that a store voted for and then undid.
     pub undone: u64,
-    pub undone_bytes: u64,
 }
 
 /// The nodes' histograms are coarse: these quantiles may be an eighth too high.
@@ -103,10 +102,9 @@ impl Inside {
     }
 
     /// Branches, and their bytes, that the stores logged in vain for each refusal.
-    pub fn waste_per_refusal(&self) -> Option<(f64, f64)> {
+    pub fn waste_per_refusal(&self) -> Option<f64> {
         let refusals = self.aborted.values().sum::<u64>() as f64;
-        (refusals > 0.0)
-            .then(|| (self.undone as f64 / refusals, self.undone_bytes as f64 / refusals))
+        (refusals > 0.0).then(|| self.undone as f64 / refusals)
     }
 }
 
@@ -130,7 +128,6 @@ impl Sums {
         self.totals.staged += now.staged.saturating_sub(then.staged);
         self.totals.queued += now.queued.saturating_sub(then.queued);
         self.totals.undone += now.undone.saturating_sub(then.undone);
-        self.totals.undone_bytes += now.undone_bytes.saturating_sub(then.undone_bytes);
         self.add(store, "held", &now.held, &then.held);
         self.add(store, "waited", &now.waited, &then.waited);
     }

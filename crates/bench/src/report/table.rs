@@ -166,11 +166,11 @@ impl Inside {
         let aborted = self.aborted.iter().map(|(reason, n)| (*n, reason.as_str()));
         let aborts = aborted.chain([(self.shed, "shed"), (self.restarts, "attempts restarted")]);
         let aborts = aborts.map(|(n, what)| format!("{} {what}", count(n))).join(", ");
-        let (branches, bytes) = self.waste_per_refusal().unwrap_or_default();
+        let branches = self.waste_per_refusal().unwrap_or_default();
         let [staged, queued, undone] = [self.staged, self.queued, self.undone].map(count);
         let work = format!(
             "{staged} staged, {queued} queued, {undone} undone \
-             ({branches:.2} and {bytes:.0} bytes a refusal)"
+             ({branches:.2} a refusal)"
         );
         let mut facts =
             vec![("logs".into(), logs), ("aborts".into(), aborts), ("branches".into(), work)];

@@ -1,7 +1,7 @@
-//! One try at a transaction: claim, vote, timestamp.
+//! One try at a transaction: votes, then a timestamp.
 //!
 //! The branch most likely to be refused goes first and alone, so a buyer who has lost the race
-//! costs one message and no store's log. It may queue, since the attempt holds nothing yet. The
+//! costs one message. It may queue, since the attempt holds nothing yet. The
 //! other branches go together and may not, since by then it does. If one of them is blocked, the
 //! attempt is undone and that branch goes first. If that fails too, the branches go one at a time
 //! in the global order of shards, in which waiting can close no cycle. So there is neither deadlock
@@ -52,10 +52,9 @@ enum Order {
 enum Progress {
     /// Never sent, or turned away: the shard holds nothing.
     Idle,
-    /// To the shard's leader of that term, and lost if that leader is.
+    /// To or by the shard's leader of that term, and lost if that leader is.
     Sent(Term),
-    Claimed(Term),
-    Voted,
+    Voted(Term),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +64,12 @@ enum Phase {
     Stamping,
     /// Its commit record is on its way to the log. Only the log can end it now.
     Committing,
+}
+
+impl Progress {
+    fn term(self) -> Option<Term> {
+        if let Self::Sent(term) | Self::Voted(term) = self { Some(term) } else { None }
+    }
 }
 
 impl Attempt {
@@ -81,24 +86,29 @@ impl Attempt {
     /// Those that have been sent a branch and have not voted.
     pub fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
         let branches = self.plan.branches.iter().zip(&self.progress);
-        let awaited =
-            branches.filter(|(_, it)| matches!(it, Progress::Sent(_) | Progress::Claimed(_)));
+        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(_)));
         awaited.map(|(branch, _)| branch.shard)
     }
 
     /// The branch that everything after it is held back for, if any is.
     fn front(&self) -> Option<usize> {
-        let unclaimed =
-            |&at: &usize| matches!(self.progress[at], Progress::Idle | Progress::Sent(_));
+        let awaited = |&at: &usize| !matches!(self.progress[at], Progress::Voted(_));
         match self.order {
-            Order::Guessed => Some(self.plan.first).filter(unclaimed),
-            Order::Learned(first) => Some(first).filter(unclaimed),
-            Order::OneByOne => (0..self.progress.len()).find(unclaimed),
+            Order::Guessed => Some(self.plan.first).filter(awaited),
+            Order::Learned(first) => Some(first).filter(awaited),
+            Order::OneByOne => (0..self.progress.len()).find(awaited),
         }
     }
 
     fn may_hold_keys(&self) -> bool {
         self.progress.iter().any(|progress| *progress != Progress::Idle)
+    }
+
+    /// A shard whose leader has been fenced since it was sent its branch.
+    fn fenced_shard(&self, fences: &[Term]) -> Option<GroupId> {
+        let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
+        let fence = |shard: GroupId| fences[usize::from(shard.0)];
+        shards.find(|(shard, it)| it.term().is_some_and(|term| term < fence(*shard))).map(|it| it.0)
     }
 
     fn enter(&mut self, phase: Phase, cx: &mut Context) {
@@ -125,7 +135,7 @@ impl Attempt {
                     *progress = Progress::Sent(leader.term);
                     leader.term
                 }
-                Progress::Sent(term) | Progress::Claimed(term) if again => term,
+                Progress::Sent(term) if again => term,
                 _ => continue,
             };
             let stage = Stage {
@@ -134,7 +144,6 @@ impl Attempt {
                 txn: self.plan.key,
                 shard_term,
                 may_wait: front == Some(at),
-                report_claim: front == Some(at) && self.plan.branches.len() > 1,
                 body: branch.body.clone(),
             };
             cx.shared.send(leader.node, ToShard::Stage(stage));
@@ -167,12 +176,14 @@ impl Driver {
         let Ok(at) = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard) else {
             return;
         };
-        let (Progress::Sent(term) | Progress::Claimed(term)) = attempt.progress[at] else { return };
-        attempt.progress[at] = match reply {
-            Reply::Claimed => Progress::Claimed(term),
-            Reply::Voted => Progress::Voted,
-            _ => Progress::Idle,
-        };
+        let Progress::Sent(term) = attempt.progress[at] else { return };
+        if term < self.fences[usize::from(shard.0)] {
+            probe!("a fenced leader replies");
+            cx.shared.directory.doubt(shard);
+            return self.restart(sequence, cx);
+        }
+        attempt.progress[at] =
+            if reply == Reply::Voted { Progress::Voted(term) } else { Progress::Idle };
         if attempt.phase == Phase::Validating {
             attempt.enter(Phase::Voting, cx);
         }
@@ -189,7 +200,7 @@ impl Driver {
                 self.restart(sequence, cx);
             }
             // Only now, so that readers need wait for nothing but voted intents.
-            _ if attempt.progress.iter().all(|progress| *progress == Progress::Voted) => {
+            _ if attempt.progress.iter().all(|progress| matches!(progress, Progress::Voted(_))) => {
                 attempt.enter(Phase::Stamping, cx);
                 cx.shared.stamper.request(Purpose::Commit(id), cx.now);
             }
@@ -200,7 +211,11 @@ impl Driver {
     pub fn handle_stamp(&mut self, id: AttemptId, at: Timestamp, cx: &mut Context) {
         let attempt = self.attempts.get_mut(&id.sequence).filter(|_| id.term == self.term);
         let Some(attempt) = attempt else { return };
-        if attempt.plan.snapshot >= Some(at) {
+        if let Some(shard) = attempt.fenced_shard(&self.fences) {
+            probe!("a vote is fenced before its commit");
+            cx.shared.directory.doubt(shard);
+            return self.restart(id.sequence, cx);
+        } else if attempt.plan.snapshot >= Some(at) {
             // The client made the snapshot up, so nobody can say what it would have read.
             return self.abort(id.sequence, Reason::Conflict, None, cx);
         }
@@ -209,15 +224,15 @@ impl Driver {
         self.propose(key, Some(digest), Outcome::Committed(at), cx);
     }
 
-    /// A claim that had not become a vote may have gone with the shard's last leader.
+    /// What the shard's last leader held has gone with it.
     pub fn handle_new_leader(&mut self, shard: GroupId, leader: Leader, cx: &mut Context) {
         let affected = self.attempts.iter().filter_map(|(sequence, attempt)| {
             let at = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard).ok()?;
-            Some((*sequence, attempt.progress[at]))
+            (attempt.phase != Phase::Committing).then_some((*sequence, attempt.progress[at]))
         });
         for (sequence, progress) in affected.collect::<Vec<_>>() {
             match progress {
-                Progress::Sent(term) | Progress::Claimed(term) if term < leader.term => {
+                Progress::Sent(term) | Progress::Voted(term) if term < leader.term => {
                     probe!("an attempt loses a claim with a shard's leader");
                     self.restart(sequence, cx);
                 }
@@ -234,12 +249,12 @@ impl Driver {
         for sequence in overdue.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
             let attempt = self.attempts.get_mut(&sequence).expect("it was just here");
             for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
-                if matches!(progress, Progress::Sent(_) | Progress::Claimed(_)) {
+                if matches!(progress, Progress::Sent(_)) {
                     cx.shared.directory.doubt(branch.shard);
                 }
             }
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
-            if attempt.deadline <= cx.now || cx.horizons.has_expired(attempt.plan.key) {
+            if attempt.deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else if cx.now - attempt.began >= GIVE_UP_AFTER && attempt.may_hold_keys() {
                 probe!("an attempt gets nowhere and gives up");
@@ -256,22 +271,26 @@ impl Driver {
     pub(super) fn end_attempt(
         &mut self,
         sequence: u64,
-        decision: Decision,
+        committed_at: Option<Timestamp>,
         cx: &mut Context,
     ) -> Option<Box<Attempt>> {
         let attempt = self.attempts.remove(&sequence)?;
-        let timed = decision == Decision::Abort
+        let timed = committed_at.is_none()
             && attempt.may_hold_keys()
             && self.timed_undo.is_none_or(|(_, since)| cx.now - since >= UNDO_SAMPLE_GAP);
         if timed {
             self.timed_undo = Some((sequence, cx.now));
         }
-        let finish =
-            Finish { attempt: self.attempt_id(sequence), floor: self.floor(), decision, timed };
+        let (id, floor) = (self.attempt_id(sequence), self.floor());
         for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
             if let Some(leader) = cx.shared.directory.leader_of(branch.shard)
                 && *progress != Progress::Idle
             {
+                // A commit has just been applied, so it is the last in its feeds.
+                let place = cx.state.feeds.of(branch.shard).end;
+                let decision =
+                    committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
+                let finish = Finish { attempt: id, floor, decision, timed };
                 cx.shared.send(leader.node, ToShard::Finish(finish));
             }
         }
@@ -279,12 +298,12 @@ impl Driver {
     }
 
     fn abort(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
-        let plan = self.end_attempt(sequence, Decision::Abort, cx).expect("it is live").plan;
+        let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
         self.propose(plan.key, Some(plan.digest), Outcome::Aborted { reason, op }, cx);
     }
 
     fn restart(&mut self, sequence: u64, cx: &mut Context) {
-        let attempt = self.end_attempt(sequence, Decision::Abort, cx).expect("it is live");
+        let attempt = self.end_attempt(sequence, None, cx).expect("it is live");
         cx.stats.restarts += 1;
         self.begin(attempt, cx);
     }

@@ -1,44 +1,34 @@
-//! Lets old outcomes go, in two steps.
-//!
-//! First ids *expire*: from then on they can get no outcome, and clients are told just that. But a
-//! shard that was away may still hold an intent for one, and would take "no record" for an abort.
-//! So the records are *collected* only after every shard has said that its log holds no intent that
-//! old, however long that takes. One survey a minute replaces an acknowledgment for every commit.
+//! Lets go of what nobody needs any more: outcomes once their ids have expired, and the commits in
+//! a feed once the shard has logged them. A survey now and then replaces an acknowledgment for each.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use ledgerline_model::GroupId;
-use ledgerline_protocol::{Moment, ToShard, codec, probe};
+use ledgerline_protocol::{Every, Moment, Place, ToShard, codec, probe};
 
 use super::{Context, Driver};
 use crate::{Shared, outcomes::Record};
 
 const LONGEST_PERIOD: Duration = Duration::from_secs(60);
+const SURVEY_PERIOD: Duration = Duration::from_millis(60);
 
 pub struct Collector {
     retention: Duration,
     last_step: Moment,
-    survey: Option<Survey>,
-}
-
-struct Survey {
-    /// The horizon that had been applied before it began.
-    expired_before_ms: u64,
-    silent: BTreeSet<GroupId>,
-    oldest_ms: u64,
+    surveying: Every,
 }
 
 impl Collector {
     pub fn new(shared: &Shared) -> Self {
         let retention = Duration::from_secs(shared.topology.file().retention.outcomes_s);
-        Self { retention, last_step: shared.clock.now, survey: None }
+        Self { retention, last_step: shared.clock.now, surveying: Every::new(SURVEY_PERIOD) }
     }
 }
 
 impl Driver {
-    pub(super) fn move_horizons(&mut self, cx: &mut Context) {
-        let Collector { retention, last_step, survey } = &mut self.collector;
-        let (elapsed, expired_before_ms) = (cx.now - *last_step, cx.horizons.expired_before_ms);
+    pub(super) fn move_horizon(&mut self, cx: &mut Context) {
+        let Collector { retention, last_step, .. } = &mut self.collector;
+        let (elapsed, expired_before_ms) = (cx.now - *last_step, cx.state.expired_before_ms);
         let unset = expired_before_ms == 0 && self.batch.is_empty();
         if elapsed < LONGEST_PERIOD.min(*retention / 8) && !unset {
             return;
@@ -53,34 +43,22 @@ impl Driver {
             before_ms = before_ms.min(expired_before_ms + elapsed.as_millis() as u64);
         }
         codec::encode_into(&Record::Expire { before_ms }, &mut self.batch);
-
-        // A survey goes by its horizon, so any answer to it was given after that had been applied.
-        if survey.is_none() && expired_before_ms > cx.horizons.collected_before_ms {
-            let silent = cx.shared.topology.shards().iter().map(|shard| shard.id).collect();
-            *survey = Some(Survey { expired_before_ms, silent, oldest_ms: u64::MAX });
-        }
-        let Some(survey) = survey else { return };
-        let question = ToShard::Survey { group: self.group, survey: survey.expired_before_ms };
-        for &shard in &survey.silent {
-            cx.shared.directory.doubt(shard);
-            if let Some(leader) = cx.shared.directory.leader_of(shard) {
-                cx.shared.send(leader.node, question.clone());
-            }
-        }
     }
 
-    pub fn handle_surveyed(&mut self, shard: GroupId, number: u64, oldest_ms: u64) {
-        let survey = &mut self.collector.survey;
-        if let Some(survey) = survey.as_mut().filter(|it| it.expired_before_ms == number) {
-            survey.silent.remove(&shard);
-            survey.oldest_ms = survey.oldest_ms.min(oldest_ms);
+    pub(super) fn survey(&mut self, cx: &mut Context) {
+        if !self.collector.surveying.is_due(cx.now) {
+            return;
         }
-        if let Some(done) = survey.take_if(|survey| survey.silent.is_empty()) {
-            if done.oldest_ms < done.expired_before_ms {
-                probe!("a shard still needs an expired outcome");
-            }
-            let before_ms = done.expired_before_ms.min(done.oldest_ms);
-            codec::encode_into(&Record::Collect { before_ms }, &mut self.batch);
+        let Shared { topology, directory, out, .. } = cx.shared;
+        let owed = topology.shards().iter().filter(|it| cx.state.feeds.of(it.id).start().is_some());
+        let leaders = owed.filter_map(|shard| directory.leader_of(shard.id));
+        out.extend(leaders.map(|leader| (leader.node, ToShard::Survey(self.group).into())));
+    }
+
+    pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, cx: &Context) {
+        if cx.state.feeds.of(shard).start().is_some_and(|start| start <= logged) {
+            probe!("a shard has logged part of its feed");
+            codec::encode_into(&Record::Logged(shard, logged), &mut self.batch);
         }
     }
 }

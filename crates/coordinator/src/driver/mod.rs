@@ -1,7 +1,7 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
-//! `admission` says when it may, and `collect` lets old outcomes go. Nobody hears an outcome, commit or abort, before it has come
+//! `admission` says when it may, and `collect` lets old records go. Nobody hears an outcome, commit or abort, before it has come
 //! back from the log. A driver that is deposed just vanishes: its clients ask again, and its
 //! shards ask what happened.
 
@@ -9,21 +9,21 @@ mod admission;
 mod attempt;
 mod collect;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{mem, time::Duration};
 
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{GroupId, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::{
-    AttemptId, CommitPlan, Decision, Every, Finish, HashMap, Inquiry, Moment, Request, Response,
-    TxnKey, Unavailable, codec, probe,
+    AttemptId, Branch, CommitPlan, Decision, Every, Fence, Finish, HashMap, Inquiry, Moment,
+    Request, Response, TxnKey, Unavailable, codec, probe,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
 use self::attempt::Attempt;
-use crate::outcomes::{self, Decided, Horizons, Record};
+use crate::outcomes::{self, Decided, Record, State};
 use crate::{Caller, Shared, gateway};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
@@ -38,6 +38,8 @@ pub struct Driver {
     /// Every attempt that may still commit, by sequence number.
     attempts: BTreeMap<u64, Box<Attempt>>,
     next_sequence: u64,
+    /// Indexed by group: the latest fence that is in the log, or on its way there.
+    fences: Vec<Term>,
     /// Encoded records for the next entry.
     batch: Vec<u8>,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
@@ -53,7 +55,7 @@ pub struct Driver {
 pub struct Context<'a> {
     pub now: Moment,
     pub replica: &'a mut Replica,
-    pub horizons: &'a Horizons,
+    pub state: &'a State,
     pub stats: &'a mut DecisionStats,
     pub shared: &'a mut Shared,
 }
@@ -70,7 +72,8 @@ struct Pending {
 }
 
 impl Driver {
-    pub fn new(group: GroupId, term: Term, shared: &Shared) -> Self {
+    pub fn new(group: GroupId, term: Term, state: &State, shared: &Shared) -> Self {
+        let groups = shared.topology.groups().iter();
         Self {
             group,
             term,
@@ -78,6 +81,7 @@ impl Driver {
             pending_bytes: 0,
             attempts: BTreeMap::new(),
             next_sequence: 1,
+            fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
             batch: Vec::new(),
             lookups: VecDeque::new(),
             timed_undo: None,
@@ -124,7 +128,11 @@ impl Driver {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
         self.admission.note_decided(cx.now, cx.shared.tuning.attempts);
-        self.end_attempt(pending.sequence, decision(decided, self.term, pending.sequence), cx);
+        let committed_at = match decided.map(|decided| decided.outcome) {
+            Some(Outcome::Committed(at)) => Some(at),
+            _ => None,
+        };
+        self.end_attempt(pending.sequence, committed_at, cx);
         for (caller, digest) in pending.callers {
             cx.shared.respond(caller, response(decided, digest));
         }
@@ -139,27 +147,48 @@ impl Driver {
         cx.stats.total.record(cx.now - pending.arrived);
     }
 
-    /// This leader has applied every entry of earlier terms, so an earlier attempt that has no
-    /// commit record can never get one. It knows its own attempts. Of later terms it says nothing.
-    pub fn answer_inquiry(&self, inquiry: &Inquiry, cx: &Context) -> Result<Vec<Finish>, Fault> {
-        let mut finishes = Vec::new();
-        for &(attempt, txn) in &inquiry.attempts {
-            let AttemptId { group, term, sequence } = attempt;
-            let undecided = term == self.term && self.attempts.contains_key(&sequence);
-            if group == self.group && term <= self.term && !undecided {
-                probe!("an inquiry is answered");
-                let decision = decision(outcomes::find(cx.replica.table(), txn)?, term, sequence);
-                finishes.push(Finish { attempt, floor: 0, decision, timed: false });
+    pub fn fence(&mut self, fence: Fence) {
+        let latest = &mut self.fences[usize::from(fence.shard.0)];
+        if *latest < fence.leader.term {
+            *latest = fence.leader.term;
+            codec::encode_into(&Record::Fence(fence), &mut self.batch);
+        }
+    }
+
+    /// This leader has applied every entry of earlier terms, so an earlier attempt that is not in
+    /// the feed can never get there. It knows its own attempts. Of later terms it says nothing.
+    pub fn answer_inquiry(&self, inquiry: &Inquiry, cx: &Context) -> Vec<Finish> {
+        let (shard, shard_term) = inquiry.shard;
+        let feed = cx.state.feeds.of(shard);
+        if shard_term < feed.fence {
+            // Its successor may have logged a commit that it holds, which has then left the feed.
+            probe!("a fenced leader inquires");
+            return Vec::new();
+        }
+        let is_over = |attempt: &AttemptId| {
+            let is_live =
+                attempt.term == self.term && self.attempts.contains_key(&attempt.sequence);
+            attempt.group == self.group && attempt.term <= self.term && !is_live
+        };
+        let mut over: BTreeSet<_> = inquiry.attempts.iter().copied().filter(is_over).collect();
+        let mut decisions = Vec::new();
+        for &((term, sequence), ref commit) in feed.commits() {
+            if let Some(attempt) = over.take(&AttemptId { group: self.group, term, sequence }) {
+                probe!("an inquiry finds a commit");
+                decisions.push((attempt, Decision::Commit { at: commit.at, place: commit.place }));
             }
         }
-        Ok(finishes)
+        decisions.extend(over.into_iter().map(|attempt| (attempt, Decision::Abort)));
+        let finish = |(attempt, decision)| Finish { attempt, floor: 0, decision, timed: false };
+        decisions.into_iter().map(finish).collect()
     }
 
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         if self.chores.is_due(cx.now) {
             self.check_timeouts(cx);
             self.count_parked(cx.now);
-            self.move_horizons(cx);
+            self.move_horizon(cx);
+            self.survey(cx);
         }
         self.admit_queued(cx);
         let confirmed = cx.replica.confirmed();
@@ -195,7 +224,7 @@ impl Driver {
         self.take_on(txn, (caller, None), 0, cx)?;
         let pending = &self.pending[&txn];
         if pending.proposed.is_none() {
-            self.end_attempt(pending.sequence, Decision::Abort, cx);
+            self.end_attempt(pending.sequence, None, cx);
             self.propose(txn, None, Outcome::Aborted { reason: Reason::Cancelled, op: None }, cx);
         }
         Ok(())
@@ -238,8 +267,12 @@ impl Driver {
     fn propose(&mut self, txn: TxnKey, digest: Option<u64>, outcome: Outcome, cx: &Context) {
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
-        let record = Record::Decide { txn, digest, sequence: pending.sequence, outcome };
-        codec::encode_into(&record, &mut self.batch);
+        // Only an attempt that commits is still here.
+        let sequence = pending.sequence;
+        let branches = self.attempts.get(&sequence).map_or(&[][..], |it| &it.plan.branches);
+        let branches = branches.iter().map(|Branch { shard, body }| (*shard, body[..].into()));
+        let (decided, branches) = (Decided { outcome, digest }, branches.collect());
+        codec::encode_into(&Record::Decide { txn, decided, sequence, branches }, &mut self.batch);
     }
 }
 
@@ -247,7 +280,7 @@ const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
 
 /// The answer, if the applied log has one. It can never change, so any replica could give it.
 fn known(txn: TxnKey, digest: Option<u64>, cx: &Context) -> Result<Option<Response>, Fault> {
-    if cx.horizons.has_expired(txn) {
+    if cx.state.has_expired(txn) {
         return Ok(Some(response(None, digest)));
     }
     Ok(outcomes::find(cx.replica.table(), txn)?.map(|decided| response(Some(decided), digest)))
@@ -260,17 +293,5 @@ fn response(decided: Option<Decided>, sent: Option<u64>) -> Response {
             Response::Rejected(Rejection::IdReused)
         }
         (Some(decided), _) => Response::Decided(decided.outcome),
-    }
-}
-
-/// What the id's outcome means for one of its attempts.
-fn decision(decided: Option<Decided>, term: Term, sequence: u64) -> Decision {
-    match decided {
-        Some(Decided { outcome: Outcome::Committed(at), attempt, .. })
-            if attempt == (term, sequence) =>
-        {
-            Decision::Commit(at)
-        }
-        _ => Decision::Abort,
     }
 }

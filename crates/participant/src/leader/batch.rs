@@ -1,54 +1,78 @@
-//! Records on their way into the log.
+//! Commits on their way into the log. Nobody waits for them, so they go seldom and in bulk.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
-use ledgerline_protocol::{Moment, codec};
-use ledgerline_replica::Replica;
+use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_protocol::{Moment, Place, codec};
 
-use crate::state::Record;
+use super::Context;
+use crate::effect::Intent;
+use crate::state::{Entry, Progress};
+use crate::version::Start;
 
-/// An entry takes no more records once it is this large.
-const ENTRY_BYTES: usize = 2 << 20;
-/// Nobody waits for a finish to be logged, so it waits this long for a stage to share a sync with.
-const FINISH_DELAY: Duration = Duration::from_millis(20);
+/// A batch is closed when it is this old, or this large.
+const BATCH_AGE: Duration = Duration::from_millis(80);
+const BATCH_BYTES: usize = 1 << 20;
+/// What a commit counts for in the backlog even if it writes nothing, since its feed must keep it.
+const COMMIT_BYTES: usize = 64;
 
-#[derive(Default)]
 pub struct Batches {
-    batches: VecDeque<Batch>,
-    /// Of the last one, as a guess at the next.
-    last_bytes: usize,
-}
-
-struct Batch {
-    records: Vec<u8>,
-    due: Moment,
+    /// Of the table, with the rows that are ahead of the log.
+    pub progress: Progress,
+    /// Encoded entries.
+    closed: VecDeque<Vec<u8>>,
+    /// The open batch is the table's last rows.
+    open_bytes: usize,
+    open_since: Option<Moment>,
 }
 
 impl Batches {
-    pub fn bytes(&self) -> usize {
-        self.batches.iter().map(|batch| batch.records.len()).sum()
+    pub fn new(progress: Progress) -> Self {
+        Self { progress, closed: VecDeque::new(), open_bytes: 0, open_since: None }
     }
 
-    pub fn push(&mut self, record: &Record, now: Moment) {
-        if self.batches.back().is_none_or(|batch| batch.records.len() >= ENTRY_BYTES) {
-            self.batches.push_back(Batch {
-                records: Vec::with_capacity(self.last_bytes * 3 / 2),
-                due: now + FINISH_DELAY,
-            });
+    /// The log is so far behind that the shard should take no more work.
+    pub fn is_backlog_full(&self, cx: &Context) -> bool {
+        let commits = self.progress.commits().saturating_sub(cx.state.progress.commits());
+        let bytes = cx.replica.table().ahead().len() + commits as usize * COMMIT_BYTES;
+        bytes > cx.setup.tuning.backlog_bytes || cx.replica.is_short_of_log()
+    }
+
+    /// Puts a commit's versions in the table, where they are read from now on.
+    pub fn commit(
+        &mut self,
+        (group, place): (GroupId, Place),
+        at: Timestamp,
+        (intent, starts): (&Intent, &[Start]),
+        cx: &mut Context,
+    ) {
+        let table = cx.replica.table_mut();
+        let before = table.ahead().len();
+        for (key, version) in intent.versions(at, starts) {
+            table.push_ahead(&key, |row| codec::encode_into(&version, row));
         }
-        let batch = self.batches.back_mut().expect("there is one now");
-        codec::encode_into(record, &mut batch.records);
-        if matches!(record, Record::Stage(..)) {
-            batch.due = now;
+        self.open_bytes += table.ahead().len() - before;
+        self.open_since.get_or_insert(cx.now);
+        self.progress.advance(group, place, at);
+        if self.open_bytes >= BATCH_BYTES.min(cx.setup.tuning.backlog_bytes / 4) {
+            self.close(cx);
         }
     }
 
-    pub fn propose(&mut self, replica: &mut Replica, now: Moment) {
-        if let Some(batch) =
-            self.batches.pop_front_if(|batch| batch.due <= now && replica.can_propose())
-        {
-            self.last_bytes = batch.records.len();
-            replica.propose(batch.records);
+    pub fn propose(&mut self, cx: &mut Context) {
+        let is_old = self.open_since.is_some_and(|since| cx.now - since >= BATCH_AGE);
+        if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
+            if self.closed.is_empty() {
+                self.close(cx);
+            }
+            cx.replica.propose(self.closed.pop_front().expect("there is one now"));
         }
+    }
+
+    fn close(&mut self, cx: &Context) {
+        let ahead = cx.replica.table().ahead();
+        let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
+        self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
+        self.open_since = None;
     }
 }

@@ -5,21 +5,18 @@ use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 use ledgerline_model::status::{LockHolder, LockState, ShardStats};
 use ledgerline_protocol::{BranchBody, Moment};
 
+use super::Leader;
 use super::inquiry::IN_DOUBT_AFTER;
-use super::{Holder, Leader, Phase};
 use crate::{effect::Kind, key};
 
 const KEYS_SHOWN: usize = 16;
 
 impl Leader {
-    fn undecided(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.values().filter(|holder| holder.is_undecided())
-    }
-
     pub fn measure(&self, stats: &mut ShardStats, now: Moment) {
-        let in_doubt = self.undecided().filter(|holder| now - holder.since >= IN_DOUBT_AFTER);
+        let in_doubt = self.holders.values().filter(|holder| now - holder.since >= IN_DOUBT_AFTER);
         stats.in_doubt = in_doubt.count() as u64;
-        stats.holders = self.undecided().count() as u64;
+        stats.holders = self.holders.len() as u64;
+        stats.awaited = self.awaited().collect();
         stats.waiters = self.waiters.len() as u64;
         stats.hottest = self.heat.hottest(now);
     }
@@ -31,23 +28,15 @@ impl Leader {
             (String::from_utf8_lossy(partition).into(), String::from_utf8_lossy(name).into())
         };
         let age_ms = |since| (now - since).as_millis() as u64;
-        let mut holders: Vec<_> = self.undecided().collect();
+        let mut holders: Vec<_> = self.holders.values().collect();
         holders.sort_by_key(|holder| holder.since);
         let holders = holders.into_iter().take(limit).map(|holder| {
             let held = holder.intent.effects().filter(|e| !matches!(e.kind, Kind::Append(..)));
             let mut keys: Vec<_> = held.take(KEYS_SHOWN).map(|effect| name(effect.key)).collect();
             keys.dedup();
-            let state = match holder.phase {
-                _ if now - holder.since >= IN_DOUBT_AFTER => LockState::InDoubt,
-                Phase::Claimed { .. } => LockState::Claimed,
-                Phase::Voted { .. } | Phase::Committed { .. } => LockState::Voted,
-            };
-            LockHolder {
-                transaction: holder.intent.txn.id,
-                state,
-                age_ms: age_ms(holder.since),
-                keys,
-            }
+            let in_doubt = now - holder.since >= IN_DOUBT_AFTER;
+            let state = if in_doubt { LockState::InDoubt } else { LockState::Voted };
+            LockHolder { transaction: holder.intent.txn, state, age_ms: age_ms(holder.since), keys }
         });
         let waiters = self.waiters.values().take(limit).map(|waiter| LockHolder {
             transaction: waiter.arrival.stage.txn.id,

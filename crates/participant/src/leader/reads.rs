@@ -1,8 +1,8 @@
 //! Snapshot reads. They take no locks and hold up no writer.
 //!
 //! A commit gets its timestamp only after its last vote. So every commit that belongs in a snapshot
-//! had voted here before the read arrived: the read waits for the decisions on those intents, and
-//! for word that this is still the leader, and then the versions are all there.
+//! had been voted for before the read arrived: the read waits for the decisions on those intents,
+//! and for word that this is still the leader, and then the versions are all there.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use ledgerline_model::{NodeId, Query, Timestamp};
 use ledgerline_protocol::{Moment, ReadFailure, Readings, ToCoordinator, codec, probe};
 use ledgerline_storage::Fault;
 
-use super::{Context, Leader, Phase, Unconfirmed};
+use super::{Context, Leader};
 use crate::{Stop, View, locks::Ticket};
 
 /// By now the coordinator has asked again, if it still cares.
@@ -45,29 +45,22 @@ impl Leader {
         let Ok(queries) = codec::decode::<Vec<Query>>(queries) else { return };
         cx.stats.reads += 1;
         let ticket = self.take_ticket();
-        let (mut awaited, mut committed) = (1, Vec::new());
+        let mut awaited = 1;
         for span in queries.iter().map(|query| cx.setup.store.span(query)) {
             let locks = self.locks.between(&span.start, &span.end);
             for attempt in locks.flat_map(|(_, lock)| lock.changers()) {
                 let holder = self.holders.get_mut(&attempt).expect("a lock has its holder");
-                if matches!(holder.phase, Phase::Voted { above } if above < snapshot)
-                    && holder.readers.last() != Some(&ticket)
-                {
+                if holder.above < snapshot && holder.readers.last() != Some(&ticket) {
                     probe!("a read waits for a decision");
                     holder.readers.push(ticket);
                     awaited += 1;
-                } else if !holder.is_undecided() {
-                    committed.push(attempt);
                 }
             }
-        }
-        for attempt in committed {
-            self.settle(attempt);
         }
         self.issued = self.issued.max(snapshot);
         let read = Read { from, id, snapshot, check_stale, queries, since: cx.now, awaited };
         self.reads.insert(ticket, read);
-        self.once_confirmed(Unconfirmed::Read(ticket), cx);
+        self.unconfirmed.push_back((cx.replica.confirm(), ticket));
     }
 
     pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
@@ -108,7 +101,7 @@ impl Leader {
     }
 
     fn answer(&self, read: &Read, cx: &Context) -> Result<Readings, Stop> {
-        let then = View::new(cx.replica.table(), &self.ahead, read.snapshot);
+        let then = View::new(cx.replica.table(), read.snapshot);
         let now = then.at(Timestamp::MAX);
         let mut readings =
             Readings { answers: Vec::with_capacity(read.queries.len()), stale: false };

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::{AttemptId, Moment, probe};
+use ledgerline_protocol::{AttemptId, probe};
 
 use super::Leader;
 
@@ -41,9 +41,7 @@ impl Leader {
             probe!("a waiter's coordinator is deposed");
             self.remove_waiter(ticket);
         }
-        for (_, holder) in self.holders.iter_mut().filter(|(attempt, _)| is_orphan(attempt)) {
-            holder.ask_at = Moment::default();
-        }
+        self.ask_soon(is_orphan);
     }
 
     pub(super) fn admit(&mut self, attempt: AttemptId, floor: u64) -> Admission {

@@ -1,16 +1,16 @@
-//! A branch's life at the leader: validated, perhaps queued, claimed. `finish` has the rest.
+//! A branch's life at the leader: validated, perhaps queued, voted for. `finish` has the rest.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_model::{NodeId, Reason, Timestamp};
-use ledgerline_protocol::{BranchBody, Message, Moment, Reply, Stage, ToCoordinator, codec, probe};
+use ledgerline_model::{NodeId, Reason, Timestamp, TxnId};
+use ledgerline_protocol::{BranchBody, Message, Moment, Reply, Stage, codec, probe};
 use ledgerline_storage::Fault;
 
 use super::session::Admission;
-use super::{Context, Holder, Leader, Phase, Unconfirmed, reply};
+use super::{Context, Holder, Leader, inquiry, reply};
 use crate::draft::{self, Validation};
-use crate::{View, effect::Intent, locks::Ticket, state::Record};
+use crate::{View, effect::Intent, locks::Ticket};
 
 /// A branch that has queued for this long is refused as busy.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -52,10 +52,7 @@ impl Leader {
                 Some(Reply::Blocked)
             }
             Admission::Open if self.tickets.contains_key(&attempt) => return Ok(()),
-            Admission::Open => self.holders.get(&attempt).map(|holder| match holder.phase {
-                Phase::Claimed { .. } => Reply::Claimed,
-                Phase::Voted { .. } | Phase::Committed { .. } => Reply::Voted,
-            }),
+            Admission::Open => self.holders.contains_key(&attempt).then_some(Reply::Voted),
         };
         if let Some(known) = known {
             reply(cx.out, from, attempt, known);
@@ -65,16 +62,13 @@ impl Leader {
         let Ok(body) = codec::decode(&stage.body) else { return Ok(()) };
         let arrival = Arrival { coordinator: from, stage, body, since: cx.now };
         self.heat.sample(&arrival.body, cx.now);
-        if self.batches.bytes() > cx.setup.tuning.backlog_bytes || cx.replica.is_short_of_log() {
+        if self.batches.is_backlog_full(cx) {
             probe!("a shard's backlog is full");
             self.refuse(&arrival, Reason::Busy, None, cx);
             return Ok(());
         }
         let ticket = self.take_ticket();
-        let mut validation = self.validate(&arrival, ticket, cx)?;
-        while matches!(&validation, Validation::Blocked(key) if self.clear_way(key)) {
-            validation = self.validate(&arrival, ticket, cx)?;
-        }
+        let validation = self.validate(arrival.stage.txn.id, &arrival.body, ticket, cx)?;
         cx.stats.queued += u64::from(matches!(validation, Validation::Blocked(_)));
         self.act_on(validation, arrival, ticket, cx);
         Ok(())
@@ -83,14 +77,12 @@ impl Leader {
     /// After a sale this refuses a whole queue in one sweep. After an abort the first waiter that
     /// fits takes over, and the rest stay where they are.
     pub(super) fn retry_waiters(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        while self.batches.bytes() <= cx.setup.tuning.backlog_bytes
+        while !self.batches.is_backlog_full(cx)
             && let Some(ticket) = self.locks.next_to_retry()
         {
-            let mut validation = self.validate(&self.waiters[&ticket].arrival, ticket, cx)?;
-            while matches!(&validation, Validation::Blocked(key) if self.clear_way(key)) {
-                validation = self.validate(&self.waiters[&ticket].arrival, ticket, cx)?;
-            }
             let waiter = &self.waiters[&ticket];
+            let Arrival { stage, body, .. } = &waiter.arrival;
+            let validation = self.validate(stage.txn.id, body, ticket, cx)?;
             if !matches!(&validation, Validation::Blocked(key) if *key == waiter.key) {
                 let arrival = self.remove_waiter(ticket);
                 if !matches!(validation, Validation::Blocked(_)) {
@@ -119,15 +111,16 @@ impl Leader {
         arrival
     }
 
-    fn validate(
+    pub(super) fn validate(
         &self,
-        arrival: &Arrival,
+        txn: TxnId,
+        body: &BranchBody,
         ticket: Ticket,
         cx: &Context,
     ) -> Result<Validation, Fault> {
-        let view = View::new(cx.replica.table(), &self.ahead, Timestamp::MAX);
-        let branch = (arrival.stage.txn.id, &arrival.body);
-        draft::validate(cx.setup.store, branch, (view, cx.state.horizon), (&self.locks, ticket))
+        let view = View::new(cx.replica.table(), Timestamp::MAX);
+        let (committed, locks) = ((view, cx.state.horizon), (&self.locks, ticket));
+        draft::validate(cx.setup.store, (txn, body), committed, locks)
     }
 
     fn act_on(
@@ -140,13 +133,14 @@ impl Leader {
         let Arrival { coordinator, stage: Stage { attempt, txn, .. }, .. } = arrival;
         match validation {
             Validation::Valid(effects, seen) => {
-                self.batches.push(&Record::Stage(attempt, txn, &effects), cx.now);
-                let phase = Phase::Claimed { coordinator };
-                self.hold(attempt, Holder::new(Intent { txn, effects }, phase, cx.now), &seen);
+                let intent = Intent { txn: txn.id, effects };
+                self.locks.claim(attempt, &intent, &seen);
+                let (since, ask_at) = (cx.now, cx.now + inquiry::IN_DOUBT_AFTER);
+                let holder =
+                    Holder { intent, above: self.issued, since, ask_at, readers: Vec::new() };
+                self.holders.insert(attempt, holder);
                 cx.stats.staged += 1;
-                if arrival.stage.report_claim {
-                    reply(cx.out, coordinator, attempt, Reply::Claimed);
-                }
+                reply(cx.out, coordinator, attempt, Reply::Voted);
             }
             Validation::Refused(reason, op) => self.refuse(&arrival, reason, op, cx),
             Validation::Blocked(_) if !arrival.stage.may_wait => {
@@ -165,11 +159,9 @@ impl Leader {
         }
     }
 
-    /// A refusal is a read, so a deposed leader must not give one.
     fn refuse(&mut self, arrival: &Arrival, reason: Reason, op: Option<u16>, cx: &mut Context) {
         cx.stats.refused += 1;
         self.close(arrival.stage.attempt);
-        let refusal = ToCoordinator::Reply(arrival.stage.attempt, Reply::Refused { reason, op });
-        self.once_confirmed(Unconfirmed::Message(arrival.coordinator, refusal), cx);
+        reply(cx.out, arrival.coordinator, arrival.stage.attempt, Reply::Refused { reason, op });
     }
 }

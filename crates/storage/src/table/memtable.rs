@@ -3,6 +3,9 @@
 //! It is indexed only from its first lookup on. A follower never looks anything up, so for two
 //! replicas of three a push is a copy to the end of a buffer, and the sorting happens at the flush,
 //! on another thread.
+//!
+//! The buffer's end may be *ahead* of the log: rows that a leader has pushed and is yet to see
+//! replicated. They are read like any others, but are never flushed, and can be taken back.
 
 use std::{borrow::Cow, sync::OnceLock};
 
@@ -19,6 +22,8 @@ const LOOK_AHEAD: usize = 32;
 pub struct Memtable {
     rows: Vec<u8>,
     count: usize,
+    /// How many bytes at the end are ahead of the log.
+    ahead: usize,
     index: OnceLock<Index>,
     /// What the last memtable's index grew to. Growing a large one would be a stall.
     expected_groups: usize,
@@ -32,16 +37,18 @@ struct Index {
 }
 
 impl Memtable {
-    /// An empty one with room for as much as this holds.
-    pub fn successor(&self) -> Self {
+    /// A new one with room for as much as this holds. The rows that are ahead move to it.
+    pub fn successor(&mut self) -> Self {
         let expected_groups = self.index.get().map_or(0, |index| index.groups.len());
         let rows = Vec::with_capacity((self.rows.len() * 3 / 2).next_power_of_two());
-        Self { rows, expected_groups, ..Self::default() }
+        let mut next = Self { rows, ahead: self.ahead, expected_groups, ..Self::default() };
+        next.append(self.ahead());
+        self.retract();
+        next
     }
 
-    /// Counts the index, whether or not there is one, so that replicas fill alike.
-    pub fn bytes(&self) -> usize {
-        self.rows.len() + self.count * 16
+    pub fn logged_bytes(&self) -> usize {
+        self.rows.len() - self.ahead
     }
 
     pub fn len(&self) -> usize {
@@ -49,17 +56,42 @@ impl Memtable {
     }
 
     pub fn push(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
-        let at = u32::try_from(self.rows.len()).expect("flushed long before 4 GiB");
+        let at = self.rows.len();
         self.rows.extend_from_slice(&[0; HEADER_BYTES]);
         self.rows.extend_from_slice(key);
         write(&mut self.rows);
-        let (header, row) = self.rows[at as usize..].split_at_mut(HEADER_BYTES);
+        let (header, row) = self.rows[at..].split_at_mut(HEADER_BYTES);
         let lengths = [key.len() as u32, (row.len() - key.len()) as u32];
         header.copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
-        self.count += 1;
-        if let Some(index) = self.index.get_mut() {
-            index.add(&self.rows, at);
+        self.note_rows_from(at);
+    }
+
+    pub fn push_ahead(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
+        let before = self.rows.len();
+        self.push(key, write);
+        self.ahead += self.rows.len() - before;
+    }
+
+    pub fn ahead(&self) -> &[u8] {
+        &self.rows[self.logged_bytes()..]
+    }
+
+    pub fn apply(&mut self, rows: &[u8]) {
+        if self.ahead == 0 {
+            return self.append(rows);
         }
+        debug_assert!(self.ahead().starts_with(rows), "rows are logged in the order pushed");
+        self.ahead -= rows.len();
+    }
+
+    pub fn retract(&mut self) {
+        let end = self.logged_bytes();
+        let retracted: Vec<_> = offsets(&self.rows, end).collect();
+        if let Some(index) = self.index.get_mut() {
+            retracted.iter().rev().for_each(|&at| index.remove_last(&self.rows, at));
+        }
+        self.rows.truncate(end);
+        (self.count, self.ahead) = (self.count - retracted.len(), 0);
     }
 
     /// Newest first.
@@ -84,9 +116,13 @@ impl Memtable {
         Rows::new(&self.rows, Cow::Borrowed(&keys[first..]), Some(index))
     }
 
+    /// All that are logged.
     pub fn all(&self) -> Rows<'_> {
         let key = |at| row(&self.rows, at).0;
-        let mut sorted: Vec<_> = self.offsets().map(|at| (group_of(key(at)), at)).collect();
+        let mut sorted = Vec::with_capacity(self.count);
+        sorted.extend(
+            offsets(&self.rows[..self.logged_bytes()], 0).map(|at| (group_of(key(at)), at)),
+        );
         sorted.sort_unstable();
         for group in sorted.chunk_by_mut(|a, b| a.0 == b.0) {
             // A stable sort is quick on rows that came nearly in order.
@@ -100,21 +136,33 @@ impl Memtable {
         self.index.get_or_init(|| {
             let groups = HashMap::with_capacity_and_hasher(self.expected_groups, <_>::default());
             let mut index = Index { groups, older: Vec::new() };
-            self.offsets().for_each(|at| index.add(&self.rows, at));
+            offsets(&self.rows, 0).for_each(|at| index.add(&self.rows, at));
             index
         })
     }
 
-    fn offsets(&self) -> impl Iterator<Item = u32> {
-        let next = |&at: &u32| {
-            let (key, value) = row(&self.rows, at);
-            Some(at + (HEADER_BYTES + key.len() + value.len()) as u32)
-        };
-        std::iter::successors(Some(0), move |at| {
-            next(at).filter(|&it| (it as usize) < self.rows.len())
-        })
-        .take(self.count)
+    fn append(&mut self, rows: &[u8]) {
+        self.rows.extend_from_slice(rows);
+        self.note_rows_from(self.rows.len() - rows.len());
     }
+
+    fn note_rows_from(&mut self, first: usize) {
+        for at in offsets(&self.rows, first) {
+            self.count += 1;
+            if let Some(index) = self.index.get_mut() {
+                index.add(&self.rows, at);
+            }
+        }
+    }
+}
+
+fn offsets(rows: &[u8], mut next: usize) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let at = u32::try_from(next).expect("flushed long before 4 GiB");
+        let (key, value) = (next < rows.len()).then(|| row(rows, at))?;
+        next += HEADER_BYTES + key.len() + value.len();
+        Some(at)
+    })
 }
 
 impl Index {
@@ -124,6 +172,17 @@ impl Index {
         match search(rows, keys, key) {
             Ok(found) => self.older.push((at, std::mem::replace(&mut keys[found], at))),
             Err(place) => keys.insert(place, at),
+        }
+    }
+
+    /// The undo of the latest [`add`](Self::add).
+    fn remove_last(&mut self, rows: &[u8], at: u32) {
+        let (key, _) = row(rows, at);
+        let keys = self.groups.get_mut(&group_of(key)).expect("it was added");
+        let found = search(rows, keys, key).expect("it was added");
+        match self.older.pop_if(|(newer, _)| *newer == at) {
+            Some((_, older)) => keys[found] = older,
+            None => drop(keys.remove(found)),
         }
     }
 

@@ -112,6 +112,27 @@ impl Table {
         self.active.push(key, write);
     }
 
+    /// The same for a leader, ahead of its log. The value is read at once, but is no part of any
+    /// checkpoint or digest until it is [applied](Self::apply).
+    pub fn push_ahead(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
+        self.active.push_ahead(key, write);
+    }
+
+    /// The rows that are ahead of the log, encoded for it.
+    pub fn ahead(&self) -> &[u8] {
+        self.active.ahead()
+    }
+
+    /// Takes rows that have come back from the log. The leader has them already.
+    pub fn apply(&mut self, rows: &[u8]) {
+        self.active.apply(rows);
+    }
+
+    /// Takes back the rows that are ahead of the log.
+    pub fn retract(&mut self) {
+        self.active.retract();
+    }
+
     /// Shows the key's values to `visit`, newest first, until it breaks.
     pub fn values<T>(
         &self,
@@ -169,16 +190,16 @@ impl Table {
         self.runs.iter().any(|run| run.is_damaged())
     }
 
-    /// What is in memory only, and not yet being written.
+    /// What is logged but in no run, and not yet being written to one.
     pub fn unflushed_bytes(&self) -> usize {
-        self.active.bytes()
+        self.active.logged_bytes()
     }
 
     pub fn runs(&self) -> &[Arc<Run>] {
         &self.runs
     }
 
-    /// Freezes everything pushed so far. Once the job's result is [adopted](Self::adopt), the runs
+    /// Freezes everything that is logged. Once the job's result is [adopted](Self::adopt), the runs
     /// hold exactly that.
     pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
         assert!(self.frozen.is_none(), "one flush at a time");

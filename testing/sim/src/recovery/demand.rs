@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::status::{LockHolder, LockState};
+use ledgerline_model::status::{LockHolder, LockState, Work};
 use ledgerline_model::{
     GroupId, NodeId, Op, Outcome, StoreKind, Topology, Transaction, TxnId, doc,
 };
@@ -137,6 +137,22 @@ impl Demand {
             let is_in_doubt = !awaiting_a_vouch(&mut sim.cluster, group).is_empty();
             if is_in_doubt && sim.cluster.leader(group.id).is_none() {
                 self.troubled.insert(group.id);
+            }
+        }
+        // A shard's new leader needs every decision group. Until then it holds no keys.
+        for shard in sim.setup.topology.clone().shards() {
+            let awaits_only_trouble =
+                |node| match sim.cluster.replica(node, shard.id).map(|it| it.work) {
+                    Some(Work::Shard(stats)) if stats.holders + stats.waiters == 0 => {
+                        !stats.awaited.is_empty()
+                            && stats.awaited.iter().all(|it| self.troubled.contains(it))
+                    }
+                    _ => false,
+                };
+            if shard.members.into_iter().any(awaits_only_trouble)
+                && sim.cluster.leader(shard.id).is_none()
+            {
+                self.troubled.insert(shard.id);
             }
         }
     }

@@ -32,8 +32,10 @@ fn a_bad_frame_in_mid_log_is_not_its_end() -> Result<()> {
     let seats = script.group_of(a);
     script.cluster.crash(c);
     script.commit(C0, vec![ops::take("block", "1", "the only copies")])?;
+    // Until the shard has logged it, and the decision group has let it go.
+    script.run_for(ms(500));
     script.commit(C0, vec![ops::take("block", "2", "a later frame")])?;
-    script.run_for(ms(100));
+    script.run_for(ms(500));
     for node in [a, b] {
         script.cluster.cut_power(node);
         let host = script.cluster.host(node);

@@ -1,0 +1,55 @@
+//! How a commit outlives the shard leader that voted for it.
+//!
+//! A vote costs no write. The branches travel in the commit record instead, and each decision group
+//! keeps a numbered *feed* of them for each shard, until that shard has them in its own log. A new
+//! leader of the shard *fences* its predecessors in every decision group, and reads the feeds.
+
+use bytes::Bytes;
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId};
+use serde::{Deserialize, Serialize};
+
+use crate::Leader;
+
+/// A commit's number in one feed. The first is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place(pub u64);
+
+impl Place {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// One shard's part of a committed transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub place: Place,
+    pub txn: TxnId,
+    pub at: Timestamp,
+    /// An encoded [`BranchBody`](crate::BranchBody).
+    pub body: Bytes,
+}
+
+/// Decide nothing more on the word of this shard's earlier leaders, and then send its feed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    pub group: GroupId,
+    pub shard: GroupId,
+    pub leader: Leader,
+    /// Who gets the page: the leader, or a follower that will pass it on.
+    pub asker: NodeId,
+    /// The leader has the feed up to here.
+    pub after: Place,
+}
+
+/// The next part of a feed, from a group whose log has the fence of this term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub group: GroupId,
+    pub term: Term,
+    /// As in the [`Fence`] that this answers.
+    pub after: Place,
+    pub commits: Vec<Commit>,
+    /// The feed cannot grow beyond this until the new leader votes.
+    pub end: Place,
+}
