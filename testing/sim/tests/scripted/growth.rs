@@ -52,7 +52,7 @@ fn footprints(duration: Duration) -> [[i64; 2]; 4] {
 
 #[test]
 fn nothing_grows_under_steady_load_with_a_replica_away() -> Result<()> {
-    let (short, long) = (footprints(ms(6_000)), footprints(ms(48_000)));
+    let (short, long) = (footprints(ms(18_000)), footprints(ms(144_000)));
     for (short, long) in short.as_flattened().iter().zip(long.as_flattened()) {
         ensure!(*long <= short * 2, "from {short} bytes to {long} in a run eight times as long");
     }
