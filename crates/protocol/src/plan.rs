@@ -44,10 +44,10 @@ pub struct Branch {
 
 /// Generic so that it can be encoded from references and decoded into values.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct BranchBody<A = Action, Q = Query> {
+pub struct BranchBody<Reads = Vec<Query>, Steps = Vec<Step>> {
     pub snapshot: Option<Timestamp>,
-    pub reads: Vec<Q>,
-    pub steps: Vec<Step<A>>,
+    pub reads: Reads,
+    pub steps: Steps,
 }
 
 /// One leg of the transaction's operation number `op`.
@@ -65,8 +65,8 @@ impl CommitPlan {
         check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits::OPS)?;
         check::count("reads", reads.len(), 0, limits::READS)?;
 
-        let mut bodies = ByShard(Vec::new());
-        let empty = || BranchBody { snapshot, reads: Vec::new(), steps: Vec::new() };
+        let mut bodies = ByShard::new();
+        let empty = || BranchBody { snapshot, reads: Vec::new(), steps: SmallVec::<[_; 8]>::new() };
         let mut likeliest = None;
         let mut consider = |shard, risk| {
             if likeliest.is_none_or(|(_, highest)| risk > highest) {
@@ -106,12 +106,10 @@ impl CommitPlan {
 
 /// The bodies share one allocation. It is freed on another thread, which is dear.
 fn encode_together(bodies: &[(GroupId, impl Serialize)]) -> Vec<Branch> {
-    let (mut all, mut lengths) = (Vec::with_capacity(1_024), SmallVec::<[usize; 8]>::new());
-    for (_, body) in bodies {
-        let start = all.len();
-        codec::encode_into(body, &mut all);
-        lengths.push(all.len() - start);
-    }
+    let lengths: SmallVec<[_; 8]> =
+        bodies.iter().map(|(_, body)| codec::encoded_len(body)).collect();
+    let mut all = Vec::with_capacity(lengths.iter().sum());
+    bodies.iter().for_each(|(_, body)| codec::encode_into(body, &mut all));
     let mut all = Bytes::from(all);
     let branch = |(&(shard, _), length)| Branch { shard, body: all.split_to(length) };
     bodies.iter().zip(lengths).map(branch).collect()
@@ -163,7 +161,7 @@ impl ReadPlan {
     /// A request without reads is allowed: it just takes a snapshot.
     pub fn new(topology: &Topology, request: &ReadRequest) -> Result<Self, Invalid> {
         check::count("reads", request.reads.len(), 0, limits::READS)?;
-        let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::default();
+        let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::new();
         for (index, read) in request.reads.iter().enumerate() {
             let (places, queries) = parts.entry(shard_of(topology, read, index)?, Default::default);
             places.push(index as u16);
@@ -186,10 +184,13 @@ fn shard_of(topology: &Topology, read: &Read, index: usize) -> Result<GroupId, I
 }
 
 /// A sorted map, for the handful of shards that a request touches.
-#[derive(Default)]
-struct ByShard<T>(Vec<(GroupId, T)>);
+struct ByShard<T>(SmallVec<[(GroupId, T); 4]>);
 
 impl<T> ByShard<T> {
+    fn new() -> Self {
+        Self(SmallVec::new())
+    }
+
     fn entry(&mut self, shard: GroupId, empty: impl FnOnce() -> T) -> &mut T {
         let at = self.0.binary_search_by_key(&shard, |(shard, _)| *shard).unwrap_or_else(|at| {
             self.0.insert(at, (shard, empty()));
