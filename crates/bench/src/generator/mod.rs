@@ -119,6 +119,7 @@ impl Generator {
         index: u32,
         lanes: u32,
     ) -> Result<LaneLog> {
+        go_first();
         let number = self.part.lane(index);
         let mut second_connection = None;
         if self.workload.duplicate_share > 0.0 {
@@ -169,4 +170,11 @@ impl Generator {
         }
         Ok(Rc::into_inner(lane).expect("no task is left").log.into_inner())
     }
+}
+
+/// Buyers would have machines of their own. A lane that queues for a core behind the servers sends
+/// late, and hears late. Without the privilege to go first it does, and the report says by how much.
+fn go_first() {
+    // On Linux this applies to the calling thread.
+    let _ = rustix::process::setpriority_process(None, -10);
 }
