@@ -1,6 +1,6 @@
 //! `ledgerline init`: a cluster file and keys for real hosts.
 
-use std::{fs::File, io::Write, path::PathBuf};
+use std::{collections::BTreeMap, fs::File, io::Write, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_local::{Host, Layout, StoreLayout};
@@ -14,6 +14,9 @@ pub struct Args {
     /// At least three, each `name` or `name@zone`. A host gets as many nodes as it takes
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,...")]
     hosts: Vec<Host>,
+    /// At least three more, for the coordinators alone [default: they share --hosts]
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+    coordinator_hosts: Vec<Host>,
     /// A store; repeat for each. The types are kv, ledger and documents
     #[arg(long = "store", required = true, value_name = "NAME:TYPE:SHARDS")]
     stores: Vec<StoreLayout>,
@@ -37,16 +40,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { hosts, stores, coordinators, decision_groups, base_port, out, authority, insecure } =
+    let Args { hosts, coordinator_hosts, stores, coordinators, out, authority, insecure, .. } =
         args;
-    let decision_groups = decision_groups.unwrap_or(coordinators / 3);
+    let decision_groups = args.decision_groups.unwrap_or(coordinators / 3);
     let layout = Layout { coordinators, decision_groups, stores };
-    let mut ports = vec![u32::from(base_port); hosts.len()];
-    let mut file = layout.cluster_file(TxnId::generate().to_string(), &hosts, |host| {
-        ports[host] += 1;
-        format!("{}:{}", hosts[host].name, ports[host] - 1)
+    let (id, mut ports) = (TxnId::generate().to_string(), BTreeMap::new());
+    let mut file = layout.cluster_file(id, &hosts, &coordinator_hosts, |host| {
+        let next = ports.entry(host.name.clone()).or_insert(u32::from(args.base_port));
+        *next += 1;
+        format!("{}:{}", host.name, *next - 1)
     })?;
-    ensure!(ports.iter().all(|&next| next <= 1 << 16), "--base-port leaves too few ports");
+    ensure!(ports.values().all(|&next| next <= 1 << 16), "--base-port leaves too few ports");
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());
@@ -60,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
     println!(
         "  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME{flag}\n"
     );
-    for Host { name: host, .. } in &hosts {
+    for Host { name: host, .. } in coordinator_hosts.iter().chain(&hosts) {
         let here = file.nodes.iter().filter(|node| node.peer.starts_with(&format!("{host}:")));
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         println!("  {host}: {}", names.join(" "));

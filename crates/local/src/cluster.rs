@@ -96,7 +96,7 @@ impl LocalCluster {
             let layout = shape.layout();
             let host = |index: usize| Host { name: index.to_string(), zone: None };
             let hosts: Vec<_> = (0..layout.nodes()).map(host).collect();
-            layout.cluster_file(TxnId::generate().to_string(), &hosts, |_| String::new())?
+            layout.cluster_file(TxnId::generate().to_string(), &hosts, &[], |_| String::new())?
         };
         let ports = match reclaim_ports(&file) {
             Some(ports) => ports,

@@ -1,8 +1,9 @@
 //! Which host gets which replica. Pure, so that `init` and local clusters share it.
 
-use std::{collections::BTreeSet, str::FromStr};
+use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use ledgerline_model::cluster::{ClusterFile, Members, NodeEntry, Retention, StoreEntry};
 use ledgerline_model::{StoreKind, Topology};
 
@@ -35,15 +36,26 @@ impl Layout {
         self.coordinators + 3 * self.stores.iter().map(|store| store.shards).sum::<usize>()
     }
 
-    /// Places every node. `next_address` gives an unused `host:port` on the host at that index.
+    /// Places every node. Coordinators share `hosts` with the stores, unless they are given hosts
+    /// of their own. `next_address` gives an unused `host:port` on a host.
     pub fn cluster_file(
         &self,
         id: String,
         hosts: &[Host],
-        mut next_address: impl FnMut(usize) -> String,
+        coordinator_hosts: &[Host],
+        mut next_address: impl FnMut(&Host) -> String,
     ) -> Result<ClusterFile> {
-        self.check(hosts)?;
-        let mut placed = place(hosts, self.nodes() / 3).into_iter();
+        self.check()?;
+        ensure!(
+            hosts.iter().chain(coordinator_hosts).map(|host| &host.name).all_unique(),
+            "a host is listed twice"
+        );
+        let (mut placed, mut nodes_left) = (Vec::new(), self.nodes());
+        if !coordinator_hosts.is_empty() {
+            placed = place(coordinator_hosts, self.coordinators / 3).context("the coordinators")?;
+            nodes_left -= self.coordinators;
+        }
+        let mut placed = placed.into_iter().chain(place(hosts, nodes_left / 3)?);
         let mut nodes = Vec::new();
         let mut add = |names: Members| {
             for (name, host) in names.iter().zip(placed.next().expect("placed above")) {
@@ -80,14 +92,7 @@ impl Layout {
         Ok(file)
     }
 
-    fn check(&self, hosts: &[Host]) -> Result<()> {
-        let names: BTreeSet<_> = hosts.iter().map(|host| &host.name).collect();
-        ensure!(names.len() == hosts.len(), "a host is listed twice");
-        ensure!(hosts.len() >= 3, "three replicas need at least three hosts");
-        ensure!(
-            hosts.iter().all(|host| host.zone.is_some() == hosts[0].zone.is_some()),
-            "give every host a zone, or none"
-        );
+    fn check(&self) -> Result<()> {
         ensure!(
             self.coordinators > 0 && self.coordinators.is_multiple_of(3),
             "the number of coordinators must be a multiple of three"
@@ -104,7 +109,12 @@ impl Layout {
 
 /// For each of `groups` groups, three different hosts, the preferred leader's first. They are in
 /// as many different zones as there are, and within that rule the hosts are loaded evenly.
-fn place(hosts: &[Host], groups: usize) -> Vec<[usize; 3]> {
+fn place(hosts: &[Host], groups: usize) -> Result<Vec<[&Host; 3]>> {
+    ensure!(hosts.len() >= 3, "three replicas need at least three hosts");
+    ensure!(
+        hosts.iter().map(|host| host.zone.is_some()).all_equal(),
+        "give every host a zone, or none"
+    );
     // Leaders are dealt like cards, to one zone after another.
     let rank_in_zone =
         |host: usize| hosts[..host].iter().filter(move |h| h.zone == hosts[host].zone);
@@ -121,13 +131,15 @@ fn place(hosts: &[Host], groups: usize) -> Vec<[usize; 3]> {
             let taken = &group[..seat];
             let in_zone =
                 |host: usize| taken.iter().filter(move |&&t| hosts[t].zone == hosts[host].zone);
-            let free = order.iter().copied().filter(|host| !taken.contains(host));
+            // Ties go to the hosts that follow the leader's, so that no host is always the last.
+            let after_leader = order.iter().cycle().skip_while(|&&host| host != group[0]);
+            let free = after_leader.take(hosts.len()).copied().filter(|host| !taken.contains(host));
             let best = free.min_by_key(|&host| (in_zone(host).count(), replicas[host]));
             group[seat] = best.expect("there are three hosts");
             replicas[group[seat]] += 1;
         }
     }
-    placed
+    Ok(placed.into_iter().map(|group| group.map(|host| &hosts[host])).collect())
 }
 
 impl FromStr for StoreLayout {
@@ -157,6 +169,8 @@ impl FromStr for Host {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
     use crate::Shape;
 
@@ -166,10 +180,20 @@ mod tests {
         (0..count).map(host).collect()
     }
 
-    fn spread(hosts: usize, uses: impl Iterator<Item = usize>) -> usize {
-        let mut counts = vec![0; hosts];
-        uses.for_each(|host| counts[host] += 1);
+    fn spread<'a>(hosts: &[Host], uses: impl Iterator<Item = &'a Host>) -> usize {
+        let mut counts = vec![0; hosts.len()];
+        uses.for_each(|host| counts[hosts.iter().position(|it| it == host).unwrap()] += 1);
         counts.iter().max().unwrap() - counts.iter().min().unwrap()
+    }
+
+    fn full_size(hosts: &[Host], coordinator_hosts: &[Host]) -> Result<ClusterFile> {
+        let address = |host: &Host| host.name.clone();
+        Shape::Brambleway.layout().cluster_file("id".into(), hosts, coordinator_hosts, address)
+    }
+
+    /// Each node's host, coordinators first.
+    fn homes<'a>(file: &ClusterFile, hosts: &'a [Host]) -> impl Iterator<Item = &'a Host> {
+        file.nodes.iter().map(|node| hosts.iter().find(|host| host.name == node.peer).unwrap())
     }
 
     #[test]
@@ -177,14 +201,14 @@ mod tests {
         for (count, zones) in [(3, 1), (4, 1), (7, 1), (54, 1), (6, 2), (3, 3), (54, 3), (20, 5)] {
             let hosts = hosts(count, zones);
             for groups in 1..=120 {
-                let placed = place(&hosts, groups);
+                let placed = place(&hosts, groups).unwrap();
                 for group in &placed {
-                    assert_eq!(BTreeSet::from(*group).len(), 3);
-                    assert_eq!(BTreeSet::from(group.map(|h| &hosts[h].zone)).len(), zones.min(3));
+                    assert_eq!(BTreeSet::from(group.map(|host| &host.name)).len(), 3);
+                    assert_eq!(BTreeSet::from(group.map(|host| &host.zone)).len(), zones.min(3));
                 }
-                assert!(spread(count, placed.iter().map(|group| group[0])) <= 1);
+                assert!(spread(&hosts, placed.iter().map(|group| group[0])) <= 1);
                 // The last groups may find the emptiest host in their leader's zone.
-                let replicas = spread(count, placed.iter().flatten().copied());
+                let replicas = spread(&hosts, placed.iter().flatten().copied());
                 assert!(replicas <= 2, "{groups} groups on {count} hosts in {zones} zones");
             }
         }
@@ -192,16 +216,25 @@ mod tests {
 
     #[test]
     fn at_full_size_each_host_has_three_nodes_and_no_coordinator_leads_twice() {
-        let mut used = Vec::new();
-        let address = |host| {
-            used.push(host);
-            format!("h{host}:1")
-        };
-        let file = Shape::Brambleway.layout().cluster_file("id".into(), &hosts(54, 3), address);
-        let file = file.unwrap();
+        let hosts = hosts(54, 3);
+        let file = full_size(&hosts, &[]).unwrap();
         assert_eq!(file.nodes.len(), 162);
-        assert_eq!(spread(54, used.into_iter()), 0);
+        assert_eq!(spread(&hosts, homes(&file, &hosts)), 0);
         assert_eq!(file.decision_groups.iter().flatten().collect::<BTreeSet<_>>().len(), 12);
         assert!(file.decision_groups.iter().all(|members| members[0] != file.catalog[0]));
+    }
+
+    #[test]
+    fn coordinators_can_have_hosts_of_their_own() {
+        let all = hosts(54, 1);
+        for own in [4, 12] {
+            let (coordinator_hosts, hosts) = all.split_at(own);
+            let file = full_size(hosts, coordinator_hosts).unwrap();
+            assert_eq!(spread(coordinator_hosts, homes(&file, &all).take(12)), 0);
+            assert!(homes(&file, &all).take(12).step_by(3).map(|host| &host.name).all_unique());
+            assert!(spread(hosts, homes(&file, &all).skip(12)) <= 1);
+        }
+        assert!(full_size(&all[2..], &all[..2]).is_err());
+        assert!(full_size(&all[2..], &all[..3]).is_err());
     }
 }
