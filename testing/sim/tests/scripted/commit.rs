@@ -7,7 +7,7 @@ use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C0, C1, C2, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, PAYMENTS, SEATS, Script};
 
 fn locks(script: &mut Script, node: NodeId) -> usize {
     match script.cluster.admin(node, Admin::Locks { limit: 10 }) {
@@ -30,36 +30,52 @@ fn a_stage_request_that_its_abort_overtook_holds_nothing() -> Result<()> {
     script.finish()
 }
 
+/// The check is lost with the leader that made it, so its vote must not count, even for a
+/// coordinator that has heard of no other leader.
 #[test]
-fn a_branch_that_only_checks_survives_a_failover() -> Result<()> {
-    let mut script = Script::new();
-    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Voted"));
-    let is_free = ops::kv("block", "1", kv::Change::Check, Some(Condition::Absent));
-    script.begin(C0, vec![is_free, ops::open("ann", false)]);
-    script.cluster.crash(SEATS[0]);
-    let seats = script.group_of(SEATS[0]);
-    script.await_leader(seats)?;
+fn a_branch_that_only_checks_does_not_outlive_a_failover() -> Result<()> {
+    for hears_of_it in [true, false] {
+        let mut script = Script::with_two_decision_groups();
+        script.hold(move |(from, to), message| {
+            from == PAYMENTS[0] && message.contains("Voted")
+                || !hears_of_it && to == C2 && message.contains("Leads(")
+        });
+        let is_free = ops::kv("block", "1", kv::Change::Check, Some(Condition::Absent));
+        let first = script.led_by(C2, vec![is_free, ops::open("ann", false)]);
+        let first = script.send(C2, first, ms(10_000));
+        script.run_for(ms(15));
+        ensure!(locks(&mut script, SEATS[0]) == 1, "{LOST_TRACK}");
+        script.cluster.crash(SEATS[0]);
+        let seats = script.group_of(SEATS[0]);
+        script.await_leader(seats)?;
 
-    // This must wait for the first, which has its vote from the seats and is about to commit.
-    script.begin(C0, vec![ops::take("block", "1", "bob")]);
-    script.release();
-    script.run_for(ms(100));
-    script.finish()
+        let second = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
+        script.send(C0, second, ms(10_000));
+        script.run_for(ms(15));
+        ensure!(script.response(first).is_none(), "{LOST_TRACK}");
+        for (link, bytes) in script.lose_held().into_iter().filter(|it| it.0.0 == PAYMENTS[0]) {
+            script.cluster.release(link, bytes);
+        }
+        script.run_for(ms(500));
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
-fn an_outcome_is_kept_for_a_shard_that_is_away() -> Result<()> {
+fn a_commit_is_kept_for_a_shard_that_is_away() -> Result<()> {
     let mut script = Script::forgetful(1);
     script.hold(|(_, to), message| to == PAYMENTS[0] && message.contains("Finish("));
-    script.commit(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
     script.lose_held();
     PAYMENTS.iter().for_each(|&node| script.cluster.crash(node));
     script.run_for(ms(10_000));
+    ensure!(script.kept() > Some(0), "it has been let go");
     script.finish()
 }
 
 #[test]
-fn an_outcome_is_kept_until_its_finish_is_in_the_log() -> Result<()> {
+fn a_commit_is_kept_until_it_is_in_the_shards_log() -> Result<()> {
     let mut script = Script::forgetful(1);
     // The leader of payments hears of the commit, but from then on cannot replicate anything.
     let mut has_heard = false;
@@ -67,7 +83,7 @@ fn an_outcome_is_kept_until_its_finish_is_in_the_log() -> Result<()> {
         has_heard |= to == PAYMENTS[0] && message.contains("Finish(");
         has_heard && from == PAYMENTS[0] && message.contains("MsgAppend,")
     });
-    script.commit(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
     script.run_for(ms(10_000));
     script.cluster.crash(PAYMENTS[0]);
     script.lose_held();
@@ -79,7 +95,7 @@ fn an_outcome_is_kept_until_its_finish_is_in_the_log() -> Result<()> {
 fn a_shard_leader_that_cannot_reach_the_coordinators_still_frees_its_keys() -> Result<()> {
     let mut script = Script::new();
     script.hold(|_, message| message.contains("Finish("));
-    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
     script.lose_held();
     script.cut(&SEATS[..1], &[C0, C1, C2]);
     ensure!(locks(&mut script, SEATS[0]) == 1);
@@ -109,14 +125,15 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
     let (link, copy) = script.cluster.held[0].clone();
     script.release();
-    script.run_for(ms(100));
+    script.run_for(ms(300));
+    ensure!(script.kept() == Some(0), "{LOST_TRACK}");
 
     // The same node leads again, and remembers nothing of the attempts that it had closed.
     script.cluster.crash(SEATS[0]);
     script.cluster.start(SEATS[0]);
     script.run_for(ms(5_000));
     let seats = script.group_of(SEATS[0]);
-    ensure!(script.await_leader(seats)? == SEATS[0], "the script has lost track of the protocol");
+    ensure!(script.await_leader(seats)? == SEATS[0], "{LOST_TRACK}");
     script.cluster.release(link, copy);
     script.run_for(ms(1_000));
     script.finish()

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use ledgerline_history::Ask;
-use ledgerline_model::{GroupId, NodeId, Op, Read, ReadRequest, Topology, Transaction, kv};
+use ledgerline_model::{GroupId, NodeId, Read, ReadRequest, Topology, kv};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_sim::ms;
 
 use crate::{C0, C2, SEATS, Script};
 
@@ -41,21 +41,14 @@ fn a_shard_leader_answers_no_read() -> Result<()> {
 
 #[test]
 fn a_shard_leader_refuses_nothing() -> Result<()> {
-    let mut script = Script::with(Setup::steady(Shape { decision_groups: 2, ..Shape::default() }));
-    let decide_at = |script: &mut Script, node, op: Op| loop {
-        let id = script.new_id(0);
-        let topology = &script.setup.topology;
-        if topology.group(topology.decision_group_of(id)).members[0] == node {
-            let ask = script.history.add(Transaction { id, ops: vec![op], basis: None });
-            return script.call(node, ask, ms(300));
-        }
-    };
+    let mut script = Script::with_two_decision_groups();
     script.commit(C0, vec![ops::take("block", "1", "ann")])?;
     script.cut(&[C0], &SEATS[1..]);
     let seats = (SEATS[0], script.group_of(SEATS[0]));
-    let refund = ops::kv("block", "1", kv::Change::Delete, None);
-    behind_its_back(&mut script, seats, |script| Ok(decide_at(script, C2, refund)))?;
-    decide_at(&mut script, C0, ops::take("block", "1", "bob"));
+    let refund = script.led_by(C2, vec![ops::kv("block", "1", kv::Change::Delete, None)]);
+    behind_its_back(&mut script, seats, |script| script.decide(C2, refund))?;
+    let sale = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
+    script.call(C0, sale, ms(300));
     script.finish()
 }
 

@@ -32,10 +32,8 @@ fn a_bad_frame_in_mid_log_is_not_its_end() -> Result<()> {
     let seats = script.group_of(a);
     script.cluster.crash(c);
     script.commit(C0, vec![ops::take("block", "1", "the only copies")])?;
-    // Until the shard has logged it, and the decision group has let it go.
-    script.run_for(ms(500));
     script.commit(C0, vec![ops::take("block", "2", "a later frame")])?;
-    script.run_for(ms(500));
+    let mut flips = 0;
     for node in [a, b] {
         script.cluster.cut_power(node);
         let host = script.cluster.host(node);
@@ -43,9 +41,13 @@ fn a_bad_frame_in_mid_log_is_not_its_end() -> Result<()> {
         for file in host.drive.state().directory(seats).files.values() {
             let mut content = file.content();
             let found = content.bytes.array_windows().position(|text| text == b"the only copies");
-            found.into_iter().for_each(|offset| content.flip_bit(offset, 0));
+            if let Some(offset) = found {
+                content.flip_bit(offset, 0);
+                flips += 1;
+            }
         }
     }
+    ensure!(flips == 2, "the commit is in {flips} files");
     SEATS.iter().for_each(|&node| script.cluster.start(node));
     script.run_for(ms(5_000));
     ensure!(script.cluster.leader(seats).is_none(), "the shard serves without a commit");
@@ -63,6 +65,7 @@ fn one_round_of_questions_is_not_enough() -> Result<()> {
     script.cluster.stall(leader, &[Lane::Log]);
     script.hold(move |link, _| link == (leader, slow));
     script.begin(C0, vec![ops::take("block", "1", "ann")]);
+    script.await_entry(forgetter)?;
 
     // Only the forgetter has synced the entry. It loses it, and hears from the slow replica.
     script.cluster.crash(forgetter);

@@ -9,7 +9,7 @@ use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, ms};
 
-use crate::{C0, SEATS, Script, forgetful};
+use crate::{C0, LOST_TRACK, SEATS, Script, forgetful};
 
 const LEADER: NodeId = SEATS[0];
 const OTHER: NodeId = SEATS[1];
@@ -95,12 +95,9 @@ fn one_lost_disk_is_never_the_only_one_with_a_table() -> Result<()> {
 #[test]
 fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()> {
     let mut script = Script::with(forgetful(60));
-    // The table that it is left with has an intent, which is finished in what it skips.
-    script.hold(|_, message| message.contains("Finish("));
-    script.commit(C0, vec![ops::take("first", "1", "ann")])?;
-    script.run_for(ms(200));
+    // The state that it is left with is not as far into the feed as the table that it copies.
+    script.sell("first", 1)?;
     script.cluster.crash(BEHIND);
-    script.release();
     script.bring_back(Some(OTHER))?;
     script.cluster.crash(LEADER);
     script.hold(|_, message| message.contains("Want") || message.contains("TimeoutNow"));
@@ -109,10 +106,7 @@ fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()>
     script.hold(|_, message| message.contains("TimeoutNow"));
     script.run_for(ms(3_000));
     let seats = script.group_of(LEADER);
-    ensure!(
-        script.cluster.leader(seats) == Some(BEHIND),
-        "the script has lost track of the protocol"
-    );
+    ensure!(script.cluster.leader(seats) == Some(BEHIND), "{LOST_TRACK}");
     script.sell("later", 3)?;
     script.lose_held();
     script.finish()

@@ -8,7 +8,7 @@ use ledgerline_sim::cluster::network::Weather;
 use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, SEATS, Script};
+use crate::{C0, LOST_TRACK, SEATS, Script};
 
 #[test]
 fn a_bootstrap_that_was_interrupted_can_be_repeated() -> Result<()> {
@@ -44,6 +44,7 @@ fn a_leader_whose_disk_stalls_hands_over_every_time() -> Result<()> {
         let leader = script.await_leader(seats)?;
         script.cluster.stall(leader, &[Lane::Log]);
         script.commit(C0, vec![ops::put("block", "1", "")])?;
+        ensure!(script.cluster.leader(seats) != Some(leader), "it still leads");
         script.cluster.stall(leader, &[]);
         script.run_for(ms(200));
     }
@@ -75,7 +76,7 @@ fn a_replica_can_stand_for_election_straight_after_a_snapshot() -> Result<()> {
     script.run_for(ms(300));
     let seats = script.group_of(leader);
     let replica = script.cluster.replica(behind, seats).context("it is down")?;
-    ensure!(replica.storage.snapshots_installed == 1, "the script has lost track of the protocol");
+    ensure!(replica.storage.snapshots_installed == 1, "{LOST_TRACK}");
     script.cut(&[behind], &SEATS);
     script.run_for(ms(2_000));
     script.finish()
@@ -124,6 +125,7 @@ fn a_slow_leader_does_not_stop_work_to_wait_for_an_heir_that_needs_a_snapshot() 
     script.run_for(ms(100));
     script.cluster.stall(leader, &[Lane::Log]);
     script.begin(C0, vec![ops::put("block", "1", "")]);
+    script.await_entry(draining)?;
     script.run_for(ms(450));
     script.cluster.stall(leader, &[]);
 

@@ -13,14 +13,15 @@ mod leaders;
 
 use std::ops::{Deref, DerefMut};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::cluster::Retention;
-use ledgerline_model::status::Standing;
-use ledgerline_model::{GroupId, NodeId, Op, Outcome};
+use ledgerline_model::status::{Standing, Work};
+use ledgerline_model::{GroupId, NodeId, Op, Outcome, Transaction, TxnId};
 use ledgerline_node::Message;
 use ledgerline_protocol::{RequestId, Response, Tuning};
 use ledgerline_sim::cluster::network::{Link, both_ways};
-use ledgerline_sim::{Dice, Setup, Shape, Sim, TRACING, ms};
+use ledgerline_sim::{Dice, Setup, Shape, Sim, TRACING, Time, ms};
 
 /// The coordinators. At first `C0` leads the catalog and `C2` the first decision group.
 const C0: NodeId = NodeId(0);
@@ -29,6 +30,8 @@ const C2: NodeId = NodeId(2);
 /// The replicas of the one shard of seats, and of payments. At first the first of each leads.
 const SEATS: [NodeId; 3] = [NodeId(3), NodeId(4), NodeId(5)];
 const PAYMENTS: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
+
+const LOST_TRACK: &str = "the script has lost track of the protocol";
 
 struct Script(Sim);
 
@@ -40,6 +43,11 @@ impl Script {
     /// A cluster that keeps outcomes and versions for so long, and checkpoints all the time.
     fn forgetful(seconds: u64) -> Self {
         Self::with(forgetful(seconds))
+    }
+
+    /// `C0` leads the second decision group.
+    fn with_two_decision_groups() -> Self {
+        Self::with(Setup::steady(Shape { decision_groups: 2, ..Shape::default() }))
     }
 
     fn with(setup: Setup) -> Self {
@@ -69,12 +77,64 @@ impl Script {
         call
     }
 
-    fn commit(&mut self, via: NodeId, ops: Vec<Op>) -> Result<()> {
-        let ask = self.transaction(ops);
+    /// A transaction whose id belongs to the decision group that this coordinator leads at first.
+    fn led_by(&mut self, node: NodeId, ops: Vec<Op>) -> Ask {
+        let topology = self.setup.topology.clone();
+        let is_its =
+            |id: &TxnId| topology.group(topology.decision_group_of(*id)).members[0] == node;
+        let id = std::iter::repeat_with(|| self.new_id(0)).find(is_its).expect("ids never run out");
+        self.history.add(Transaction { id, ops, basis: None })
+    }
+
+    /// Returns as soon as the client is told, when the shards have logged nothing of it.
+    fn decide(&mut self, via: NodeId, ask: Ask) -> Result<()> {
         match self.call(via, ask, ms(5_000)) {
             Some(Response::Decided(Outcome::Committed(_))) => Ok(()),
             other => bail!("expected a commit, not {other:?}"),
         }
+    }
+
+    fn commit_unlogged(&mut self, via: NodeId, ops: Vec<Op>) -> Result<()> {
+        let ask = self.transaction(ops);
+        self.decide(via, ask)
+    }
+
+    /// Within five seconds it must have committed, and the shards' logs must be its only copies.
+    fn commit(&mut self, via: NodeId, ops: Vec<Op>) -> Result<()> {
+        let deadline = self.now() + ms(5_000);
+        self.commit_unlogged(via, ops)?;
+        self.until(deadline, "the shards have logged it", |script| script.kept() == Some(0))
+    }
+
+    /// How many commits the feeds have. `None` unless every decision group has a leader.
+    fn kept(&mut self) -> Option<u64> {
+        let topology = self.setup.topology.clone();
+        let kept = topology.decision_groups().iter().map(|group| {
+            let leader = self.cluster.leader(group.id)?;
+            let Work::Decision(stats) = self.cluster.replica(leader, group.id)?.work else {
+                return None;
+            };
+            Some(stats.kept)
+        });
+        kept.sum()
+    }
+
+    fn until(&mut self, by: Time, what: &str, mut is: impl FnMut(&mut Self) -> bool) -> Result<()> {
+        while !is(self) {
+            ensure!(self.now() < by, "at {by:?}, it is still not so that {what}");
+            self.run_for(ms(2));
+        }
+        Ok(())
+    }
+
+    /// Runs until the node has one more entry in its log, and has had time to sync it.
+    fn await_entry(&mut self, node: NodeId) -> Result<()> {
+        let group = self.group_of(node);
+        let last = |script: &mut Self| script.cluster.replica(node, group).map(|it| it.last_index);
+        let before = last(self);
+        self.until(self.now() + ms(1_000), "it has an entry", |script| last(script) > before)?;
+        self.run_for(ms(10));
+        Ok(())
     }
 
     fn cut(&mut self, these: &[NodeId], those: &[NodeId]) {
@@ -97,7 +157,7 @@ impl Script {
     /// Stops holding. What was held never arrives.
     fn lose_held(&mut self) -> Vec<(Link, Vec<u8>)> {
         self.cluster.hold = None;
-        assert!(!self.cluster.held.is_empty(), "the script has lost track of the protocol");
+        assert!(!self.cluster.held.is_empty(), "{LOST_TRACK}");
         std::mem::take(&mut self.cluster.held)
     }
 }
