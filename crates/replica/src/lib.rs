@@ -5,6 +5,7 @@
 //! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
 //! - `checkpoint`: truncating the log;
 //! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
+//! - `scrub`: finding damage in data that nobody reads;
 //! - `rejoin` and `link`: coming back safely with an old or empty disk, which Raft assumes away;
 //! - `leadership`: elections, handing over, and confirming that a leader still leads.
 //!
@@ -20,6 +21,7 @@ mod message;
 mod pacing;
 mod persist;
 mod rejoin;
+mod scrub;
 mod transfer;
 
 use std::{io, sync::Arc, time::Duration};
@@ -28,7 +30,7 @@ use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning};
-use ledgerline_storage::table::{Run, Written};
+use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Table, directory};
 use raft::{RawNode, StateRole};
 
@@ -67,6 +69,7 @@ pub struct Replica {
     transfers: transfer::Transfers,
     leadership: leadership::Leadership,
     pacing: pacing::Pacing,
+    scrub: scrub::Scrub,
 
     output: Output,
     stats: StorageStats,
@@ -110,7 +113,8 @@ enum Finished {
     Merge(Written),
     ChunkRead { to: Seat, run: u64, offset: u64, bytes: Bytes },
     ChunkWritten(transfer::Partial),
-    Copy(Option<Run>),
+    Copy(Option<Arc<Run>>),
+    Scrubbed(Box<Verification>),
     Chore,
 }
 
@@ -189,6 +193,7 @@ impl Replica {
             transfers: transfer::Transfers::new(me.others()[0]),
             leadership: leadership::Leadership::default(),
             pacing: pacing::Pacing::new(me.others()[0], topology.shards().len()),
+            scrub: scrub::Scrub::after(None),
             output: Output::default(),
             stats: StorageStats::default(),
             next_tick: now,
@@ -238,6 +243,7 @@ impl Replica {
             }
             Finished::ChunkWritten(partial) => self.handle_chunk_written(partial),
             Finished::Copy(run) => self.handle_copied(run),
+            Finished::Scrubbed(last) => self.scrub = scrub::Scrub::after(Some(last)),
             Finished::Chore => {}
         }
         Ok(())
@@ -249,6 +255,7 @@ impl Replica {
             self.tick_rejoin();
             self.tick_leadership();
             self.tick_transfers();
+            self.tick_scrub();
             self.trim_entries();
         }
         self.finish_download();

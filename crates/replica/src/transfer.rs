@@ -158,10 +158,10 @@ impl Replica {
         self.note_progress();
     }
 
-    pub(crate) fn handle_copied(&mut self, copy: Option<Run>) {
+    pub(crate) fn handle_copied(&mut self, copy: Option<Arc<Run>>) {
         let Copy::Writing(run) = mem::take(&mut self.transfers.copy) else { unreachable!() };
         match copy {
-            Some(copy) => self.transfers.copied.push(Arc::new(copy)),
+            Some(copy) => self.transfers.copied.push(copy),
             None => self.send(self.transfers.source, Message::BadCopy { run }),
         }
         self.note_progress();
@@ -291,10 +291,10 @@ impl Partial {
     }
 
     /// `None` if what arrived is not the run that was offered.
-    fn finish(self, disk: &dyn Disk) -> Result<Option<Run>, Fault> {
+    fn finish(self, disk: &dyn Disk) -> Result<Option<Arc<Run>>, Fault> {
         self.file.expect("a run is never empty").sync()?;
         disk.sync()?;
-        match Run::open(disk, self.info).and_then(|run| run.verify().map(|()| run)) {
+        match Run::open(disk, self.info).map(Arc::new).and_then(|run| run.verify().map(|()| run)) {
             Err(Fault::Damaged(_)) => {
                 disk.remove(&Run::file_name(self.info.name))?;
                 Ok(None)

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3;
 pub use self::cursor::Cursor;
 use self::cursor::Source;
 use self::memtable::Memtable;
-pub use self::run::{Run, RunInfo};
+pub use self::run::{Run, RunInfo, Verification};
 use crate::{Disk, Fault, Job, Lane, directory};
 
 /// Merging mostly serves lookups, so a table that has few, as on any follower, lets this many

@@ -78,13 +78,10 @@ impl Run {
     }
 
     /// Reads the whole file.
-    pub fn verify(&self) -> Result<(), Fault> {
-        let mut hash = Xxh3::new();
-        for offset in (0..self.info.bytes).step_by(PIECE_BYTES) {
-            hash.update(&self.read_raw(offset, PIECE_BYTES)?);
-        }
-        if hash.digest() != self.info.hash {
-            return Err(self.note(bad_checksum(self.info, "the file")));
+    pub fn verify(self: &Arc<Self>) -> Result<(), Fault> {
+        let mut verification = Verification::of(self.clone());
+        while !verification.is_complete() {
+            verification.advance(PIECE_BYTES)?;
         }
         Ok(())
     }
@@ -135,6 +132,37 @@ impl Run {
 
     fn last_key(&self, block: &Block) -> &[u8] {
         &self.index.last_keys[block.last_key.clone()]
+    }
+}
+
+/// A check of a whole file against its hash, made a piece at a time.
+pub struct Verification {
+    run: Arc<Run>,
+    offset: u64,
+    hash: Xxh3,
+}
+
+impl Verification {
+    pub fn of(run: Arc<Run>) -> Self {
+        Self { run, offset: 0, hash: Xxh3::new() }
+    }
+
+    pub fn is_of(&self, run: &Arc<Run>) -> bool {
+        Arc::ptr_eq(&self.run, run)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.offset == self.run.info.bytes
+    }
+
+    pub fn advance(&mut self, most_bytes: usize) -> Result<(), Fault> {
+        let piece = self.run.read_raw(self.offset, most_bytes)?;
+        self.hash.update(&piece);
+        self.offset += piece.len() as u64;
+        if self.is_complete() && self.hash.digest() != self.run.info.hash {
+            return Err(self.run.note(bad_checksum(self.run.info, "the file")));
+        }
+        Ok(())
     }
 }
 

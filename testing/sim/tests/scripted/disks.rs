@@ -1,8 +1,8 @@
 //! Disks that fail, forget or lie.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::Transaction;
 use ledgerline_model::status::Standing;
+use ledgerline_model::{NodeId, Transaction};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Doubt;
@@ -139,9 +139,8 @@ fn a_follower_does_not_chase_snapshots_for_ever() -> Result<()> {
     script.finish()
 }
 
-/// Otherwise an operator who has compared digests would believe in three good copies.
-#[test]
-fn a_digest_finds_damage_among_old_versions() -> Result<()> {
+/// A follower has a flipped bit in a version that no read will ever ask for.
+fn with_cold_damage() -> Result<(Script, NodeId)> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.checkpoint_table_bytes = 256 << 10;
     let (mut script, rotten) = (Script::with(setup), SEATS[1]);
@@ -163,6 +162,23 @@ fn a_digest_finds_damage_among_old_versions() -> Result<()> {
         }
     }
     ensure!(flips == 1, "the version is in {flips} runs");
+    Ok((script, rotten))
+}
+
+/// Otherwise an operator who has compared digests would believe in three good copies.
+#[test]
+fn a_digest_finds_damage_among_old_versions() -> Result<()> {
+    let (mut script, rotten) = with_cold_damage()?;
+    let seats = script.group_of(rotten);
     ensure!(script.cluster.admin(rotten, Admin::Digest(seats)).is_none(), "it has a digest");
+    script.finish()
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_and_repaired() -> Result<()> {
+    let (mut script, rotten) = with_cold_damage()?;
+    let seats = script.group_of(rotten);
+    script.run_for(ms(15_000));
+    ensure!(script.cluster.doubt(rotten, seats).is_none(), "the damage is still there");
     script.finish()
 }
