@@ -5,6 +5,7 @@
 //! arrives in a turn, the larger every batch becomes.
 
 mod admin;
+mod reach;
 mod role;
 
 use std::{mem, sync::Arc, time::Duration};
@@ -20,13 +21,14 @@ use ledgerline_replica::{Envelope, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
-use self::role::Role;
+use self::{reach::Reach, role::Role};
 
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Replica(GroupId, Envelope),
     Protocol(protocol::Message),
+    Reach(GroupId, reach::Signal),
 }
 
 /// The work that a turn leaves for the driver, which drains these vectors.
@@ -49,6 +51,7 @@ pub struct Node {
     role: Role,
     /// Indexed by node: the shard that it is a replica of.
     shards: Vec<Option<GroupId>>,
+    reach: Reach,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -87,7 +90,8 @@ impl Node {
             shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
         }
         let (outbox, responses) = Default::default();
-        let mut node = Self { topology, me, now: clock.now, role, shards, outbox, responses };
+        let (now, reach) = (clock.now, Reach::new(&topology));
+        let mut node = Self { topology, me, now, role, shards, reach, outbox, responses };
         node.set_clock(clock);
         Ok(node)
     }
@@ -112,6 +116,10 @@ impl Node {
                 Ok(())
             }
             Message::Protocol(message) => self.route(from, message).inspect_err(|f| self.mark(f)),
+            Message::Reach(group, signal) => {
+                self.handle_signal(from, group, signal);
+                Ok(())
+            }
         }
     }
 
@@ -154,6 +162,7 @@ impl Node {
     ///
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
+        self.watch_reach(&mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         // A checkout passes through its coordinator more often than through a shard, in smaller steps.

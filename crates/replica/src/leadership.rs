@@ -20,8 +20,8 @@ const HASTY_PATIENCE_TICKS: Range<usize> = 1..5;
 const HASTE_TICKS: u32 = 30;
 /// The preferred leader gets its group back once it has been fit for this long.
 const RETURN_TICKS: u32 = 80;
-/// A replica whose disk was slow does not ask to lead for this long.
-const SLOW_DISK_TICKS: u32 = 1_200;
+/// A replica whose disk was slow, or that was partly cut off, does not ask to lead for this long.
+const DOUBTFUL_TICKS: u32 = 1_200;
 /// A follower's disk is slow once it has held up the log for this long.
 const SLOW_TICKS: u32 = 8;
 /// A disk has stalled once it has held up the log for this long.
@@ -35,7 +35,7 @@ pub struct Leadership {
     haste_ticks: u32,
     /// Rises while the followers' disks are ahead of this one, and falls otherwise.
     disk_lag: u32,
-    slow_disk_ticks: u32,
+    doubtful_ticks: u32,
     /// For how long one write, or a checkpoint that leaves no room in the table, has been under way.
     stalled_ticks: u32,
     synced_frame: u64,
@@ -54,7 +54,7 @@ pub enum Fitness {
     Hollow,
     /// It is not sound, is draining, has a stalled disk, or has not been heard from.
     Unfit,
-    /// Its disk was slow not long ago, which is still better than one that has stalled.
+    /// It made a poor leader not long ago, which is still better than none.
     Doubtful,
     Fit,
 }
@@ -124,6 +124,20 @@ impl Replica {
         self.hand_over_to_better_than(Fitness::Unfit);
     }
 
+    /// This follower can reach something that the leader needs and cannot.
+    pub fn give_way_to(&mut self, heir: NodeId) {
+        let Some(heir) = self.seat_of(heir).filter(|&seat| seat != self.me) else { return };
+        if self.is_serving()
+            && self.raft.raft.lead_transferee.is_none()
+            && self.links[heir.0].fitness > Fitness::Unfit
+            && self.keeps_up(heir)
+        {
+            tracing::warn!(group = self.group.name, "partly cut off, so handing over");
+            self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
+            self.raft.transfer_leader(heir.raft_id());
+        }
+    }
+
     fn hand_over_to_better_than(&mut self, fitness: Fitness) {
         let progress = |peer: &Seat| self.raft.raft.prs().get(peer.raft_id()).map(|p| p.matched);
         let better = self.me.others().into_iter().filter(|p| self.links[p.0].fitness > fitness);
@@ -144,12 +158,12 @@ impl Replica {
     }
 
     pub(crate) fn fitness(&self) -> Fitness {
-        let Leadership { draining, stalled_ticks, slow_disk_ticks, .. } = self.leadership;
+        let Leadership { draining, stalled_ticks, doubtful_ticks, .. } = self.leadership;
         if self.is_hollow() {
             Fitness::Hollow
         } else if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
             Fitness::Unfit
-        } else if slow_disk_ticks > 0 {
+        } else if doubtful_ticks > 0 {
             Fitness::Doubtful
         } else {
             Fitness::Fit
@@ -190,7 +204,7 @@ impl Replica {
         leadership.stalled_ticks =
             if is_stalled { leadership.stalled_ticks.saturating_add(1) } else { 0 };
         leadership.haste_ticks = leadership.haste_ticks.saturating_sub(1);
-        leadership.slow_disk_ticks = leadership.slow_disk_ticks.saturating_sub(1);
+        leadership.doubtful_ticks = leadership.doubtful_ticks.saturating_sub(1);
         if self.is_raft_leader() {
             self.tick_as_leader();
         } else {
@@ -202,7 +216,7 @@ impl Replica {
     fn tick_as_follower(&mut self) {
         // Otherwise it would be handed the group, and lose the election by syncing its vote late.
         if self.leadership.stalled_ticks >= SLOW_TICKS {
-            self.leadership.slow_disk_ticks = SLOW_DISK_TICKS;
+            self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
         }
         let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
         if self.leader().is_some() {
@@ -253,7 +267,7 @@ impl Replica {
         if *lag > 24 {
             probe!("a leader finds its disk slow");
             tracing::warn!(group = self.group.name, "the disk is slower than the followers'");
-            (*lag, self.leadership.slow_disk_ticks) = (0, SLOW_DISK_TICKS);
+            (*lag, self.leadership.doubtful_ticks) = (0, DOUBTFUL_TICKS);
         }
 
         if self.is_hollow() {

@@ -1,14 +1,15 @@
 //! Forming groups, electing leaders, and finding them.
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Cluster;
-use ledgerline_sim::cluster::network::Weather;
+use ledgerline_sim::cluster::network::{Weather, both_ways};
 use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, PAYMENTS, SEATS, Script};
 
 #[test]
 fn a_bootstrap_that_was_interrupted_can_be_repeated() -> Result<()> {
@@ -158,5 +159,51 @@ fn a_leader_does_not_keep_handing_over_to_an_heir_that_is_deaf() -> Result<()> {
     let group = script.group_of(leader);
     let heir = script.cluster.leader(group);
     ensure!(heir == Some(other), "{heir:?} leads");
+    script.finish()
+}
+
+/// The leader of `group` keeps its followers, and loses its links to `lost`.
+fn commits_though_cut_off(group: impl Fn(&Topology) -> GroupId, lost: &[NodeId]) -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { coordinators: 5, ..Shape::default() }));
+    let group = group(&script.setup.topology);
+    let leader = script.await_leader(group)?;
+    script.cut(&[leader], lost);
+    script.run_for(ms(2_500));
+    for _ in 0..10 {
+        script.commit(NodeId(4), vec![ops::put("block", "1", "")])?;
+        script.run_for(ms(1_000));
+    }
+    script.finish()
+}
+
+/// Of five coordinators, the first three have the catalog and the last three the decision group.
+#[test]
+fn a_leader_that_is_partly_cut_off_hands_over() -> Result<()> {
+    let nodes = |numbers: std::ops::Range<u16>| Vec::from_iter(numbers.map(NodeId));
+    let decision = |topology: &Topology| topology.decision_groups()[0].id;
+    commits_though_cut_off(decision, &nodes(0..2)).context("from the catalog")?;
+    commits_though_cut_off(decision, &nodes(5..8)).context("from a shard")?;
+    commits_though_cut_off(|it| it.shards()[0].id, &nodes(0..5)).context("from the coordinators")
+}
+
+#[test]
+fn nobody_hands_over_because_another_group_is_down_or_slow() -> Result<()> {
+    let mut script = Script::new();
+    let terms = |script: &mut Script| {
+        let statuses = [C2, SEATS[0]].map(|node| script.cluster.status(node));
+        Vec::from_iter(statuses.into_iter().flatten().flat_map(|it| it.replicas).map(|it| it.term))
+    };
+    let before = terms(&mut script);
+    PAYMENTS.iter().for_each(|&node| script.cluster.crash(node));
+    script.run_for(ms(5_000));
+    PAYMENTS.iter().for_each(|&node| script.cluster.start(node));
+    for _ in 0..5 {
+        script.run_for(ms(1_000));
+        let until = script.now() + ms(3_000);
+        script.cluster.network.clog(&both_ways(&PAYMENTS, &[C0, C1, C2]), until);
+        script.run_for(ms(3_000));
+    }
+    script.run_for(ms(1_000));
+    ensure!(terms(&mut script) == before, "there were elections");
     script.finish()
 }

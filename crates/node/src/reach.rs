@@ -1,0 +1,197 @@
+//! Has a leader hand over when it cannot reach another group, and one of its followers can.
+//!
+//! Raft deposes only a leader that has lost its own followers. One that keeps them, but is cut off
+//! from a group that it works with, would lead for ever and commit nothing. So each leader pings the
+//! leaders that it needs. When one stays silent, it and its followers all ping every replica of
+//! those groups, and it gives way to a follower that reaches *more*, round after round.
+//!
+//! A group that is down, electing or overloaded is as silent to the followers, and so causes no
+//! election here. And since each handover leaves less out of reach, they come to an end.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
+use ledgerline_protocol::{Every, probe};
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, Node};
+
+const ROUND: Duration = Duration::from_millis(250);
+/// An answer counts for this many rounds. While all is well, it is renewed in the last of them.
+const FRESH_ROUNDS: u64 = 3;
+/// In how many rounds on end a follower must have reached more. A cut has two ends, and if the
+/// decision leader moves first, the many shards need not.
+const DECISION_PATIENCE: u64 = 2;
+const OTHER_PATIENCE: u64 = 4;
+
+/// Each goes with a group: the one that is pinged, or else the sender's own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Signal {
+    Ping,
+    Pong {
+        leads: bool,
+    },
+    /// From a leader to its followers: how far do you reach?
+    Compare,
+    Reaches(Score),
+}
+
+/// Of the groups that are needed, how many have a majority within reach, and how many their leader.
+/// Majorities come first: whoever lacks one is itself at fault, whoever leads over there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Score {
+    majorities: usize,
+    leaders: usize,
+}
+
+pub struct Reach {
+    rounds: Every,
+    /// Counted rather than timed, so that a node that was stalled blames nobody for it.
+    round: u64,
+    /// Indexed by group.
+    answers: Vec<Answers>,
+    /// The first and the last of the rounds in which a follower has reached more.
+    outdone: BTreeMap<(GroupId, NodeId), (u64, u64)>,
+    /// Each may be for this node itself.
+    signals: Vec<(NodeId, GroupId, Signal)>,
+}
+
+/// The rounds in which a group's replicas last answered.
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    members: [u64; 3],
+    leader: Option<(NodeId, u64)>,
+}
+
+fn is_decision(group: &Group) -> bool {
+    matches!(group.kind, GroupKind::Decision { .. })
+}
+
+/// Decision groups work with all the others, and those with them.
+fn needed_by<'a>(own: &Group, topology: &'a Topology) -> impl Iterator<Item = &'a Group> + use<'a> {
+    let is_deciding = is_decision(own);
+    topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
+}
+
+impl Reach {
+    pub fn new(topology: &Topology) -> Self {
+        let answers = vec![Answers::default(); topology.groups().len()];
+        let (outdone, signals) = Default::default();
+        Self { rounds: Every::new(ROUND), round: FRESH_ROUNDS, answers, outdone, signals }
+    }
+
+    fn is_fresh(&self, round: u64) -> bool {
+        self.round - round < FRESH_ROUNDS
+    }
+
+    fn has_majority(&self, group: &Group) -> bool {
+        let answers = self.answers[usize::from(group.id.0)].members;
+        answers.into_iter().filter(|&round| self.is_fresh(round)).count() >= 2
+    }
+
+    /// With the round of its answer. A timestamp takes a second replica of the catalog too.
+    fn leader_of(&self, group: &Group) -> Option<(NodeId, u64)> {
+        let is_usable = group.id != Topology::CATALOG || self.has_majority(group);
+        self.answers[usize::from(group.id.0)].leader.filter(|it| self.is_fresh(it.1) && is_usable)
+    }
+
+    fn score(&self, own: &Group, topology: &Topology) -> Score {
+        let needed = || needed_by(own, topology);
+        Score {
+            majorities: needed().filter(|group| self.has_majority(group)).count(),
+            leaders: needed().filter_map(|group| self.leader_of(group)).count(),
+        }
+    }
+
+    fn lacks_a_leader(&self, own: &Group, topology: &Topology) -> bool {
+        needed_by(own, topology).any(|group| self.leader_of(group).is_none())
+    }
+
+    fn ping(&mut self, group: &Group) {
+        self.signals.extend(group.members.map(|node| (node, group.id, Signal::Ping)));
+    }
+
+    fn watch(&mut self, me: NodeId, own: &Group, topology: &Topology) {
+        if self.lacks_a_leader(own, topology) {
+            needed_by(own, topology).for_each(|group| self.ping(group));
+            let followers = own.members.into_iter().filter(|&node| node != me);
+            return self.signals.extend(followers.map(|node| (node, own.id, Signal::Compare)));
+        }
+        for group in needed_by(own, topology) {
+            match self.leader_of(group).filter(|(_, round)| !self.is_fresh(round - 1)) {
+                Some(_) if group.id == Topology::CATALOG => self.ping(group),
+                Some((leader, _)) => self.signals.push((leader, group.id, Signal::Ping)),
+                None => {}
+            }
+        }
+    }
+
+    /// Returns whether it is time to give way to this follower.
+    fn compare(
+        &mut self,
+        own: &Group,
+        follower: NodeId,
+        theirs: Score,
+        topology: &Topology,
+    ) -> bool {
+        // A shard's new leader can do nothing at all until it has heard from every decision group.
+        let can_serve = !matches!(own.kind, GroupKind::Shard { .. })
+            || theirs.leaders == topology.decision_groups().len();
+        if !can_serve || !self.lacks_a_leader(own, topology) || theirs <= self.score(own, topology)
+        {
+            return false;
+        }
+        let (first, last) = self.outdone.entry((own.id, follower)).or_default();
+        if *last + 1 < self.round {
+            *first = self.round;
+        }
+        *last = self.round;
+        *last - *first + 1 >= if is_decision(own) { DECISION_PATIENCE } else { OTHER_PATIENCE }
+    }
+}
+
+impl Node {
+    pub(crate) fn watch_reach(&mut self, messages: &mut Vec<(NodeId, Message)>) {
+        if self.reach.rounds.is_due(self.now) {
+            self.reach.round += 1;
+            for replica in self.role.replicas().filter(|replica| replica.is_serving()) {
+                self.reach.watch(self.me, self.topology.group(replica.group()), &self.topology);
+            }
+        }
+        while let Some((to, group, signal)) = self.reach.signals.pop() {
+            if to == self.me {
+                self.handle_signal(to, group, signal);
+            } else {
+                messages.push((to, Message::Reach(group, signal)));
+            }
+        }
+    }
+
+    pub(crate) fn handle_signal(&mut self, from: NodeId, id: GroupId, signal: Signal) {
+        let Self { topology, reach, role, .. } = self;
+        let Some(group) = topology.groups().get(usize::from(id.0)) else { return };
+        let seat = group.members.iter().position(|&member| member == from);
+        match (signal, seat, role.replica(id)) {
+            // One that doubts its disk is of no use to anyone.
+            (Signal::Ping, _, Some(replica)) if replica.term().is_some() => {
+                reach.signals.push((from, id, Signal::Pong { leads: replica.is_serving() }));
+            }
+            (Signal::Pong { leads }, Some(seat), _) => {
+                let answers = &mut reach.answers[usize::from(id.0)];
+                answers.members[seat] = reach.round;
+                answers.leader = if leads { Some((from, reach.round)) } else { answers.leader };
+            }
+            (Signal::Compare, Some(_), Some(_)) => {
+                reach.signals.push((from, id, Signal::Reaches(reach.score(group, topology))));
+                needed_by(group, topology).for_each(|other| reach.ping(other));
+            }
+            (Signal::Reaches(theirs), Some(_), Some(replica)) => {
+                if reach.compare(group, from, theirs, topology) {
+                    probe!("a leader gives way to a follower that reaches more");
+                    replica.give_way_to(from);
+                }
+            }
+            _ => {}
+        }
+    }
+}
