@@ -171,9 +171,7 @@ impl Cluster {
         match fault {
             _ if blown => {}
             Some(Fault::Io(_)) if has_failed => {}
-            Some(Fault::Damaged(_)) if is_harmed => {
-                self.stopped_by_damage.extend(self.topology.groups_of(node).map(|group| group.id));
-            }
+            Some(Fault::Damaged(_)) if is_harmed => {}
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
         }
         self.bounce(node, cuts_power);

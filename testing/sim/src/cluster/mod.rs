@@ -34,8 +34,6 @@ pub struct Cluster {
     pub restart_within: Duration,
     /// How likely a node is to be struck just as it takes a rare path that the run had not taken.
     pub ambush_percent: u32,
-    /// The groups of the nodes that have stopped because they found damage.
-    pub stopped_by_damage: BTreeSet<GroupId>,
     /// Groups in which a disk has been harmed since all three replicas were last sound.
     pub harmed_groups: BTreeSet<GroupId>,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
@@ -83,7 +81,6 @@ impl Cluster {
             network: Network::new(topology.nodes().len(), setup.pace.network),
             restart_within: control::PROMPT_RESTART,
             ambush_percent: 0,
-            stopped_by_damage: BTreeSet::new(),
             harmed_groups: BTreeSet::new(),
             hold: None,
             held: Vec::new(),

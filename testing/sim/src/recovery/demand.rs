@@ -1,4 +1,8 @@
 //! The five-second bound: clients that want every outcome, free keys, and a new commit.
+//!
+//! Two things can make the demand impossible to meet, and each excuses only what it must. A group
+//! may be *stuck*, waiting for an operator. And the run may be *throttled*, with queues too small to
+//! pass all the questions in the time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,9 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{LockHolder, LockState, Work};
 use ledgerline_model::{
-    GroupId, NodeId, Op, Outcome, StoreKind, Topology, Transaction, TxnId, doc,
+    AppId, GroupId, NodeId, Op, Outcome, StoreKind, Topology, Transaction, TxnId, doc,
 };
-use ledgerline_protocol::{Admin, RequestId, Response};
+use ledgerline_protocol::{Admin, CommitPlan, RequestId, Response};
 
 use super::awaiting_a_vouch;
 use crate::clients::{self, ops};
@@ -22,7 +26,7 @@ const TIMEOUT: Duration = ms(400);
 
 pub enum Verdict {
     Met,
-    /// Met, but for what depends on a group that has found damage or needs an operator.
+    /// Met, but for what depends on a group that is stuck.
     MetElsewhere,
 }
 
@@ -31,16 +35,16 @@ pub struct Demand {
     coordinators: Vec<NodeId>,
     /// How many requests the cluster's queues hold, less one for the new transaction.
     window: usize,
-    /// There are more ids to ask about than that.
     is_throttled: bool,
     resolving: BTreeMap<RequestId, TxnId>,
     canary: Option<RequestId>,
     /// Every id under which the new transaction has been tried.
     canaries: Vec<TxnId>,
-    must_serve: bool,
-    /// The groups whose failure is excused.
-    troubled: BTreeSet<GroupId>,
+    has_served: bool,
+    stuck: BTreeSet<GroupId>,
     holdings: BTreeMap<GroupId, Holdings>,
+    /// Keys that were excused at the deadline, and when their own five seconds end.
+    reprieved: BTreeSet<(Time, GroupId, TxnId)>,
 }
 
 /// Who holds a shard's keys. The ages that a leader reports begin again at its election, so an id
@@ -50,8 +54,14 @@ struct Holdings {
     since: BTreeMap<TxnId, Time>,
 }
 
+impl Holdings {
+    fn since(&self, id: TxnId) -> Time {
+        *self.since.get(&id).unwrap_or(&self.seen_at)
+    }
+}
+
 impl Demand {
-    pub fn new(sim: &Sim, minority: &[NodeId], must_serve: bool) -> Self {
+    pub fn new(sim: &Sim, minority: &[NodeId]) -> Self {
         let mut coordinators = sim.setup.topology.coordinators().to_vec();
         coordinators.retain(|node| !minority.contains(node));
         let window = sim.setup.tuning.transactions.min(sim.setup.tuning.requests) - 1;
@@ -63,20 +73,19 @@ impl Demand {
             resolving: BTreeMap::new(),
             canary: None,
             canaries: Vec::new(),
-            must_serve,
-            troubled: BTreeSet::new(),
+            has_served: false,
+            stuck: BTreeSet::new(),
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
+            reprieved: BTreeSet::new(),
         }
     }
 
     pub fn meet(mut self, sim: &mut Sim) -> Result<Verdict> {
-        let (deadline, is_throttled) = (sim.now() + BOUND, self.is_throttled);
-        let may_begin_late = is_throttled && !self.must_serve;
-        sim.cluster.stopped_by_damage.clear();
+        let deadline = sim.now() + BOUND;
         while sim.now() < deadline {
             let poll_at = sim.now() + POLL;
-            if may_begin_late {
-                self.watch_keys(sim);
+            if self.all_keys_are_free(sim).is_ok() && self.has_served && sim.unsettled.is_empty() {
+                return Ok(Verdict::Met);
             }
             self.ask(sim);
             while let Some(call) = sim.run_until(poll_at) {
@@ -84,113 +93,131 @@ impl Demand {
                     self.ask(sim);
                 }
             }
-            if sim.unsettled.is_empty() && self.is_well(sim, |_, _| false).is_ok() {
-                return Ok(Verdict::Met);
-            }
         }
-        self.note_troubles(sim);
-        self.watch_keys(sim);
-
-        // An id that is still waiting its turn to be resolved may have begun an attempt since the
-        // healing, and be stuck on a link that is still cut. Its own five seconds are not over.
-        let (unsettled, mut time_left) = (sim.unsettled.clone(), BOUND);
-        let began_since = |shard, lock: &LockHolder| {
-            let holdings = &self.holdings[&shard];
-            let since = *holdings.since.get(&lock.transaction).unwrap_or(&holdings.seen_at);
-            let age = ms(lock.age_ms).max(deadline.saturating_sub(since));
-            time_left = time_left.min(BOUND.saturating_sub(age));
-            may_begin_late && unsettled.contains(&lock.transaction) && !time_left.is_zero()
-        };
-        self.is_well(sim, began_since).with_context(|| format!("at {deadline:?}"))?;
-
-        // A queue of two cannot pass hundreds of questions in the time. Those left over must
-        // show that their answers were there to be had: each gets one try at each coordinator.
-        // Our own last questions must be out of that queue first.
-        while !self.resolving.is_empty()
-            && let Some(call) = sim.run_until(deadline + TIMEOUT)
-        {
-            self.resolving.remove(&call);
+        self.judge(sim).with_context(|| format!("at {deadline:?}"))?;
+        self.try_leftovers(sim).with_context(|| format!("after {deadline:?}"))?;
+        while let Err(error) = self.all_keys_are_free(sim) {
+            ensure!(sim.now() < deadline + BOUND, "at {:?}: {error}", sim.now());
+            self.run_until(sim, (deadline + BOUND).min(sim.now() + POLL))?;
         }
-        for id in unsettled {
-            if self.depends_on_trouble(sim, id) {
+        Ok(if self.stuck.is_empty() { Verdict::Met } else { Verdict::MetElsewhere })
+    }
+
+    /// At the deadline: the new transaction, and the keys.
+    fn judge(&mut self, sim: &mut Sim) -> Result<()> {
+        self.stuck = stuck_groups(sim);
+        let canary = *self.canaries.last().expect("it is tried at once");
+        let is_excused = self.is_undecidable(sim, canary) || self.cannot_commit(sim, canary);
+        ensure!(self.has_served || is_excused, "no new transaction has committed");
+
+        let all = self.watch_keys(sim)?;
+        for (shard, lock) in &all {
+            let id = lock.transaction;
+            if self.is_undecidable(sim, id) {
                 continue;
             }
-            let mut settles = |&node| {
-                sim.call(node, Ask::Resolve(id), TIMEOUT);
-                !sim.unsettled.contains(&id)
-            };
-            let is_excused = is_throttled && self.coordinators.iter().any(&mut settles);
-            self.troubled.extend(&sim.cluster.stopped_by_damage);
-            let is_excused = is_excused || self.depends_on_trouble(sim, id);
-            ensure!(is_excused, "at {deadline:?}, {id} has no outcome");
+            // An id that is still waiting its turn to be resolved goes on trying to commit. If it
+            // cannot, the keys that it has taken since the healing have five seconds of their own.
+            let is_trying = self.is_throttled && sim.unsettled.contains(&id);
+            let is_behind_stuck = lock.state == LockState::Waiting
+                && all.iter().any(|(at, other)| {
+                    let holder = other.transaction;
+                    at == shard
+                        && other.keys.iter().any(|key| lock.keys.contains(key))
+                        && (self.is_undecidable(sim, holder) || self.cannot_commit(sim, holder))
+                });
+            let is_held_up = self.cannot_commit(sim, id) || is_behind_stuck;
+            let since =
+                self.holdings[shard].since(id).min(sim.now().saturating_sub(ms(lock.age_ms)));
+            ensure!(
+                (is_trying || self.canaries.contains(&id))
+                    && is_held_up
+                    && since + BOUND > sim.now(),
+                "shard {shard} has {lock:?}"
+            );
+            self.reprieved.insert((since + BOUND, *shard, id));
         }
-        sim.wait((deadline + time_left).saturating_sub(sim.now()), |sim| {
-            self.troubled.extend(&sim.cluster.stopped_by_damage);
-            self.is_well(sim, |_, _| false)
-        })?;
-        Ok(if self.troubled.is_empty() { Verdict::Met } else { Verdict::MetElsewhere })
+        Ok(())
     }
 
-    fn note_troubles(&mut self, sim: &mut Sim) {
-        self.troubled.extend(&sim.cluster.stopped_by_damage);
-        for group in sim.setup.topology.clone().groups() {
-            let is_in_doubt = !awaiting_a_vouch(&mut sim.cluster, group).is_empty();
-            if is_in_doubt && sim.cluster.leader(group.id).is_none() {
-                self.troubled.insert(group.id);
+    /// A queue of two cannot pass hundreds of questions in the time. Those left over must show that
+    /// their answers were there to be had: each gets one try at each coordinator.
+    fn try_leftovers(&mut self, sim: &mut Sim) -> Result<()> {
+        let mut leftovers = sim.unsettled.clone();
+        leftovers.retain(|&id| !self.is_undecidable(sim, id));
+        let may_be_late = |id| self.canaries.contains(id) && self.cannot_commit(sim, *id);
+        if let Some(id) = leftovers.iter().find(|id| !self.is_throttled && !may_be_late(id)) {
+            bail!("{id} has no outcome");
+        }
+        // Our own last questions must be out of that queue first.
+        let until = sim.now() + TIMEOUT;
+        while (!self.resolving.is_empty() || self.canary.is_some())
+            && let Some(call) = self.run_until(sim, until)?
+        {
+            self.note_end(sim, call);
+        }
+        for id in leftovers {
+            for node in self.coordinators.clone() {
+                let (call, until) =
+                    (sim.send(node, Ask::Resolve(id), TIMEOUT), sim.now() + TIMEOUT + POLL);
+                while self.run_until(sim, until)?.is_some_and(|ended| ended != call) {}
+                if !sim.unsettled.contains(&id) {
+                    break;
+                }
+            }
+            ensure!(!sim.unsettled.contains(&id), "{id} has no outcome");
+        }
+        Ok(())
+    }
+
+    fn all_keys_are_free(&mut self, sim: &mut Sim) -> Result<()> {
+        for (shard, lock) in self.watch_keys(sim)? {
+            ensure!(self.is_undecidable(sim, lock.transaction), "shard {shard} has {lock:?}");
+        }
+        Ok(())
+    }
+
+    /// As [`Sim::run_until`], but it stops to look as each reprieve ends.
+    fn run_until(&mut self, sim: &mut Sim, until: Time) -> Result<Option<RequestId>> {
+        while let Some(&(due, shard, id)) = self.reprieved.first().filter(|it| it.0 <= until) {
+            if let Some(call) = sim.run_until(due) {
+                return Ok(Some(call));
+            }
+            let lock = locks_of(sim, shard)?.into_iter().find(|lock| lock.transaction == id);
+            ensure!(lock.is_none(), "at {due:?}, shard {shard} still has {lock:?}");
+            self.reprieved.pop_first();
+        }
+        Ok(sim.run_until(until))
+    }
+
+    /// An outcome needs the id's own decision group, and nothing else.
+    fn is_undecidable(&self, sim: &Sim, id: TxnId) -> bool {
+        self.stuck.contains(&sim.setup.topology.decision_group_of(id))
+    }
+
+    /// A commit also needs the catalog, and the shards that it touches.
+    fn cannot_commit(&self, sim: &Sim, id: TxnId) -> bool {
+        let plan = |content| CommitPlan::new(&sim.setup.topology, AppId::default(), content);
+        let plans = sim.history.contents.get(&id).into_iter().flatten().flat_map(plan);
+        let shards = plans.flat_map(|plan| plan.branches).map(|branch| branch.shard);
+        shards.chain([Topology::CATALOG]).any(|group| self.stuck.contains(&group))
+    }
+
+    /// Every lock in a shard that is not stuck. It fails if one of those has no leader.
+    fn watch_keys(&mut self, sim: &mut Sim) -> Result<Vec<(GroupId, LockHolder)>> {
+        let (mut all, mut silence) = (Vec::new(), Ok(()));
+        for (&shard, holdings) in self.holdings.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
+            match locks_of(sim, shard) {
+                Ok(locks) => {
+                    let ids = locks.iter().map(|lock| lock.transaction);
+                    let since = ids.map(|id| (id, holdings.since(id))).collect();
+                    *holdings = Holdings { seen_at: sim.now(), since };
+                    all.extend(locks.into_iter().map(|lock| (shard, lock)));
+                }
+                Err(error) => silence = Err(error),
             }
         }
-        // A shard's new leader needs every decision group. Until then it holds no keys.
-        for shard in sim.setup.topology.clone().shards() {
-            let awaits_only_trouble =
-                |node| match sim.cluster.replica(node, shard.id).map(|it| it.work) {
-                    Some(Work::Shard(stats)) if stats.holders + stats.waiters == 0 => {
-                        !stats.awaited.is_empty()
-                            && stats.awaited.iter().all(|it| self.troubled.contains(it))
-                    }
-                    _ => false,
-                };
-            if shard.members.into_iter().any(awaits_only_trouble)
-                && sim.cluster.leader(shard.id).is_none()
-            {
-                self.troubled.insert(shard.id);
-            }
-        }
-    }
-
-    /// An outcome needs only the id's own decision group. The new transaction must commit, so it
-    /// also needs the catalog and every shard.
-    fn depends_on_trouble(&self, sim: &Sim, id: TxnId) -> bool {
-        let topology = &sim.setup.topology;
-        let decides = |group| topology.decision_groups().iter().any(|it| it.id == group);
-        self.troubled.iter().any(|&group| {
-            group == topology.decision_group_of(id)
-                || !decides(group) && self.canaries.contains(&id)
-        })
-    }
-
-    /// An id that is still waiting its turn to be resolved is trying to commit meanwhile, for which
-    /// it needs the catalog and its stores.
-    fn is_held_up(&self, sim: &Sim, id: TxnId) -> bool {
-        let contents = sim.history.contents.get(&id).into_iter().flatten();
-        let stores = contents.flat_map(|content| {
-            let reads = content.basis.iter().flat_map(|basis| &basis.reads);
-            content.ops.iter().map(|op| &op.store).chain(reads.map(|read| &read.store))
-        });
-        let stores = stores.filter_map(|name| sim.setup.topology.store_named(name));
-        let mut needed =
-            stores.flat_map(|store| store.shards.iter().copied()).chain([Topology::CATALOG]);
-        let is_trying = self.is_throttled && sim.unsettled.contains(&id);
-        self.depends_on_trouble(sim, id)
-            || is_trying && needed.any(|it| self.troubled.contains(&it))
-    }
-
-    fn watch_keys(&mut self, sim: &mut Sim) {
-        for (&shard, holdings) in &mut self.holdings {
-            let Ok(locks) = locks_of(sim, shard) else { continue };
-            let since = |id| (id, *holdings.since.get(&id).unwrap_or(&holdings.seen_at));
-            let since = locks.iter().map(|lock| since(lock.transaction)).collect();
-            *holdings = Holdings { seen_at: sim.now(), since };
-        }
+        silence.map(|()| all)
     }
 
     fn ask(&mut self, sim: &mut Sim) {
@@ -202,7 +229,7 @@ impl Demand {
         for id in Vec::from_iter(unasked.take(self.window - self.resolving.len())) {
             self.resolving.insert(sim.send(node, Ask::Resolve(id), TIMEOUT), id);
         }
-        if self.must_serve && self.canary.is_none() {
+        if !self.has_served && self.canary.is_none() {
             let id = sim.new_id(0);
             self.canaries.push(id);
             let canary =
@@ -215,7 +242,7 @@ impl Demand {
     fn note_end(&mut self, sim: &Sim, call: RequestId) -> bool {
         let response = sim.response(call);
         if self.canary.take_if(|canary| *canary == call).is_some() {
-            self.must_serve = !matches!(response, Some(Response::Decided(Outcome::Committed(_))));
+            self.has_served = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
         } else if self.resolving.remove(&call).is_none() {
             return false;
         }
@@ -225,35 +252,25 @@ impl Demand {
         }
         is_answered
     }
+}
 
-    fn is_well(
-        &self,
-        sim: &mut Sim,
-        mut is_excused: impl FnMut(GroupId, &LockHolder) -> bool,
-    ) -> Result<()> {
-        let could_not_serve =
-            self.canaries.last().is_some_and(|&id| self.depends_on_trouble(sim, id));
-        ensure!(!self.must_serve || could_not_serve, "no new transaction has committed");
-        let (topology, mut locks) = (sim.setup.topology.clone(), Vec::new());
-        for shard in topology.shards().iter().filter(|shard| !self.troubled.contains(&shard.id)) {
-            locks.extend(locks_of(sim, shard.id)?.into_iter().map(|lock| (shard, lock)));
+/// Those that wait for an operator, and the shards whose new leader waits for nothing but those.
+/// It needs every decision group before it can serve, and holds no keys until then.
+fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
+    let mut leaderless = sim.setup.topology.groups().to_vec();
+    leaderless.retain(|group| sim.cluster.leader(group.id).is_none());
+    let in_doubt =
+        leaderless.iter().filter(|it| !awaiting_a_vouch(&mut sim.cluster, it).is_empty());
+    let in_doubt = BTreeSet::from_iter(in_doubt.map(|group| group.id));
+    let mut waits_for_those = |node, group| match sim.cluster.replica(node, group).map(|it| it.work)
+    {
+        Some(Work::Shard(stats)) if stats.holders + stats.waiters == 0 => {
+            !stats.awaited.is_empty() && stats.awaited.iter().all(|it| in_doubt.contains(it))
         }
-        let ids = locks.iter().map(|(_, lock)| lock.transaction);
-        let mut stuck = Vec::from_iter(ids.filter(|&id| self.is_held_up(sim, id)));
-        // Whoever queues for a key of a stuck id is stuck too.
-        while let Some(id) = stuck.pop() {
-            let its = Vec::from_iter(locks.extract_if(.., |(_, lock)| lock.transaction == id));
-            let behind = locks.iter().filter(|(shard, lock)| {
-                let wants = |key| lock.state == LockState::Waiting && lock.keys.contains(key);
-                its.iter().any(|(at, held)| at.id == shard.id && held.keys.iter().any(wants))
-            });
-            stuck.extend(behind.map(|(_, lock)| lock.transaction));
-        }
-        for (shard, lock) in locks {
-            ensure!(is_excused(shard.id, &lock), "{} has {lock:?}", shard.name);
-        }
-        Ok(())
-    }
+        _ => false,
+    };
+    leaderless.retain(|it| it.members.into_iter().any(|node| waits_for_those(node, it.id)));
+    leaderless.iter().map(|shard| shard.id).chain(in_doubt).collect()
 }
 
 fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {

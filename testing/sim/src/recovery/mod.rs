@@ -34,11 +34,8 @@ pub fn within_five_seconds(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
         .nodes()
         .filter(|node| !minority.contains(node))
         .for_each(|node| sim.cluster.start(node));
-    let mut is_plainly_out = true;
-    for &node in &minority {
-        is_plainly_out &= keep_broken(&mut sim.cluster, node, dice);
-    }
-    demand_progress(sim, &minority, is_plainly_out)
+    minority.iter().for_each(|&node| keep_broken(&mut sim.cluster, node, dice));
+    demand_progress(sim, &minority)
 }
 
 /// Heals everything. Every id must settle, and every group's replicas become sound and equal.
@@ -46,7 +43,7 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     let topology = sim.setup.topology.clone();
     sim.cluster.heal();
     topology.nodes().for_each(|node| sim.cluster.start(node));
-    demand_progress(sim, &[], true)?;
+    demand_progress(sim, &[])?;
     for group in topology.groups() {
         let [a, b, c] = sim.wait(PATIENCE, |sim| {
             vouch_if_in_doubt(&mut sim.cluster, group);
@@ -107,9 +104,7 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
     minority
 }
 
-/// Returns whether the node is plainly out of action. If instead some of its links still work it
-/// may go on leading, and then only outcomes and free keys are promised, not new commits.
-fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) -> bool {
+fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) {
     let all = Vec::from_iter(cluster.topology.nodes());
     let way = dice.u32(..22);
     trace!(cluster.now(), "{node} stays broken, in way {way}");
@@ -125,18 +120,16 @@ fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) -> bool {
             let links = some_links_of(node, &group.members, &all, dice);
             trace!(cluster.now(), "cut {links:?}");
             cluster.network.cut(&links);
-            return false;
         }
     }
-    true
 }
 
-/// If a node finds old damage, which stops it, or a group needs an operator, then what depends on
-/// that group has five more seconds. Everything else is held to the first five.
-fn demand_progress(sim: &mut Sim, minority: &[NodeId], must_serve: bool) -> Result<()> {
+/// If a group needs an operator, then what depends on that group has five more seconds once the
+/// operator has acted. Everything else is held to the first five.
+fn demand_progress(sim: &mut Sim, minority: &[NodeId]) -> Result<()> {
     let topology = sim.setup.topology.clone();
     for _ in 0..2 * topology.groups().len() {
-        let verdict = Demand::new(sim, minority, must_serve).meet(sim);
+        let verdict = Demand::new(sim, minority).meet(sim);
         if matches!(verdict, Ok(Verdict::Met)) {
             return Ok(());
         }
@@ -144,7 +137,7 @@ fn demand_progress(sim: &mut Sim, minority: &[NodeId], must_serve: bool) -> Resu
         verdict?;
         topology.groups().iter().for_each(|group| vouch_if_in_doubt(&mut sim.cluster, group));
     }
-    bail!("nodes keep finding damage, or needing an operator")
+    bail!("groups keep needing an operator")
 }
 
 /// With one disk lost while another is rebooted, nobody on the hosts can know the truth, and the
