@@ -43,19 +43,15 @@ impl Client {
         loop {
             let mut transaction = self.interactive();
             let value = body(&mut transaction).await?;
-            let basis = transaction.basis.clone();
-            let mut verdict = transaction.commit().await.map_err(Error::from)?;
+            let mut verdict = match transaction.commit().await {
+                Err(Rejection::SnapshotExpired) => {
+                    Verdict::Aborted { reason: Reason::Conflict, op: None }
+                }
+                verdict => verdict.map_err(Error::from)?,
+            };
             // The body may run again only once this run is sure never to commit.
             if let Verdict::Unknown(id) = verdict {
                 verdict = self.resolve(id).await.map_or(verdict, Verdict::from);
-            }
-            // One store may refuse an operation before another has found the reads stale. Such a
-            // refusal is of what the body would no longer ask for.
-            if matches!(verdict, Verdict::Aborted { reason, .. } if !reason.is_transient())
-                && let Some(Basis { snapshot, reads }) = basis
-                && self.read_at(snapshot, reads).await.is_ok_and(|again| again.stale)
-            {
-                verdict = Verdict::Aborted { reason: Reason::Conflict, op: None };
             }
             let again_at = Instant::now() + back_off(tries);
             match verdict {

@@ -42,6 +42,9 @@ pub struct Decided {
     pub outcome: Outcome,
     /// Of the transaction's content. `None` if the id was cancelled, whatever its content.
     pub digest: Option<u64>,
+    /// Its snapshot had expired, for which a commit request is rejected. The abort is logged all the
+    /// same: a copy of the request might otherwise commit, under a leader that kept more versions.
+    pub is_outdated: bool,
 }
 
 /// What somebody may be waiting to hear.

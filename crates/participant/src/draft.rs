@@ -23,6 +23,8 @@ pub enum Validation {
     /// The effects, and what each counter that is added to holds now.
     Valid(Bytes, Starts),
     Refused(Reason, Option<u16>),
+    /// The snapshot that it read at is gone.
+    Expired,
     /// On this key.
     Blocked(Bytes),
 }
@@ -95,13 +97,17 @@ pub fn validate(
     if let Some(snapshot) = body.snapshot.filter(|_| !body.reads.is_empty()) {
         if snapshot < horizon {
             probe!("a transaction's snapshot has expired");
-            return Ok(Validation::Refused(Reason::Conflict, None));
+            return Ok(Validation::Expired);
         }
         let then = draft.view.at(snapshot);
         for query in &body.reads {
             if let Some(refused) = refusal(draft.confirm_read(store, query, &then), None)? {
                 return Ok(refused);
             }
+        }
+        // A conflict goes before any other reason, so the operations must wait for the reads.
+        if draft.first_blocked.is_some() {
+            return Ok(draft.finish(ticket));
         }
     }
     for step in &body.steps {

@@ -134,6 +134,8 @@ pub enum Reply {
         reason: Reason,
         op: Option<u16>,
     },
+    /// Its reads cannot be checked, because the versions at their snapshot are gone. Nothing is held.
+    Expired,
     /// It would have to wait and may not, or it was turned away before. Nothing is held.
     Blocked,
     Freed,

@@ -173,6 +173,14 @@ fn a_false_conflict_at_the_timestamp_of_a_commit() {
 }
 
 #[test]
+fn an_operation_blamed_though_the_reads_were_stale() {
+    assert_breaks("true refusals", |script, _| {
+        let basis = Basis { snapshot: Timestamp(1), reads: vec![takings(0).0] };
+        script.send(Transaction { basis: Some(basis), ..checkout("1") }, TAKEN);
+    });
+}
+
+#[test]
 fn a_fresh_snapshot_called_expired() {
     assert_breaks("just rejections", |script, _| {
         script.read(2, []);

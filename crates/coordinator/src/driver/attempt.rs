@@ -32,6 +32,9 @@ pub struct Attempt {
     order: Order,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
+    /// An interactive transaction's operation has failed. That branch counts as having voted until
+    /// the others have checked their reads: if one is stale, the reason is a conflict instead.
+    failure: Option<(Reason, Option<u16>)>,
     phase: Phase,
     /// When its first branch was sent.
     pub began: Moment,
@@ -76,7 +79,18 @@ impl Attempt {
     pub fn first(plan: CommitPlan, deadline: Moment) -> Box<Self> {
         let (began, phase_began, resend_at) = Default::default();
         let (order, progress, phase) = (Order::Guessed, SmallVec::new(), Phase::Validating);
-        Box::new(Self { plan, deadline, order, progress, phase, began, phase_began, resend_at })
+        let failure = None;
+        Box::new(Self {
+            plan,
+            deadline,
+            order,
+            progress,
+            failure,
+            phase,
+            began,
+            phase_began,
+            resend_at,
+        })
     }
 
     pub fn is_validating(&self) -> bool {
@@ -155,6 +169,7 @@ impl Driver {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.next_sequence;
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
+        attempt.failure = None;
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
         attempt.resend_at = cx.now + RESEND_AFTER;
         attempt.send(self.attempt_id(sequence), self.floor(), false, cx);
@@ -182,6 +197,15 @@ impl Driver {
             cx.shared.directory.doubt(shard);
             return self.restart(sequence, cx);
         }
+        let reply = match reply {
+            Reply::Refused { reason, op }
+                if attempt.plan.snapshot.is_some() && !reason.is_transient() =>
+            {
+                attempt.failure.get_or_insert((reason, op));
+                Reply::Voted
+            }
+            reply => reply,
+        };
         attempt.progress[at] =
             if reply == Reply::Voted { Progress::Voted(term) } else { Progress::Idle };
         if attempt.phase == Phase::Validating {
@@ -189,6 +213,11 @@ impl Driver {
         }
         match reply {
             Reply::Refused { reason, op } => self.abort(sequence, reason, op, cx),
+            Reply::Expired => {
+                self.pending.get_mut(&attempt.plan.key).expect("it was taken on").is_outdated =
+                    true;
+                self.abort(sequence, Reason::Conflict, None, cx);
+            }
             Reply::Blocked => {
                 attempt.order = match attempt.order {
                     Order::Guessed => Order::Learned(at),
@@ -199,12 +228,17 @@ impl Driver {
                 };
                 self.restart(sequence, cx);
             }
-            // Only now, so that readers need wait for nothing but voted intents.
-            _ if attempt.progress.iter().all(|progress| matches!(progress, Progress::Voted(_))) => {
-                attempt.enter(Phase::Stamping, cx);
-                cx.shared.stamper.request(Purpose::Commit(id), cx.now);
+            _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(_))) => {
+                attempt.send(id, floor, false, cx);
             }
-            _ => attempt.send(id, floor, false, cx),
+            _ => match attempt.failure {
+                // Only now, so that readers need wait for nothing but voted intents.
+                None => {
+                    attempt.enter(Phase::Stamping, cx);
+                    cx.shared.stamper.request(Purpose::Commit(id), cx.now);
+                }
+                Some((reason, op)) => self.abort(sequence, reason, op, cx),
+            },
         }
     }
 

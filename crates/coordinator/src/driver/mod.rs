@@ -67,6 +67,8 @@ struct Pending {
     arrived: Moment,
     /// Its latest attempt.
     sequence: u64,
+    /// A shard has said that its snapshot is gone.
+    is_outdated: bool,
     /// When its outcome was put in the batch. From then on nothing can change it.
     proposed: Option<Moment>,
 }
@@ -259,7 +261,14 @@ impl Driver {
         }
         self.pending_bytes += bytes;
         let callers = [caller].into();
-        let pending = Pending { callers, bytes, arrived: cx.now, sequence: 0, proposed: None };
+        let pending = Pending {
+            callers,
+            bytes,
+            arrived: cx.now,
+            sequence: 0,
+            is_outdated: false,
+            proposed: None,
+        };
         self.pending.insert(txn, pending);
         Ok(true)
     }
@@ -268,10 +277,10 @@ impl Driver {
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
         // Only an attempt that commits is still here.
-        let sequence = pending.sequence;
+        let Pending { sequence, is_outdated, .. } = *pending;
         let branches = self.attempts.get(&sequence).map_or(&[][..], |it| &it.plan.branches);
         let branches = branches.iter().map(|Branch { shard, body }| (*shard, body[..].into()));
-        let (decided, branches) = (Decided { outcome, digest }, branches.collect());
+        let (decided, branches) = (Decided { outcome, digest, is_outdated }, branches.collect());
         codec::encode_into(&Record::Decide { txn, decided, sequence, branches }, &mut self.batch);
     }
 }
@@ -291,6 +300,9 @@ fn response(decided: Option<Decided>, sent: Option<u64>) -> Response {
         (None, _) => Response::Rejected(Rejection::IdExpired),
         (Some(Decided { digest: Some(logged), .. }), Some(sent)) if logged != sent => {
             Response::Rejected(Rejection::IdReused)
+        }
+        (Some(Decided { is_outdated: true, .. }), Some(_)) => {
+            Response::Rejected(Rejection::SnapshotExpired)
         }
         (Some(decided), _) => Response::Decided(decided.outcome),
     }

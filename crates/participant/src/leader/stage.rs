@@ -143,6 +143,10 @@ impl Leader {
                 reply(cx.out, coordinator, attempt, Reply::Voted);
             }
             Validation::Refused(reason, op) => self.refuse(&arrival, reason, op, cx),
+            Validation::Expired => {
+                self.close(attempt);
+                reply(cx.out, coordinator, attempt, Reply::Expired);
+            }
             Validation::Blocked(_) if !arrival.stage.may_wait => {
                 self.close(attempt);
                 reply(cx.out, coordinator, attempt, Reply::Blocked);

@@ -12,7 +12,6 @@ import ssl
 import time
 import uuid
 from collections.abc import Generator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
 from urllib.parse import quote
@@ -278,13 +277,6 @@ class Interactive:
                 yield from self._cluster.commit_once(self._ops, basis)
             except Rejected as rejection:
                 self._stop_after(rejection)
-            except Aborted as abort:
-                # One store may refuse an operation before another has found the reads stale.
-                # Such a refusal is of what the body would no longer ask for.
-                if self._reads and not abort.transient:
-                    with suppress(Unavailable):
-                        yield from self._read(list(self._reads))
-                raise
 
     def _stop_after(self, rejection: Rejected) -> NoReturn:
         if rejection.status == EXPIRED and rejection.field == "snapshot":

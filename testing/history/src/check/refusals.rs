@@ -1,8 +1,9 @@
 //! "Taken" is never said of a seat that was free: the reason for an abort was true of committed
-//! data at some instant between the first request and the first answer.
+//! data at some instant between the first request and the first answer. A transaction whose
+//! reads were stale all that time gets a conflict, whatever else is wrong with it.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Outcome, Reason, Transaction};
+use ledgerline_model::{Outcome, Read, Reason, Timestamp, Transaction};
 
 use super::model::Model;
 use super::order::Order;
@@ -35,6 +36,11 @@ pub fn check(
             }),
             _ => op.is_some_and(|op| {
                 states().any(|state| model.failures(transaction, state).contains(&(op, reason)))
+                    && transaction.basis.iter().all(|basis| {
+                        basis.reads.iter().all(|read| {
+                            states().any(|state| is_good(model, read, basis.snapshot, state))
+                        })
+                    })
             }),
         };
         let contents = history.contents.get(id).map_or(&[][..], Vec::as_slice);
@@ -45,4 +51,9 @@ pub fn check(
         );
     }
     Ok(())
+}
+
+fn is_good(model: &Model, read: &Read, snapshot: Timestamp, state: Timestamp) -> bool {
+    let [then, now] = [snapshot, state.max(snapshot)].map(|at| model.answer(&read.query, at));
+    then.items() == now.items()
 }

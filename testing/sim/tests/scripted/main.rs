@@ -7,6 +7,7 @@
 mod commit;
 mod deposed;
 mod disks;
+mod expiry;
 mod growth;
 mod hollow;
 mod leaders;

@@ -1,0 +1,59 @@
+//! Reads, snapshots and ids that have grown old.
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{
+    Basis, Op, Outcome, Query, Read, ReadRequest, Reason, Rejection, Transaction, ledger,
+};
+use ledgerline_protocol::Response;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::ms;
+
+use crate::{C0, Script};
+
+const CONFLICT: Outcome = Outcome::Aborted { reason: Reason::Conflict, op: None };
+
+impl Script {
+    fn basis(&mut self, read: Read) -> Result<Basis> {
+        let ask = Ask::Read(ReadRequest { snapshot: None, reads: vec![read.clone()] });
+        match self.call(C0, ask, ms(1_000)) {
+            Some(Response::Read(it)) => Ok(Basis { snapshot: it.snapshot, reads: vec![read] }),
+            other => bail!("expected a read, not {other:?}"),
+        }
+    }
+
+    fn interactive(&mut self, basis: Basis, op: Op) -> Ask {
+        let id = self.new_id(0);
+        self.history.add(Transaction { id, ops: vec![op], basis: Some(basis) })
+    }
+}
+
+/// The seat is validated first, and in another store than the read.
+#[test]
+fn stale_reads_are_a_conflict_though_an_operation_fails_too() -> Result<()> {
+    let mut script = Script::new();
+    let basis =
+        script.basis(ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() })))?;
+    script.commit(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
+    let ask = script.interactive(basis, ops::take("block", "1", "bob"));
+    let response = script.call(C0, ask, ms(1_000));
+    ensure!(matches!(response, Some(Response::Decided(CONFLICT))), "{response:?}");
+    script.finish()
+}
+
+#[test]
+fn a_commit_on_an_expired_snapshot_is_rejected_for_good() -> Result<()> {
+    let mut script = Script::forgetful(4);
+    let basis = script.basis(ops::get("block", "1"))?;
+    script.commit(C0, vec![ops::put("block", "2", "")])?;
+    script.run_for(ms(5_000));
+    let ask = script.interactive(basis, ops::take("block", "1", "bob"));
+    for _ in 0..2 {
+        let response = script.call(C0, ask.clone(), ms(1_000));
+        let is_rejected = matches!(response, Some(Response::Rejected(Rejection::SnapshotExpired)));
+        ensure!(is_rejected, "{response:?}");
+    }
+    let response = script.call(C0, Ask::Lookup(ask.id().expect("it is a commit")), ms(1_000));
+    ensure!(matches!(response, Some(Response::Decided(CONFLICT))), "{response:?}");
+    script.finish()
+}
