@@ -15,6 +15,7 @@ mod directory;
 mod driver;
 mod feeds;
 mod gateway;
+mod horizon;
 mod outcomes;
 mod stamper;
 

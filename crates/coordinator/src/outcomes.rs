@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::feeds::Feeds;
+use crate::horizon::{Horizon, Tick};
 
 /// An entry of a decision group's log is these, end to end.
 #[derive(Serialize, Deserialize)]
@@ -33,8 +34,8 @@ pub enum Record<'a> {
     Fence(Fence),
     /// The shard's own log has its feed up to here.
     Logged(GroupId, Place),
-    /// Ids dated before this can no longer get an outcome, or be asked about.
-    Expire { before_ms: u64 },
+    /// Moves the horizon. Ids dated before it can no longer get an outcome, or be asked about.
+    Expire(Tick),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,17 +59,17 @@ pub enum Applied {
 /// Saved with each checkpoint of the table.
 #[derive(Serialize, Deserialize)]
 pub struct State {
-    pub expired_before_ms: u64,
+    pub horizon: Horizon,
     pub feeds: Feeds,
 }
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        Self { expired_before_ms: 0, feeds: Feeds::new(topology) }
+        Self { horizon: Horizon::new(), feeds: Feeds::new(topology) }
     }
 
     pub fn has_expired(&self, txn: TxnKey) -> bool {
-        txn.id.unix_ms() < self.expired_before_ms
+        txn.id.unix_ms() < self.horizon.before_ms
     }
 
     pub fn apply(
@@ -86,6 +87,7 @@ impl State {
             Record::Decide { txn, decided, sequence, branches } => {
                 debug_assert!(!matches!(find(table, txn), Ok(Some(_))), "one outcome for each id");
                 table.push(&key(txn), |row| codec::encode_into(&decided, row));
+                self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
                     for (shard, body) in branches {
                         let feed = self.feeds.of_mut(shard);
@@ -99,15 +101,13 @@ impl State {
                 return Applied::Fenced(fence);
             }
             Record::Logged(shard, place) => self.feeds.of_mut(shard).drop_through(place),
-            Record::Expire { before_ms } => {
-                self.expired_before_ms = self.expired_before_ms.max(before_ms);
-            }
+            Record::Expire(tick) => self.horizon.apply(tick),
         }
         Applied::Nothing
     }
 
     pub fn retention(&self) -> Retention {
-        let lowest_group = self.expired_before_ms;
+        let lowest_group = self.horizon.before_ms;
         let sieve = move |key: &[u8], _: &[u8]| {
             if group_of(key) < lowest_group { Verdict::Tombstone } else { Verdict::Keep }
         };
@@ -115,7 +115,7 @@ impl State {
     }
 
     pub fn digest(&self, table: &Table) -> Result<u64, Fault> {
-        let kept = |key: &[u8]| group_of(key) >= self.expired_before_ms;
+        let kept = |key: &[u8]| group_of(key) >= self.horizon.before_ms;
         let outcomes = table.digest(|key, row| kept(key).then(|| row.to_vec()))?;
         Ok(xxh3_64_with_seed(&codec::encode(&self.feeds), outcomes))
     }

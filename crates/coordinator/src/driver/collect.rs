@@ -7,7 +7,7 @@ use ledgerline_model::GroupId;
 use ledgerline_protocol::{Every, Moment, Place, ToShard, codec, probe};
 
 use super::{Context, Driver};
-use crate::{Shared, outcomes::Record};
+use crate::{Shared, horizon::Tick, outcomes::Record};
 
 const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 const SURVEY_PERIOD: Duration = Duration::from_millis(60);
@@ -28,21 +28,15 @@ impl Collector {
 impl Driver {
     pub(super) fn move_horizon(&mut self, cx: &mut Context) {
         let Collector { retention, last_step, .. } = &mut self.collector;
-        let (elapsed, expired_before_ms) = (cx.now - *last_step, cx.state.expired_before_ms);
-        let unset = expired_before_ms == 0 && self.batch.is_empty();
-        if elapsed < LONGEST_PERIOD.min(*retention / 8) && !unset {
+        let (elapsed, clock_ms) = (cx.now - *last_step, cx.shared.clock.unix_ms);
+        let is_urgent = cx.state.horizon.needs_setting(clock_ms) && self.batch.is_empty();
+        if elapsed < LONGEST_PERIOD.min(*retention / 8) && !is_urgent {
             return;
         }
         *last_step = cx.now;
-
-        // Once set, the horizon moves no faster than time passes, so a clock that jumps ahead
-        // expires nothing.
-        let mut before_ms =
-            cx.shared.clock.unix_ms.saturating_sub(retention.as_millis() as u64).max(1);
-        if expired_before_ms > 0 {
-            before_ms = before_ms.min(expired_before_ms + elapsed.as_millis() as u64);
-        }
-        codec::encode_into(&Record::Expire { before_ms }, &mut self.batch);
+        let [elapsed_ms, retention_ms] = [elapsed, *retention].map(|it| it.as_millis() as u64);
+        let tick = Tick { clock_ms, elapsed_ms, retention_ms };
+        codec::encode_into(&Record::Expire(tick), &mut self.batch);
     }
 
     pub(super) fn survey(&mut self, cx: &mut Context) {

@@ -7,9 +7,9 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::ms;
+use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
 
-use crate::{C0, Script};
+use crate::{C0, C2, Script};
 
 const CONFLICT: Outcome = Outcome::Aborted { reason: Reason::Conflict, op: None };
 
@@ -55,5 +55,36 @@ fn a_commit_on_an_expired_snapshot_is_rejected_for_good() -> Result<()> {
     }
     let response = script.call(C0, Ask::Lookup(ask.id().expect("it is a commit")), ms(1_000));
     ensure!(matches!(response, Some(Response::Decided(CONFLICT))), "{response:?}");
+    script.finish()
+}
+
+const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+
+#[test]
+fn a_cluster_formed_under_a_clock_far_ahead_works_once_that_is_put_right() -> Result<()> {
+    let mut script = Script(Sim::new(Setup::steady(Shape::default()), Dice::new(0)));
+    script.cluster.host(C2).clocks.jump_ms = YEAR_MS;
+    script.bootstrap()?;
+    script.run_for(ms(1_000));
+    script.cluster.host(C2).clocks.jump_ms = 0;
+    script.run_for(ms(100));
+    script.commit(C0, vec![ops::put("block", "1", "")])?;
+    // Nor does the mistake come back with the wrong clock.
+    script.cluster.host(C2).clocks.jump_ms = YEAR_MS;
+    script.run_for(ms(61_000));
+    script.commit(C0, vec![ops::put("block", "2", "")])?;
+    script.finish()
+}
+
+#[test]
+fn a_clock_that_jumps_back_revives_no_id_whose_outcome_is_gone() -> Result<()> {
+    let mut script = Script::forgetful(1);
+    let ask = script.transaction(vec![ops::add("stock", "1", 1, None, None)]);
+    script.call(C0, ask.clone(), ms(1_000));
+    script.run_for(ms(10_000));
+    script.cluster.host(C2).clocks.jump_ms = -60_000;
+    script.run_for(ms(1_000));
+    let response = script.call(C0, ask, ms(1_000));
+    ensure!(matches!(response, Some(Response::Rejected(Rejection::IdExpired))), "{response:?}");
     script.finish()
 }
