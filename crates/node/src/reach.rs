@@ -64,7 +64,7 @@ struct Answers {
 }
 
 fn is_decision(group: &Group) -> bool {
-    matches!(group.kind, GroupKind::Decision { .. })
+    matches!(group.kind, GroupKind::Decision)
 }
 
 /// Decision groups work with all the others, and those with them.
@@ -185,11 +185,11 @@ impl Node {
                 reach.signals.push((from, id, Signal::Reaches(reach.score(group, topology))));
                 needed_by(group, topology).for_each(|other| reach.ping(other));
             }
-            (Signal::Reaches(theirs), Some(_), Some(replica)) => {
-                if reach.compare(group, from, theirs, topology) {
-                    probe!("a leader gives way to a follower that reaches more");
-                    replica.give_way_to(from);
-                }
+            (Signal::Reaches(theirs), Some(_), Some(replica))
+                if reach.compare(group, from, theirs, topology) =>
+            {
+                probe!("a leader gives way to a follower that reaches more");
+                replica.give_way_to(from);
             }
             _ => {}
         }
