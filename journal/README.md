@@ -15,6 +15,9 @@ One page for each key decision: the problem, the options with their numbers, and
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
+- [Catching up without a pause](catching-up-without-a-pause.md)
+- [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
+- [A leader that is partly cut off](partly-cut-off.md)
 
 **Speed**
 

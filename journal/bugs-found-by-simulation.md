@@ -77,6 +77,16 @@ The heir could send but not receive, and its repeated fetches made it look fit. 
 out and the next began in the same tick, so nothing was proposed for over five seconds. An heir must
 now have answered the leader lately.
 
+## In the repairs
+
+These were found in changes that closed known gaps, before those were on the main branch.
+
+- **A hollow leader served from its old state** (213). The checkpoint that it had copied was of its
+  own term, so it was told to lead before it was told to restore. It logged a finish for an intent
+  that had long been finished, and stopped. Restoring now comes first.
+- **Two leaders that were both partly cut off** (291, 1444) stayed, or changed places for ever. See
+  [the wrong guess](partly-cut-off.md). Only seeds guard this one.
+
 ## In the simulator
 
 These failures were the test's own. Each correction is one commit, so that it can be reviewed.
@@ -91,8 +101,8 @@ These failures were the test's own. Each correction is one commit, so that it ca
 - **A dead process's word** (1466). A node was killed in the very turn in which it reported itself
   sound, and the simulator believed the report afterwards.
 - **A majority that needed a snapshot** (1531). One replica was dead and another needed 170 KB from a
-  disk that gave 14 KB a second. That is a real limit of the five-second promise, and no protocol
-  avoids it. The clock now stops while such a replica is receiving chunks.
+  disk that gave 14 KB a second. The clock was stopped during such a copy, and that was wrong: the
+  failure was the system's, and [is now fixed](catching-up-without-a-pause.md).
 - **An operator was needed, and none came** (889541652047). A rebooted replica took its floor from
   one that was then rolled back, so nobody had that entry and nobody could know that it did not
   matter. The group rightly waited. The simulator's operator acted only while the harmed disk was

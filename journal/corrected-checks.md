@@ -155,3 +155,25 @@ faults pass without cutting anything. Each cut now ends with a test for connecti
 proxies. With the fix taken out, that test named 10 of 12 nodes and a "cut off" coordinator stayed
 ready; with it, none, and the coordinator was not ready. The price of the fix is that runs on `small`
 never use an address that a node has announced.
+
+## What was done about it
+
+This part is by whoever made the changes, not by a reviewer.
+
+| finding | now |
+|---|---|
+| `ad8f8e1` the clock stops during a copy | Removed. [The system no longer waits](catching-up-without-a-pause.md). |
+| No new commit is demanded through a partial cut | Removed, with the excuse of `a0cad3c` for keys taken behind such a cut. [The leader hands over](partly-cut-off.md). |
+| `afaa05b` damage excuses a node's groups, and restarts their clock | Removed. A node that stops on damage excuses nothing. |
+| `4f3fe0a` 1: any key of such an id | Only one taken since the healing. It is looked at again when its own five seconds end. |
+| `4f3fe0a` 2: every shard of a store | Only the shards that the id touches. |
+| `4f3fe0a` 3: groups that kept their leader | Only a group that has none, and needs an operator. |
+| `4f3fe0a` 4: all the keys of whoever queues | Only the wait itself, only in a throttled run, and for five seconds. |
+| `4caf6c5` the 400 ms | Who is excused, and until when, is settled at the deadline. |
+| `8a03152` the operator | Unchanged: [nobody else can know](one-lost-and-one-rebooted.md). |
+
+Three changes are not purely tightenings. A key that is first taken *after* the deadline, by an id
+that was left over, must be free ten seconds after the healing; before, it had to be free when the
+earliest excused key was. A replica may report that it is `copying` without the simulator having harmed
+its disk, since any that the log has left behind now does. And the planted mistakes
+`probing-after-a-snapshot` and `unbounded-backlog-for-dead-peer` moved with the code that they break.

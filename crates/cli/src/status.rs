@@ -123,6 +123,7 @@ impl View<'_> {
         let down = those(|standing| standing.is_none());
         let lost = those(|standing| matches!(standing, Some(Standing::Suspect { lost: true, .. })));
         let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
+        let behind = those(|standing| matches!(standing, Some(Standing::CatchingUp { .. })));
         let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
         Some(match (&down[..], &lost[..], &suspect[..]) {
             (_, [_, ..], _) if is_new => {
@@ -139,6 +140,16 @@ impl View<'_> {
             ([down], _, [suspect, ..]) => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
                  {down}, or risk losing commits with `ledgerline vouch --name {suspect}`."
+            ),
+            ([], [], [suspect, ..]) if !behind.is_empty() => format!(
+                "{suspect} cannot tell whether its disk is current, and {} has lost data. If this \
+                 lasts and you know that {suspect} only rebooted, run `ledgerline vouch --name {suspect}`.",
+                behind[0]
+            ),
+            ([], [], []) if behind.len() >= 2 => format!(
+                "{} have heard of a log entry that nobody has. If this lasts, release the one that \
+                 only rebooted with `ledgerline vouch --even-if-behind --name NAME`.",
+                behind.join(" and ")
             ),
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         })

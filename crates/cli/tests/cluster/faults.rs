@@ -201,6 +201,31 @@ async fn a_rolling_restart_fails_no_checkout() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for() {
+    let cluster = Cluster::small().await;
+    let records = Load::start(&cluster).await.finish(&cluster).await;
+    let group = cluster.group("seats-0");
+    let witnesses = ledgerline_server::witness_directory(&cluster.topology().file().id).unwrap();
+    for node in group.members {
+        cluster.kill(node);
+        fs::remove_file(witnesses.join(format!("{}.{}", cluster.name(node), group.name))).unwrap();
+    }
+    let [rebooted @ .., lost] = group.members;
+    fs::remove_dir_all(cluster.data_dir(lost)).unwrap();
+    cluster.start_all().unwrap();
+
+    let advice =
+        format!("only rebooted, run `ledgerline vouch --name {}`", cluster.name(rebooted[0]));
+    until("status to say why", async || cluster.run(&["status"]).unwrap().contains(&advice)).await;
+    cluster.run(&["vouch", "--name", cluster.name(rebooted[0])]).unwrap();
+    // The second is needed only if its log is the longer, and otherwise may have stopped waiting.
+    let _ = cluster.run(&["vouch", "--name", cluster.name(rebooted[1])]);
+    cluster.wait_ready().unwrap();
+    sales::audit(&cluster, &records).await;
+    cluster.assert_replicas_equal().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_wiped_replicas_wait_until_an_operator_vouches() {
     let cluster = Cluster::small().await;
     let records = Load::start(&cluster).await.finish(&cluster).await;

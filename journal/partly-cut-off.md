@@ -1,0 +1,25 @@
+# A leader that is partly cut off
+
+**Problem.** A leader that keeps its followers keeps its group, even if it cannot reach the catalog, a
+shard or the coordinators. Nothing committed through it, and the simulator excused that.
+
+**Options.**
+
+1. *Relay everything through the followers*, as inquiries are. Every message would need a second
+   route and a second rule for who may send it, and the detour would last as long as the cut.
+2. *Step down when work times out.* Work also times out when the other side is down or overloaded,
+   which is the worst moment for an election.
+3. *Hand over to a follower that is shown to do better.*
+
+**Chosen: 3**, in `crates/node/src/reach.rs`. While all is well, a leader pings each leader that it
+needs twice a second, and nothing is added to a transaction's path. It hands over after about 1.25 s
+of silence, or 1.75 s if it is not a decision leader (by the timers; not measured on real processes).
+
+**A wrong guess.** The first draft gave way to any follower that reached *the one leader that was
+missing*. Two of 6,000 seeds failed, both with a broken node at each end. In 291 neither side's
+followers could reach the other side's leader, so nobody moved. In 1444 each of two coordinators
+lacked a different shard, and they passed the group back and forth. Now a follower must reach more
+in all: first more majorities, which shows who is at fault, and then more leaders.
+
+**What remains.** Whoever gave way does not ask for its group for 30 s. If it is the preferred leader
+and the cut lasts, it then gets it back, and the group loses those 1.25 or 1.75 s again.
