@@ -18,7 +18,7 @@ use slab::Slab;
 /// What may wait for the node's next turn. The node bounds what it has taken.
 const QUEUED_REQUESTS: usize = 32_768;
 const QUEUED_BYTES: usize = 64 << 20;
-const REQUESTS_PER_TURN: usize = 512;
+const REQUESTS_PER_TURN: usize = 4_096;
 /// Further places, at the front, for status, leaders and tokens: an overloaded node must not look
 /// dead. Half are open to `resolve`: it must not hide outcomes either.
 const URGENT_REQUESTS: usize = 1_024;

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::dial::{Credentials, Dialler};
 use crate::link::Link;
 use crate::routes::{Route, Routes};
-use crate::throttle::Throttle;
+use crate::throttle::{Class, Throttles};
 
 /// Beyond these, a new call ends at once as if the cluster were overloaded.
 const IN_FLIGHT_CALLS: usize = 1 << PLACE_BITS;
@@ -43,6 +43,8 @@ const RESENDS_SAVED: u32 = 1_000;
 pub struct Call {
     pub request: Encoded,
     pub route: Route,
+    /// Of a commit.
+    pub class: Option<Class>,
     pub deadline: Instant,
     pub caller: oneshot::Sender<Ending>,
 }
@@ -69,8 +71,7 @@ enum State {
 
 struct Driver {
     links: Vec<Link>,
-    /// One for each link.
-    throttles: Vec<Throttle>,
+    throttles: Arc<Throttles>,
     routes: Routes,
     flights: Slab<Flight>,
     bytes: usize,
@@ -87,10 +88,11 @@ struct Driver {
 pub fn spawn(
     topology: Arc<Topology>,
     credentials: &Credentials,
+    throttles: Arc<Throttles>,
     leaders: watch::Sender<Vec<Option<NodeId>>>,
 ) -> mpsc::Sender<Call> {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
-    tokio::spawn(Driver::new(topology, credentials, leaders).run(calls));
+    tokio::spawn(Driver::new(topology, credentials, throttles, leaders).run(calls));
     sender
 }
 
@@ -98,11 +100,12 @@ impl Driver {
     fn new(
         topology: Arc<Topology>,
         credentials: &Credentials,
+        throttles: Arc<Throttles>,
         leaders: watch::Sender<Vec<Option<NodeId>>>,
     ) -> Self {
         let link = |&node| Link::new(Dialler::node(&topology, node, credentials));
         Self {
-            throttles: topology.coordinators().iter().map(|_| Throttle::default()).collect(),
+            throttles,
             links: topology.coordinators().iter().map(link).collect(),
             routes: Routes::new(topology, leaders),
             flights: Slab::new(),
@@ -129,7 +132,7 @@ impl Driver {
             }
             if self.flights.is_empty() {
                 // With nothing in flight there are no sweeps, and nothing to hold back for.
-                self.throttles.fill_with(Throttle::default);
+                self.throttles.lift();
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
@@ -148,11 +151,7 @@ impl Driver {
 
     fn start(&mut self, call: Call) {
         let bytes = call.request.encoded_len();
-        if self.flights.len() == IN_FLIGHT_CALLS
-            || self.bytes + bytes > IN_FLIGHT_BYTES
-            || matches!(call.request, Encoded::Commit(_))
-                && !self.throttles[self.routes.target(call.route)].admits()
-        {
+        if self.flights.len() == IN_FLIGHT_CALLS || self.bytes + bytes > IN_FLIGHT_BYTES {
             let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
             let _ = call.caller.send(Ending { response: Some(overloaded), sends: 0 });
             return;
@@ -183,12 +182,14 @@ impl Driver {
             return;
         };
         let Some(refusal @ Response::Unavailable(_)) = &response else {
+            if let Some(class) = flight.call.class {
+                self.throttles.of(class).note_answer();
+            }
             self.earn_credit(1);
-            self.throttles[from].note_answer();
             return self.end(place, response);
         };
-        if is_overload(refusal) {
-            self.throttles[from].note_refusal();
+        if let Some(class) = flight.call.class.filter(|_| is_overload(refusal)) {
+            self.throttles.of(class).note_refusal();
         }
         // If it has been sent elsewhere since, that send may yet be answered.
         if !matches!(flight.state, State::Sent { link, .. } if link == from) {
@@ -207,7 +208,7 @@ impl Driver {
     fn sweep(&mut self) {
         self.next_sweep = self.now + SWEEP;
         self.earn_credit(ANSWERS_PER_RESEND);
-        self.throttles.iter_mut().for_each(Throttle::sweep);
+        self.throttles.sweep();
         for (index, link) in self.links.iter_mut().enumerate() {
             link.sweep(self.worried);
             self.routes.set_trusted(index, link.is_trusted());
@@ -296,13 +297,24 @@ mod tests {
 
     /// Its streams are never polled, so nothing connects and the test plays the coordinators.
     fn driver_with(calls: u32) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
-        let mut driver =
-            Driver::new(topology(), &Credentials::default(), watch::channel(Vec::new()).0);
+        let throttles = Arc::new(Throttles::new(&topology()));
+        let mut driver = Driver::new(
+            topology(),
+            &Credentials::default(),
+            throttles,
+            watch::channel(Vec::new()).0,
+        );
         driver.sweep();
         let start = |_| {
             let (caller, ending) = oneshot::channel();
             let (request, route) = (Encoded::Commit("".into()), Route::Leader(GroupId(1)));
-            driver.start(Call { request, route, deadline: driver.now + 10 * SLOW, caller });
+            driver.start(Call {
+                request,
+                route,
+                class: None,
+                deadline: driver.now + 10 * SLOW,
+                caller,
+            });
             ending
         };
         let endings = (0..calls).map(start).collect();
@@ -335,7 +347,7 @@ mod tests {
 
         let (caller, mut next) = oneshot::channel();
         let (request, route) = (Encoded::Commit("".into()), Route::Via(NodeId(0)));
-        driver.start(Call { request, route, deadline: driver.now + SLOW, caller });
+        driver.start(Call { request, route, class: None, deadline: driver.now + SLOW, caller });
         driver.take_reply(
             0,
             pb::Reply { tag, response: Some(Response::Outcome(Default::default())) },

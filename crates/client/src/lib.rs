@@ -54,6 +54,7 @@ pub use interactive::Interactive;
 pub use ledgerline_model as model;
 pub use ledgerline_security::Token;
 use routes::Route;
+use throttle::{Class, Throttles};
 
 /// What became of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,6 +157,7 @@ struct Shared {
     topology: Arc<Topology>,
     credentials: Credentials,
     calls: mpsc::Sender<Call>,
+    throttles: Arc<Throttles>,
     leaders: watch::Receiver<Vec<Option<NodeId>>>,
 }
 
@@ -168,8 +170,10 @@ impl Client {
     /// [`Self::new`], for a cluster that may be secure.
     pub fn new_as(topology: Arc<Topology>, credentials: Credentials) -> Self {
         let (leaders_sender, leaders) = watch::channel(vec![None; topology.groups().len()]);
-        let calls = driver::spawn(topology.clone(), &credentials, leaders_sender);
-        let shared = Arc::new(Shared { topology, credentials, calls, leaders });
+        let throttles = Arc::new(Throttles::new(&topology));
+        let calls =
+            driver::spawn(topology.clone(), &credentials, throttles.clone(), leaders_sender);
+        let shared = Arc::new(Shared { topology, credentials, calls, throttles, leaders });
         Self { shared, timeout: limits::TIMEOUT_DEFAULT, via: None }
     }
 
@@ -219,10 +223,27 @@ impl Client {
     ///
     /// An error means that this call changed nothing.
     pub async fn commit(&self, transaction: impl Into<Encoded>) -> Result<Verdict, Rejection> {
-        let Encoded { id, bytes } = transaction.into();
+        let encoded = transaction.into();
+        self.commit_with(encoded.id, || encoded).await
+    }
+
+    /// [`Self::commit`], for a transaction with this id that is built only if it will be sent.
+    /// While a cluster is overloaded, most are not.
+    pub async fn commit_with(
+        &self,
+        id: TxnId,
+        build: impl FnOnce() -> Encoded,
+    ) -> Result<Verdict, Rejection> {
+        let group = self.topology().decision_group_of(id);
+        let class = Class::of(id, group);
+        if !self.shared.throttles.of(class).admits() {
+            return Ok(Verdict::Unknown(id));
+        }
+        let Encoded { id: built, bytes } = build();
+        assert_eq!(built, id, "the transaction has the id that was announced");
         check_size("ops", &bytes)?;
-        let ending = self.call(proto::Encoded::Commit(bytes), self.route_of(id)).await;
-        verdict(id, ending)
+        let request = proto::Encoded::Commit(bytes);
+        verdict(id, self.call(request, Route::Leader(group), Some(class)).await)
     }
 
     /// Reads as of one instant, which is after every commit acknowledged so far.
@@ -251,7 +272,7 @@ impl Client {
         // Any coordinator would do, but the streams to leaders are busy already and batch best.
         let groups = self.topology().decision_groups();
         let route = Route::Leader(groups[fastrand::usize(..groups.len())].id);
-        match self.call(proto::Encoded::Read(bytes.into()), route).await.response {
+        match self.call(proto::Encoded::Read(bytes.into()), route, None).await.response {
             Some(Response::Read(response)) => response.try_into().map_err(Error::unavailable),
             other => Err(failure(other)),
         }
@@ -263,20 +284,17 @@ impl Client {
         question: fn(Bytes) -> proto::Encoded,
     ) -> Result<Option<Outcome>, Error> {
         let bytes = pb::IdRequest { id: id.to_bytes().into(), timeout_ms: 0 }.encode_to_vec();
-        match self.call(question(bytes.into()), self.route_of(id)).await.response {
+        let route = Route::Leader(self.topology().decision_group_of(id));
+        match self.call(question(bytes.into()), route, None).await.response {
             Some(Response::Outcome(outcome)) => outcome.decided().map_err(Error::unavailable),
             other => Err(failure(other)),
         }
     }
 
-    fn route_of(&self, id: TxnId) -> Route {
-        Route::Leader(self.topology().decision_group_of(id))
-    }
-
-    async fn call(&self, request: proto::Encoded, route: Route) -> Ending {
+    async fn call(&self, request: proto::Encoded, route: Route, class: Option<Class>) -> Ending {
         let route = self.via.map_or(route, Route::Via);
         let (caller, ending) = oneshot::channel();
-        let call = Call { request, route, deadline: Instant::now() + self.timeout, caller };
+        let call = Call { request, route, class, deadline: Instant::now() + self.timeout, caller };
         // The driver is gone only if its runtime is. Then the call is dropped, and has no response.
         let exchange = async {
             let _ = self.shared.calls.send(call).await;

@@ -1,27 +1,69 @@
-//! Spares an overloaded coordinator the work of turning calls away.
+//! Spares an overloaded coordinator the work of turning commits away.
 //!
-//! Refusing a call costs it nearly as much as taking one. So while it is refusing, a client sends
-//! only a little more than it has lately been getting answered, and ends the rest itself.
+//! Refusing a commit costs it half as much as taking one. So while it is refusing, a client sends
+//! only a little more than it gets answered, and ends the rest itself, before they are encoded.
+//! Coordinators refuse old ids sooner than fresh ones, so each has a throttle of its own.
 
-/// Calls sent for each that is answered. The surplus is how a recovery gets noticed.
-const SURPLUS: f32 = 1.2;
-/// Calls that may be sent in each sweep regardless.
-const PROBES: f32 = 8.0;
+use std::sync::{Mutex, MutexGuard};
+use std::time::SystemTime;
+
+use ledgerline_model::{GroupId, Topology, TxnId};
+
+/// Commits sent for each that is answered. The surplus is how a recovery gets noticed.
+const SURPLUS: f32 = 1.1;
+/// Commits that may be sent in each sweep regardless.
+const PROBES: f32 = 2.0;
 /// It ends after this many sweeps without a refusal, here or there.
 const SWEEPS: u32 = 10;
+
+/// Commits that share a throttle.
+#[derive(Clone, Copy)]
+pub struct Class {
+    group: GroupId,
+    is_old: bool,
+}
+
+impl Class {
+    pub fn of(id: TxnId, group: GroupId) -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self { group, is_old: id.is_old_at(now.as_millis() as u64) }
+    }
+}
+
+/// Indexed by group. Callers ask them, and the driver keeps them up to date.
+pub struct Throttles(Vec<[Mutex<Throttle>; 2]>);
+
+impl Throttles {
+    pub fn new(topology: &Topology) -> Self {
+        Self((0..=topology.decision_groups().len()).map(|_| Default::default()).collect())
+    }
+
+    pub fn of(&self, Class { group, is_old }: Class) -> MutexGuard<'_, Throttle> {
+        lock(&self.0[usize::from(group.0)][usize::from(is_old)])
+    }
+
+    pub fn sweep(&self) {
+        self.0.iter().flatten().for_each(|throttle| lock(throttle).sweep());
+    }
+
+    pub fn lift(&self) {
+        self.0.iter().flatten().for_each(|throttle| *lock(throttle) = Throttle::default());
+    }
+}
+
+fn lock(throttle: &Mutex<Throttle>) -> MutexGuard<'_, Throttle> {
+    throttle.lock().expect("a throttle does not panic")
+}
 
 #[derive(Default)]
 pub struct Throttle {
     sweeps_left: u32,
-    /// Answers in this sweep, and in a usual one.
-    answers: u32,
-    usual: f32,
     allowance: f32,
 }
 
 impl Throttle {
     pub fn note_answer(&mut self) {
-        self.answers += 1;
+        self.allowance += SURPLUS;
     }
 
     pub fn note_refusal(&mut self) {
@@ -31,17 +73,16 @@ impl Throttle {
     pub fn admits(&mut self) -> bool {
         let admitted = self.sweeps_left == 0 || self.allowance >= 1.0;
         if admitted {
-            self.allowance -= 1.0
+            self.allowance = (self.allowance - 1.0).max(0.0);
         } else {
             self.note_refusal()
         }
         admitted
     }
 
-    pub fn sweep(&mut self) {
-        self.usual += (std::mem::take(&mut self.answers) as f32 - self.usual) / 4.0;
-        self.allowance = self.usual * SURPLUS + PROBES;
+    fn sweep(&mut self) {
         self.sweeps_left = self.sweeps_left.saturating_sub(1);
+        self.allowance = if self.sweeps_left == 0 { 0.0 } else { self.allowance + PROBES };
     }
 }
 

@@ -51,7 +51,7 @@ impl Default for Tuning {
             backlog_bytes: 16 << 20,
             waiters: 20_000,
             shard_reads: 20_000,
-            attempts: 4_096,
+            attempts: 8_192,
             transactions: 60_000,
             transaction_bytes: 128 << 20,
             requests: 100_000,

@@ -92,13 +92,11 @@ impl Target for Connection {
         sale: &Sale,
         view: Option<&Basis>,
     ) -> Result<Option<Outcome>> {
-        let ops = self.schema.checkout(order, sale);
-        self.commit(Transaction { id, ops, basis: view.cloned() }.into()).await
+        self.commit(id, || self.schema.checkout(order, sale), view).await
     }
 
     async fn refund(&self, id: TxnId, order: Ticket, sale: &Sale) -> Result<Option<Outcome>> {
-        self.commit(Transaction { id, ops: self.schema.refund(order, sale), basis: None }.into())
-            .await
+        self.commit(id, || self.schema.refund(order, sale), None).await
     }
 
     async fn resolve(&self, id: TxnId) -> Result<Outcome> {
@@ -211,9 +209,14 @@ enum Pages {
 }
 
 impl Connection {
-    async fn commit(&self, transaction: Encoded) -> Result<Option<Outcome>> {
-        let id = transaction.id();
-        match self.client.commit(transaction).await {
+    async fn commit(
+        &self,
+        id: TxnId,
+        ops: impl FnOnce() -> Vec<Op>,
+        basis: Option<&Basis>,
+    ) -> Result<Option<Outcome>> {
+        let build = || Transaction { id, ops: ops(), basis: basis.cloned() }.into();
+        match self.client.commit_with(id, build).await {
             // The buyer thought for longer than versions are kept. Close the id, and start over.
             Err(Rejection::SnapshotExpired) => Ok(Box::pin(self.client.resolve(id)).await.ok()),
             verdict => Ok(verdict?.outcome()),

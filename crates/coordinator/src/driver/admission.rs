@@ -2,8 +2,12 @@
 //!
 //! Only so many attempts are out at the shards at once. More would not make them any faster, but
 //! would hold keys for longer, and in the end time out and waste what had been done. The rest wait
-//! here, where waiting costs nothing. The queue may grow long for a moment, as during an election,
-//! but if it stays, it is kept short and newcomers are turned away at once.
+//! here, in order, where waiting costs nothing. That is all that a burst or an election needs.
+//!
+//! A queue that gets too old or too large means *overload*. It is then kept short, and newcomers are
+//! turned away at once. They come back, again and again, and soon outnumber those who ask for the
+//! first time. So until they have had time to give up, old ids get only a small part of the window:
+//! enough to use spare capacity, and too little to make fresh ones wait.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -13,18 +17,24 @@ use ledgerline_protocol::{Moment, probe};
 use super::{Context, Driver, attempt::Attempt};
 use crate::Shared;
 
-/// The window is what gets decided in this time, but at least a quarter of the most allowed.
-const WINDOW_TIME: Duration = Duration::from_millis(120);
-/// How old the queue may get in a burst, and how long a burst may last.
-const BURST_WAIT: Duration = Duration::from_millis(1_200);
-const BURST_LENGTH: Duration = Duration::from_millis(1_500);
+/// The window is what gets decided in this time, but at least an eighth of the most allowed.
+const WINDOW_TIME: Duration = Duration::from_millis(200);
+/// How old the queue may get in a burst, and how many windows long. In an overload it is one.
+const BURST_WAIT: Duration = Duration::from_millis(1_500);
+const BURST_WINDOWS: usize = 8;
+/// An overload lasts for this long after the queue last turned somebody away.
+const AFTERMATH: Duration = Duration::from_secs(10);
+/// The part of the window that old ids may take meanwhile.
+const OLD_PART: usize = 64;
 /// A shard that owes a reply and has said nothing for this long is not busy but away.
 const SILENT_AFTER: Duration = Duration::from_millis(150);
 
 pub struct Admission {
     queue: VecDeque<(Moment, Box<Attempt>)>,
-    /// When the queue began to be needed, and when it last was.
-    crowded: (Moment, Moment),
+    /// When somebody was last turned away from the queue.
+    overloaded: Option<Moment>,
+    /// Ids that were old when they were taken on, and have no outcome yet.
+    old: usize,
     /// Indexed by group: when the shard last replied, and to how recent an attempt.
     heard: Vec<(Moment, u64)>,
     /// Attempts that are waiting for something other than capacity, and so take none.
@@ -40,7 +50,8 @@ impl Admission {
         let heard = vec![(shared.clock.now, 0); shared.topology.groups().len()];
         Self {
             queue: VecDeque::new(),
-            crowded: Default::default(),
+            overloaded: None,
+            old: 0,
             heard,
             parked: 0,
             window: shared.tuning.attempts.div_ceil(2),
@@ -48,18 +59,33 @@ impl Admission {
         }
     }
 
-    pub fn is_shedding(&self, now: Moment) -> bool {
-        let is_burst = now - self.crowded.0 < BURST_LENGTH;
-        let is_long = self.queue.len() >= self.window * if is_burst { 10 } else { 1 };
-        is_long || self.queue.front().is_some_and(|(since, _)| now - *since > BURST_WAIT)
+    /// Whether a new id is taken on. `is_full` says that the driver has room for none.
+    pub fn takes(&mut self, is_old: bool, is_full: bool, now: Moment) -> bool {
+        let is_overloaded = self.overloaded.is_some_and(|at| now - at < AFTERMATH);
+        if is_overloaded && is_old && self.old >= self.window.div_ceil(OLD_PART) {
+            probe!("an old id gives way to fresh ones");
+            return false;
+        }
+        let windows = if is_overloaded || is_full { 1 } else { BURST_WINDOWS };
+        if self.queue.len() >= windows * self.window
+            || self.queue.front().is_some_and(|(since, _)| now - *since > BURST_WAIT)
+        {
+            self.overloaded = Some(now);
+            return false;
+        }
+        self.old += usize::from(is_old && !is_full);
+        !is_full
     }
 
-    pub fn note_decided(&mut self, now: Moment, most: usize) {
+    pub fn note_decided(&mut self, was_old: bool, now: Moment, most: usize) {
+        self.old -= usize::from(was_old);
         let (since, count) = &mut self.decided;
         *count += 1;
         if now - *since >= WINDOW_TIME {
             let lately = *count as f64 * WINDOW_TIME.div_duration_f64(now - *since);
-            self.window = self.window.midpoint(lately as usize).clamp(most.div_ceil(4), most);
+            // It shrinks slowly, so that a stall does not make its own backlog look like overload.
+            let aim = (lately as usize).max(self.window / 2);
+            self.window = self.window.midpoint(aim).clamp(most.div_ceil(8), most);
             self.decided = (now, 0);
         }
     }
@@ -76,11 +102,6 @@ impl Driver {
             return self.begin(attempt, cx);
         }
         probe!("a transaction waits to be admitted");
-        let (began, last) = &mut self.admission.crowded;
-        if cx.now - *last > BURST_LENGTH {
-            *began = cx.now;
-        }
-        *last = cx.now;
         self.admission.queue.push_back((cx.now, attempt));
     }
 

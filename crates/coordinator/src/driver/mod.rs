@@ -65,6 +65,7 @@ struct Pending {
     callers: SmallVec<[(Caller, Option<u64>); 1]>,
     bytes: usize,
     arrived: Moment,
+    was_old: bool,
     /// Its latest attempt.
     sequence: u64,
     /// A shard has said that its snapshot is gone.
@@ -129,7 +130,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.note_decided(cx.now, cx.shared.tuning.attempts);
+        self.admission.note_decided(pending.was_old, cx.now, cx.shared.tuning.attempts);
         let committed_at = match decided.map(|decided| decided.outcome) {
             Some(Outcome::Committed(at)) => Some(at),
             _ => None,
@@ -250,11 +251,13 @@ impl Driver {
         // Transactions that are stuck must leave room for `resolve`, which needs no store.
         let (tuning, is_commit) = (&cx.shared.tuning, caller.1.is_some());
         let reserved = if is_commit { tuning.transactions.div_ceil(8) } else { 0 };
-        if self.pending.len() + reserved >= tuning.transactions
+        let is_full = self.pending.len() + reserved >= tuning.transactions
             || is_commit && self.pending_bytes >= tuning.transaction_bytes
-            || is_commit && self.admission.is_shedding(cx.now)
-            || is_commit && cx.replica.is_short_of_log()
-        {
+            || is_commit && cx.replica.is_short_of_log();
+        let was_old = is_commit && txn.id.is_old_at(cx.shared.clock.unix_ms);
+        let is_taken =
+            if is_commit { self.admission.takes(was_old, is_full, cx.now) } else { !is_full };
+        if !is_taken {
             probe!("a decision group sheds a request");
             cx.stats.shed += 1;
             return Err(OVERLOADED);
@@ -265,6 +268,7 @@ impl Driver {
             callers,
             bytes,
             arrived: cx.now,
+            was_old,
             sequence: 0,
             is_outdated: false,
             proposed: None,
