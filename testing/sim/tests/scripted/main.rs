@@ -11,6 +11,7 @@ mod expiry;
 mod growth;
 mod hollow;
 mod leaders;
+mod overload;
 
 use std::ops::{Deref, DerefMut};
 
