@@ -21,6 +21,12 @@ const RESEND_AFTER: Duration = Duration::from_millis(400);
 /// hundred times as many, and a new leader that got them all at once would be deposed for its silence.
 const RESENDS_AT_ONCE: usize = 1_000;
 
+/// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is
+/// given only what is left of this time, or else the least. However patient its client is, it then
+/// cannot hold keys through one leader after another while it waits for a store that is away.
+const RESENT_PATIENCE: Duration = Duration::from_secs(4);
+const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
+
 pub struct Gateway {
     calls: HashMap<u64, Call>,
     next_number: u64,
@@ -308,8 +314,12 @@ impl Call {
                     (Request::Admin(node, _), _) => Some(*node),
                     (_, group) => group.and_then(|it| Some(shared.directory.leader_of(it)?.node)),
                 };
-                let message =
-                    Message::Request(RequestId(number), request.clone(), self.deadline - now);
+                let mut timeout = self.deadline - now;
+                if now > self.began && matches!(request, Request::Commit(_)) {
+                    let left = RESENT_PATIENCE.saturating_sub(now - self.began);
+                    timeout = timeout.min(left.max(LEAST_PATIENCE));
+                }
+                let message = Message::Request(RequestId(number), request.clone(), timeout);
                 shared.out.extend(to.map(|to| (to, message)));
             }
             Work::Vet(plan) => {

@@ -174,3 +174,17 @@ fn an_id_can_be_resolved_while_stuck_transactions_fill_the_queue() -> Result<()>
     script.release();
     script.finish()
 }
+
+#[test]
+fn a_patient_commit_does_not_hold_its_keys_through_one_leader_after_another() -> Result<()> {
+    let mut script = Script::new();
+    PAYMENTS.iter().for_each(|&node| script.cluster.crash(node));
+    script.begin(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
+    script.run_for(ms(2_500));
+    script.cluster.drain(C2);
+    script.run_for(ms(500));
+    ensure!(locks(&mut script, SEATS[0]) == 1, LOST_TRACK);
+    script.run_for(ms(2_000));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
+    script.finish()
+}

@@ -1,7 +1,7 @@
 //! Replicas that the log has left behind. No chunk of a table arrives until a script releases it, so
 //! these hold for a table of any size.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_model::status::Standing;
 use ledgerline_model::{NodeId, Outcome, Reason};
 use ledgerline_protocol::Response;
@@ -9,27 +9,23 @@ use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, ms};
 
-use crate::{C0, LOST_TRACK, SEATS, Script, forgetful};
+use crate::{C0, C1, LOST_TRACK, SEATS, Script, forgetful};
 
 const LEADER: NodeId = SEATS[0];
 const OTHER: NodeId = SEATS[1];
 const BEHIND: NodeId = SEATS[2];
 
 impl Script {
+    /// `BEHIND` comes back too late for the log, and perhaps just as another fails.
     fn left_behind(setup: Setup, down: Option<NodeId>) -> Result<Self> {
         let mut script = Self::with(setup);
         script.cluster.crash(BEHIND);
-        script.bring_back(down).map(|()| script)
-    }
-
-    /// `BEHIND` comes back too late for the log, and perhaps just as another fails.
-    fn bring_back(&mut self, down: Option<NodeId>) -> Result<()> {
-        self.sell("early", 3)?;
-        down.into_iter().for_each(|node| self.cluster.crash(node));
-        self.hold(|_, message| message.contains("Chunk"));
-        self.cluster.start(BEHIND);
-        self.sell("meanwhile", 3)?;
-        self.expect(BEHIND, Standing::Copying)
+        script.sell("early", 3)?;
+        down.into_iter().for_each(|node| script.cluster.crash(node));
+        script.hold(|_, message| message.contains("Chunk"));
+        script.cluster.start(BEHIND);
+        script.sell("meanwhile", 3)?;
+        script.expect(BEHIND, Standing::Copying).map(|()| script)
     }
 
     fn sell(&mut self, block: &str, seats: usize) -> Result<()> {
@@ -83,6 +79,7 @@ fn one_lost_disk_is_never_the_only_one_with_a_table() -> Result<()> {
     script.sell("later", 3)?;
     script.cluster.start(OTHER);
     script.run_for(ms(1_000));
+    script.expect(OTHER, Standing::Sound)?;
 
     let seats = script.group_of(LEADER);
     script.cluster.crash(LEADER);
@@ -94,11 +91,7 @@ fn one_lost_disk_is_never_the_only_one_with_a_table() -> Result<()> {
 /// The checkpoint that it copies is of its own term, so it may serve the moment that is installed.
 #[test]
 fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()> {
-    let mut script = Script::with(forgetful(60));
-    // The state that it is left with is not as far into the feed as the table that it copies.
-    script.sell("first", 1)?;
-    script.cluster.crash(BEHIND);
-    script.bring_back(Some(OTHER))?;
+    let mut script = Script::left_behind(forgetful(60), Some(OTHER))?;
     script.cluster.crash(LEADER);
     script.hold(|_, message| message.contains("Want") || message.contains("TimeoutNow"));
     script.cluster.start(OTHER);
@@ -109,6 +102,24 @@ fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()>
     ensure!(script.cluster.leader(seats) == Some(BEHIND), "{LOST_TRACK}");
     script.sell("later", 3)?;
     script.lose_held();
+    script.finish()
+}
+
+/// Entries leave the leader's memory sooner than this follower can sync one.
+#[test]
+fn a_slow_follower_skips_once_and_then_keeps_up() -> Result<()> {
+    let mut script = Script::forgetful(60);
+    let decision = script.setup.topology.decision_groups()[0].id;
+    script.cluster.crash(C1);
+    script.sell("early", 3)?;
+    script.cluster.host(C1).disk_delay = ms(100);
+    script.cluster.start(C1);
+    for _ in 0..500 {
+        script.begin(C0, vec![ops::put("block", "1", "")]);
+    }
+    let replica = script.cluster.replica(C1, decision).context("it is down")?;
+    let (standing, copies) = (replica.standing, replica.storage.snapshots_installed);
+    ensure!(standing == Standing::Sound && copies == 1, "{standing:?} after {copies} copies");
     script.finish()
 }
 
