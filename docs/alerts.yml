@@ -48,6 +48,12 @@ groups:
         annotations:
           summary: "p99 is {{ $value | humanizeDuration }}. The console shows in which phase."
 
+      - alert: LedgerlineCommitsLost
+        expr: increase(ledgerline_lost_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} went on without commits. The log of {{ $labels.instance }} says which."
+
       - alert: LedgerlineSlowDisk
         expr: >
           histogram_quantile(0.99,

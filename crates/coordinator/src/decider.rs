@@ -77,10 +77,9 @@ impl Decider {
     }
 
     fn send_page(&self, fence: Fence, shared: &mut Shared) {
-        if let Some(page) = self.state.feeds.of(fence.shard).page(fence, shared.tuning.chunk_bytes)
-        {
-            shared.send(fence.asker, ToShard::Page(page));
-        }
+        let feed = self.state.feeds.of(fence.shard);
+        let page = feed.page(fence, shared.tuning.chunk_bytes);
+        shared.send(fence.asker, page.map_or(ToShard::Superseded(feed.fence), ToShard::Page));
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {
@@ -98,6 +97,9 @@ impl Decider {
                                 driver.handle_decided(txn, decided, &mut cx);
                             }
                             (Applied::Fenced(fence), Some(_)) => self.send_page(fence, shared),
+                            (Applied::Dropped(shard, bytes), Some((driver, _))) => {
+                                driver.room.give_back(shard, bytes);
+                            }
                             _ => {}
                         }
                     }

@@ -1,15 +1,17 @@
 //! The commits that a decision group keeps for each shard, until that shard has logged them.
 //!
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
-//! however long that takes. A shard votes for nothing while its log is far behind, so no feed grows
-//! without bound.
+//! however long that takes. So the leader commits only what there is [`Room`] for.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Commit, Fence, Page, Place};
+use ledgerline_protocol::{Branch, Commit, Fence, Page, Place};
 use serde::{Deserialize, Serialize};
+
+/// At least what a commit takes besides its body.
+const COMMIT_BYTES: usize = 96;
 
 /// Indexed by group.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +24,49 @@ pub struct Feed {
     pub end: Place,
     /// Each with the term and sequence of its attempt.
     commits: VecDeque<((Term, u64), Commit)>,
+    bytes: usize,
+}
+
+/// The leader's account of the feeds' size, with the commits that are on their way to them.
+///
+/// Half of the room is for whoever comes first, and the other half is divided among the shards. So
+/// a shard that is away cannot leave the others with none.
+pub struct Room {
+    half: usize,
+    share: usize,
+    /// Indexed by group.
+    taken: Vec<usize>,
+    total: usize,
+}
+
+impl Room {
+    pub fn new(feeds: &Feeds, most_bytes: usize, shards: usize) -> Self {
+        let taken = Vec::from_iter(feeds.0.iter().map(|feed| feed.bytes));
+        let (half, total) = (most_bytes / 2, taken.iter().sum());
+        Self { half, share: half / shards.max(1), taken, total }
+    }
+
+    /// Takes room for all of them, or returns false.
+    pub fn take(&mut self, branches: &[Branch]) -> bool {
+        let needs = branches.iter().map(|it| (usize::from(it.shard.0), size(&it.body)));
+        let total = self.total + needs.clone().map(|(_, bytes)| bytes).sum::<usize>();
+        let fits = total <= self.half
+            || needs.clone().all(|(shard, bytes)| self.taken[shard] + bytes <= self.share);
+        if fits {
+            needs.for_each(|(shard, bytes)| self.taken[shard] += bytes);
+            self.total = total;
+        }
+        fits
+    }
+
+    pub fn give_back(&mut self, shard: GroupId, bytes: usize) {
+        self.taken[usize::from(shard.0)] -= bytes;
+        self.total -= bytes;
+    }
+}
+
+pub fn size(body: &[u8]) -> usize {
+    COMMIT_BYTES + body.len()
 }
 
 impl Feeds {
@@ -45,11 +90,17 @@ impl Feeds {
 impl Feed {
     pub fn push(&mut self, attempt: (Term, u64), txn: TxnId, at: Timestamp, body: Bytes) {
         self.end = self.end.next();
+        self.bytes += size(&body);
         self.commits.push_back((attempt, Commit { place: self.end, txn, at, body }));
     }
 
-    pub fn drop_through(&mut self, logged: Place) {
-        while self.commits.pop_front_if(|(_, commit)| commit.place <= logged).is_some() {}
+    /// Returns how much room that makes.
+    pub fn drop_through(&mut self, logged: Place) -> usize {
+        let before = self.bytes;
+        while let Some((_, commit)) = self.commits.pop_front_if(|(_, it)| it.place <= logged) {
+            self.bytes -= size(&commit.body);
+        }
+        before - self.bytes
     }
 
     pub fn commits(&self) -> impl Iterator<Item = &((Term, u64), Commit)> {
@@ -72,7 +123,7 @@ impl Feed {
         let mut room = most_bytes;
         let commits = self.commits.range(first..).map_while(|(_, commit)| {
             let fits = room > 0;
-            room = room.saturating_sub(commit.body.len());
+            room = room.saturating_sub(size(&commit.body));
             fits.then(|| commit.clone())
         });
         Some(Page { group, term: leader.term, after, commits: commits.collect(), end: self.end })

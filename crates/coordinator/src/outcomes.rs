@@ -53,6 +53,8 @@ pub enum Applied {
     /// The id's outcome, which is `None` if it has expired.
     Decided(TxnKey, Option<Decided>),
     Fenced(Fence),
+    /// So many bytes have left the shard's feed.
+    Dropped(GroupId, usize),
     Nothing,
 }
 
@@ -100,7 +102,9 @@ impl State {
                 self.feeds.of_mut(fence.shard).fence = fence.leader.term;
                 return Applied::Fenced(fence);
             }
-            Record::Logged(shard, place) => self.feeds.of_mut(shard).drop_through(place),
+            Record::Logged(shard, place) => {
+                return Applied::Dropped(shard, self.feeds.of_mut(shard).drop_through(place));
+            }
             Record::Expire(tick) => self.horizon.apply(tick),
         }
         Applied::Nothing

@@ -131,6 +131,8 @@ pub struct ShardStats {
     pub undone: u64,
     /// Committed branches that it had to run again, on taking over.
     pub replayed: u64,
+    /// Those that it had to go on without, because data was lost that an operator has vouched for.
+    pub lost: u64,
     pub refused: u64,
     /// Branches that had to queue.
     pub queued: u64,

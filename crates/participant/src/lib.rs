@@ -141,6 +141,7 @@ impl Shard {
         match (message, leader) {
             (ToShard::Inquire(inquiry), _) => leader::ask(inquiry, &self.setup, out),
             (ToShard::Fence(fence), _) => leader::ask_for_page(fence, &self.setup, out),
+            (ToShard::Superseded(term), _) => self.replica.hear_of_term(term),
             (ToShard::Survey(group), _) => {
                 // Only the log counts: what just the leader has may be lost, and be needed again.
                 let logged = self.state.progress.place(group);

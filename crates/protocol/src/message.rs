@@ -58,6 +58,9 @@ pub enum ToShard {
     Survey(GroupId),
     /// The answer to a [`Fence`].
     Page(Page),
+    /// The answer to a [`Fence`] of an earlier term than this one, which is in force. Its leader has
+    /// been deposed, or else the shard is on old disks, and would never get as far by itself.
+    Superseded(Term),
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.

@@ -33,6 +33,9 @@ pub struct Tuning {
     /// Transactions that it has taken on, those that wait their turn included, and their total size.
     pub transactions: usize,
     pub transaction_bytes: usize,
+    /// Commits that it keeps for the shards. They are in its log's entries and in its checkpoints,
+    /// each of which must fit in one message. At least twice the largest transaction.
+    pub feed_bytes: usize,
     /// Requests that one coordinator may have taken and not yet answered.
     pub requests: usize,
 }
@@ -54,6 +57,7 @@ impl Default for Tuning {
             attempts: 8_192,
             transactions: 60_000,
             transaction_bytes: 128 << 20,
+            feed_bytes: 48 << 20,
             requests: 100_000,
         }
     }

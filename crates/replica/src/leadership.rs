@@ -119,6 +119,13 @@ impl Replica {
         }
     }
 
+    /// Somebody outside the group knows that it has had this term. Raft does the same on hearing so.
+    pub fn hear_of_term(&mut self, Term(term): Term) {
+        if term > self.raft.raft.term && !self.standing.is_suspect() {
+            self.raft.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
     /// Ends this term early.
     pub fn hand_over(&mut self) {
         self.hand_over_to_better_than(Fitness::Unfit);

@@ -131,6 +131,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         transactions: queue(usual.transactions, 2, 16),
         transaction_bytes: queue(usual.transaction_bytes, 4 << 10, 16 << 10),
         requests: queue(usual.requests, 4, 32),
+        feed_bytes: queue(usual.feed_bytes, 16 << 10, 32 << 10),
         segment_bytes: dice.scale(2, 32) * page,
         checkpoint_log_bytes: dice.scale(page / 2, 256 * page),
         checkpoint_table_bytes: dice.scale(256, 64 << 10) as usize,

@@ -3,27 +3,51 @@
 use std::{cell::RefCell, rc::Rc};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{Group, Outcome, Term, Timestamp};
+use ledgerline_model::{Group, GroupId, NodeId, Outcome, Term, Timestamp};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Leads, Request, Response, Shard};
 use ledgerline_protocol::{
-    self as protocol, Admin, Decision, Finish, Place, RequestId, Stage, ToCoordinator, ToShard,
-    codec,
+    self as protocol, Admin, Decision, Fence, Finish, Inquiry, Leader, Page, Place, RequestId,
+    Stage, ToCoordinator, ToShard, codec,
 };
 use ledgerline_sim::{Dice, Setup, Sim, clients::Clients, ms, us};
 
 /// What the traitor makes of a message that it has overheard: a copy, and some harmful variants.
 /// A store's own word on a branch, a read or a survey is left out, because that is believed.
-fn forgeries(overheard: Message, own: &Group) -> Vec<Message> {
+fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -> Vec<Message> {
     let Message::Protocol(message) = &overheard else { return vec![overheard] };
     let finish = |attempt, decision| {
         ToShard::Finish(Finish { attempt, floor: u64::MAX, decision, timed: false }).into()
     };
     let variants: Vec<protocol::Message> = match message {
+        // In the name of the shard's own replica, and in that of the traitor's.
+        Coordinator(ToCoordinator::Fence(fence)) if fence.shard != own.id => {
+            let Fence { group, leader, after, .. } = *fence;
+            let last = Fence { leader: Leader { term: Term(u64::MAX), ..leader }, ..*fence };
+            let empty = Page { group, term: leader.term, after, commits: Vec::new(), end: after };
+            vec![
+                ToCoordinator::Fence(last).into(),
+                ToCoordinator::Fence(Fence { asker: traitor, ..last }).into(),
+                ToCoordinator::Fence(Fence { asker: traitor, ..*fence }).into(),
+                ToCoordinator::Fence(Fence { shard: GroupId(u16::MAX), ..last }).into(),
+                ToShard::Fence(last).into(),
+                ToShard::Page(Page { end: Place(after.0 + 9), ..empty.clone() }).into(),
+                ToShard::Page(empty).into(),
+                ToShard::Superseded(Term(u64::MAX)).into(),
+            ]
+        }
+        Shard(ToShard::Survey(_)) => vec![ToShard::Survey(GroupId(u16::MAX)).into()],
         Shard(ToShard::Stage(Stage { attempt, .. })) => vec![
             finish(*attempt, Decision::Commit { at: Timestamp(1), place: Place(1) }),
             finish(*attempt, Decision::Abort),
             Leads(attempt.group, Term(u64::MAX)),
+            ToCoordinator::Inquire(Inquiry {
+                group: attempt.group,
+                asker: to,
+                shard: (own.id, Term(u64::MAX)),
+                attempts: vec![*attempt],
+            })
+            .into(),
         ],
         Coordinator(ToCoordinator::Stamp { batch, .. }) => {
             let (batch, term, first) = (*batch, Term(1), Some(Timestamp(1)));
@@ -63,7 +87,14 @@ fn betray(seed: u64) -> Result<()> {
     let (mut clients, end) = (Clients::new(&mut sim, dice.fork()), sim.now() + ms(1_000));
     clients.plan(sim.now(), end, &[sim.now()]);
     let mut forged = 0;
+    // Another shard loses its leader, so that there is a takeover to meddle in.
+    let other = sim.setup.topology.shards().iter().find(|shard| shard.id != own.id);
+    let mut doomed = other.map(|shard| (shard.members[0], sim.now() + ms(200)));
     while sim.now() < end {
+        if let Some((leader, _)) = doomed.take_if(|(_, at)| *at <= sim.now()) {
+            sim.cluster.crash(leader);
+            sim.setup.topology.nodes().for_each(|peer| sim.cluster.hint_gone(leader, peer));
+        }
         let soon = sim.now() + us(50);
         clients.run_until(&mut sim, soon);
         for ((from, to), message) in wire.take() {
@@ -77,8 +108,12 @@ fn betray(seed: u64) -> Result<()> {
                 )
             );
             ensure!(to != traitor || !is_an_answer, "the traitor was told {message:?}");
+            if let Message::Protocol(Shard(ToShard::Page(page))) = &message {
+                // Its own shard has no takeover, so it has no page to come.
+                ensure!(to != traitor || page.commits.is_empty(), "it was sent {page:?}");
+            }
             let victims = [from, to].into_iter().filter(|node| !own.members.contains(node));
-            for forgery in forgeries(message, &own) {
+            for forgery in forgeries(message, to, (traitor, &own)) {
                 for victim in victims.clone() {
                     sim.cluster.release((traitor, victim), codec::encode(&forgery));
                     forged += 1;
@@ -92,6 +127,6 @@ fn betray(seed: u64) -> Result<()> {
 }
 
 #[test]
-fn a_store_node_cannot_decide_finish_stamp_answer_or_read() -> Result<()> {
+fn a_store_node_cannot_decide_finish_stamp_fence_answer_or_read() -> Result<()> {
     (0..40).try_for_each(|seed| betray(seed).with_context(|| format!("seed {seed}")))
 }

@@ -101,6 +101,7 @@ impl Labelled<'_> {
         self.counter("staged", "Branches voted for", stats.staged);
         self.counter("undone", "Staged branches that were undone", stats.undone);
         self.counter("replayed", "Committed branches run again on taking over", stats.replayed);
+        self.counter("lost", "Committed branches lost with a disk", stats.lost);
         self.counter("refused", "Branches refused", stats.refused);
         self.counter("queued", "Branches that had to wait for keys", stats.queued);
         self.counter("shard_reads", "Reads taken on", stats.reads);

@@ -252,6 +252,9 @@ impl Driver {
         } else if attempt.plan.snapshot >= Some(at) {
             // The client made the snapshot up, so nobody can say what it would have read.
             return self.abort(id.sequence, Reason::Conflict, None, cx);
+        } else if !self.room.take(&attempt.plan.branches) {
+            probe!("the feeds have no room for a commit");
+            return self.abort(id.sequence, Reason::Busy, None, cx);
         }
         attempt.enter(Phase::Committing, cx);
         let CommitPlan { key, digest, .. } = attempt.plan;

@@ -23,6 +23,7 @@ use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
 use self::attempt::Attempt;
+use crate::feeds::{self, Room};
 use crate::outcomes::{self, Decided, Record, State};
 use crate::{Caller, Shared, gateway};
 
@@ -40,6 +41,7 @@ pub struct Driver {
     next_sequence: u64,
     /// Indexed by group: the latest fence that is in the log, or on its way there.
     fences: Vec<Term>,
+    pub room: Room,
     /// Encoded records for the next entry.
     batch: Vec<u8>,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
@@ -85,6 +87,7 @@ impl Driver {
             attempts: BTreeMap::new(),
             next_sequence: 1,
             fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
+            room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
             batch: Vec::new(),
             lookups: VecDeque::new(),
             timed_undo: None,
@@ -135,7 +138,12 @@ impl Driver {
             Some(Outcome::Committed(at)) => Some(at),
             _ => None,
         };
-        self.end_attempt(pending.sequence, committed_at, cx);
+        let attempt = self.end_attempt(pending.sequence, committed_at, cx);
+        if let (Some(expired), None) = (attempt, committed_at) {
+            for Branch { shard, body } in &expired.plan.branches {
+                self.room.give_back(*shard, feeds::size(body));
+            }
+        }
         for (caller, digest) in pending.callers {
             cx.shared.respond(caller, response(decided, digest));
         }

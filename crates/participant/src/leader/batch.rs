@@ -52,11 +52,16 @@ impl Batches {
             table.push_ahead(&key, |row| codec::encode_into(&version, row));
         }
         self.open_bytes += table.ahead().len() - before;
-        self.open_since.get_or_insert(cx.now);
-        self.progress.advance(group, place, at);
+        self.note((group, place), at, cx.now);
         if self.open_bytes >= BATCH_BYTES.min(cx.setup.tuning.backlog_bytes / 4) {
             self.close(cx);
         }
+    }
+
+    /// The table has the feed up to here, and the next entry will say so.
+    pub fn note(&mut self, (group, place): (GroupId, Place), at: Timestamp, now: Moment) {
+        self.open_since.get_or_insert(now);
+        self.progress.advance(group, place, at);
     }
 
     pub fn propose(&mut self, cx: &mut Context) {

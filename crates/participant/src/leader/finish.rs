@@ -59,10 +59,12 @@ impl Leader {
         decision: Decision,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        let holder = self.holders.remove(&attempt).expect("it is undecided");
+        // An early commit is aborted meanwhile if its group loses the record of it.
+        let Some(holder) = self.holders.remove(&attempt) else { return Ok(()) };
         cx.stats.held.record(cx.now - holder.since);
         match decision {
             Decision::Commit { at, place } => {
+                let place = self.reach(attempt, place);
                 let starts = self.locks.commit_additions(&holder.intent, at);
                 self.batches.commit((attempt.group, place), at, (&holder.intent, &starts), cx);
                 self.issued = self.issued.max(at);

@@ -114,7 +114,8 @@ impl Leader {
                 self.handle_read(from, read, snapshot, check_stale, &queries, cx);
             }
             // Any replica deals with these.
-            (ToShard::Inquire(_) | ToShard::Fence(_) | ToShard::Survey(_), None) => {}
+            (ToShard::Inquire(_) | ToShard::Fence(_), None) => {}
+            (ToShard::Survey(_) | ToShard::Superseded(_), None) => {}
         }
         Ok(())
     }

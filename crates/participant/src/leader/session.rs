@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::{AttemptId, probe};
+use ledgerline_protocol::{AttemptId, Place, probe};
 
 use super::Leader;
 
@@ -18,6 +18,8 @@ pub struct Session {
     term: Term,
     floor: u64,
     closed: BTreeSet<u64>,
+    /// Of its commits that have been taken here.
+    furthest: Place,
 }
 
 pub enum Admission {
@@ -64,6 +66,15 @@ impl Leader {
         if let Some(session) = self.session_of(attempt) {
             session.closed.insert(attempt.sequence);
         }
+    }
+
+    /// How far into its feed the table is, once it has this commit. That is just the commit's place,
+    /// unless the group has lost the end of its log and is giving out places for the second time.
+    /// Then they are taken as they come, until the feed and the table agree again.
+    pub(super) fn reach(&mut self, attempt: AttemptId, place: Place) -> Place {
+        let Some(session) = self.session_of(attempt) else { return place };
+        session.furthest = session.furthest.max(place);
+        session.furthest
     }
 
     fn session_of(&mut self, attempt: AttemptId) -> Option<&mut Session> {

@@ -4,7 +4,7 @@
 //! decision group log a *fence* against them. After that no old vote can become a commit, and all
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
 
-use std::{collections::BTreeMap, collections::VecDeque, mem, time::Duration};
+use std::{collections::BTreeMap, collections::VecDeque, time::Duration};
 
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::{
@@ -23,10 +23,9 @@ pub struct Takeover {
     feeds: BTreeMap<GroupId, Feed>,
     asking: Every,
     since: Moment,
-    /// What has arrived meanwhile.
-    deferred: Vec<(NodeId, ToShard)>,
-    /// A feed lacks commits that the log lacks too: an operator has vouched for a disk that lost them.
-    has_gap: bool,
+    /// What has arrived meanwhile, and its size.
+    deferred: VecDeque<(NodeId, ToShard)>,
+    deferred_bytes: usize,
 }
 
 struct Feed {
@@ -54,16 +53,22 @@ impl Takeover {
             feeds,
             asking: Every::new(ASK_AGAIN_AFTER),
             since: now,
-            deferred: Vec::new(),
-            has_gap: false,
+            deferred: VecDeque::new(),
+            deferred_bytes: 0,
         }
     }
 
-    /// What there is no room for is lost, and is sent again.
+    /// The oldest make room for it. Their senders have given up, or will send them again.
     pub fn defer(&mut self, from: NodeId, message: ToShard, setup: &Setup) {
-        if self.deferred.len() < setup.tuning.waiters {
-            self.deferred.push((from, message));
+        let bytes = |message: &ToShard| size_of::<ToShard>() + codec::encoded_len(message);
+        while self.deferred_bytes > setup.tuning.backlog_bytes
+            && let Some((_, oldest)) = self.deferred.pop_front()
+        {
+            probe!("a new shard leader has too much waiting for it");
+            self.deferred_bytes -= bytes(&oldest);
         }
+        self.deferred_bytes += bytes(&message);
+        self.deferred.push_back((from, message));
     }
 
     /// The lowest timestamp among the feeds' next commits.
@@ -115,7 +120,6 @@ impl Leader {
         };
         feed.after = commits.last().map_or(end, |last| last.place);
         feed.is_complete = feed.after == end;
-        takeover.has_gap |= feed.after.0 != after.0 + commits.len() as u64;
         feed.commits.extend(commits);
         if !feed.is_complete {
             probe!("a feed takes several pages");
@@ -132,17 +136,14 @@ impl Leader {
 
     fn take_over(&mut self, mut takeover: Takeover, cx: &mut Context) -> Result<(), Fault> {
         while let Some((group, commit)) = takeover.next_commit() {
-            let was_run = self.run_again(group, &commit, cx)?;
-            assert!(was_run || takeover.has_gap, "{} committed, and is not valid", commit.txn);
+            self.pass_over(group, Place(commit.place.0.saturating_sub(1)), cx);
+            self.run_again(group, &commit, cx)?;
         }
-        if takeover.has_gap {
-            tracing::error!("commits are missing from both this shard's log and its feeds");
-            for (&group, feed) in &takeover.feeds {
-                self.batches.progress.advance(group, feed.after, Timestamp::default());
-            }
+        for (&group, feed) in &takeover.feeds {
+            self.pass_over(group, feed.after, cx);
         }
         self.issued = self.batches.progress.newest;
-        let mut deferred = mem::take(&mut takeover.deferred).into_iter();
+        let mut deferred = takeover.deferred.into_iter();
         deferred.try_for_each(|(from, message)| self.handle(from, message, cx))
     }
 
@@ -153,18 +154,33 @@ impl Leader {
         group: GroupId,
         commit: &Commit,
         cx: &mut Context,
-    ) -> Result<bool, Fault> {
+    ) -> Result<(), Fault> {
         probe!("a new shard leader runs a committed branch again");
-        let body: BranchBody = codec::decode(&commit.body).expect("it was voted for");
         // Its reads were confirmed then, and their snapshot may have expired since.
-        let body = BranchBody { reads: Vec::new(), ..body };
-        let Validation::Valid(effects, starts) = self.validate(commit.txn, &body, 0, cx)? else {
-            return Ok(false);
-        };
-        let intent = Intent { txn: commit.txn, effects };
-        self.batches.commit((group, commit.place), commit.at, (&intent, &starts), cx);
-        cx.stats.replayed += 1;
-        Ok(true)
+        let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
+        let validation = body.ok().map(|body| self.validate(commit.txn, &body, 0, cx));
+        if let Some(Validation::Valid(effects, starts)) = validation.transpose()? {
+            let intent = Intent { txn: commit.txn, effects };
+            self.batches.commit((group, commit.place), commit.at, (&intent, &starts), cx);
+            cx.stats.replayed += 1;
+        } else {
+            tracing::error!(txn = %commit.txn, "a commit is lost, with one that it depended on");
+            self.pass_over(group, commit.place, cx);
+        }
+        Ok(())
+    }
+
+    /// Has the table's place in a feed be this one, as it is already unless an operator has vouched
+    /// for disks that lost commits, here or in the decision group. Stopping would not bring them
+    /// back, and every later leader would stop too.
+    fn pass_over(&mut self, group: GroupId, to: Place, cx: &mut Context) {
+        let from = self.batches.progress.place(group);
+        if from != to {
+            let group_name = &cx.setup.topology.group(group).name;
+            tracing::error!(group_name, ?from, ?to, "this shard's log and its feed do not meet");
+            cx.stats.lost += to.0.saturating_sub(from.0);
+            self.batches.note((group, to), Timestamp::default(), cx.now);
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing};
+use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing, Work};
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::{Admin, Request, RequestId, Response};
 
@@ -108,6 +108,9 @@ impl Cluster {
     fn review(&mut self, node: NodeId, replica: &ReplicaStatus) {
         if let Err(excess) = growth::within_bounds(&self.tuning, replica) {
             panic!("node {node}, group {}: {excess}", replica.group);
+        }
+        if let Work::Shard(stats) = &replica.work {
+            assert!(stats.lost == 0 || self.has_lost_data, "node {node} has lost commits");
         }
         let (host, group) = (self.host(node), replica.group);
         match replica.standing {

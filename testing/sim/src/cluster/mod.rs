@@ -36,6 +36,8 @@ pub struct Cluster {
     pub ambush_percent: u32,
     /// Groups in which a disk has been harmed since all three replicas were last sound.
     pub harmed_groups: BTreeSet<GroupId>,
+    /// Otherwise no shard may ever go on without a commit.
+    pub has_lost_data: bool,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,
     pub held: Vec<(Link, Vec<u8>)>,
@@ -82,6 +84,7 @@ impl Cluster {
             restart_within: control::PROMPT_RESTART,
             ambush_percent: 0,
             harmed_groups: BTreeSet::new(),
+            has_lost_data: false,
             hold: None,
             held: Vec::new(),
             now: Time::ZERO,

@@ -1,15 +1,15 @@
 //! Nothing grows without bound: a long run needs no more memory or disk than a short one.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, ReadRequest, kv};
-use ledgerline_protocol::Tuning;
+use ledgerline_protocol::{Tuning, codec};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Dice, Setup, ms};
+use ledgerline_sim::{Dice, Setup, Shape, ms};
 
-use crate::{C0, C1, C2, SEATS, Script, forgetful};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
 /// A gateway, both kinds of leader, and a follower.
 const WATCHED: [NodeId; 4] = [C0, C2, SEATS[0], SEATS[1]];
@@ -57,4 +57,59 @@ fn nothing_grows_under_steady_load_with_a_replica_away() -> Result<()> {
         ensure!(*long <= short * 2, "from {short} bytes to {long} in a run eight times as long");
     }
     Ok(())
+}
+
+/// A server drops a message that is too large for a frame, and would then wait for it for ever.
+#[test]
+fn no_entry_or_checkpoint_outgrows_the_feeds_and_one_shard_cannot_fill_them() -> Result<()> {
+    const FEED_BYTES: usize = 128 << 10;
+    let mut setup = forgetful(60);
+    setup.tuning.feed_bytes = FEED_BYTES;
+    let mut script = Script::with(setup);
+    let largest = Rc::new(Cell::new(0));
+    let seen = largest.clone();
+    script.cluster.hold = Some(Box::new(move |_, message| {
+        seen.set(seen.get().max(codec::encoded_len(message)));
+        false
+    }));
+    script.cluster.crash(C1);
+    // They all commit at once, and then the shard is gone before it has logged any.
+    for key in 0..100 {
+        let ask =
+            script.transaction(vec![ops::put("block", &key.to_string(), &" ".repeat(8 << 10))]);
+        script.send(C0, ask, ms(1_000));
+    }
+    script.run_for(ms(40));
+    SEATS.iter().for_each(|&node| script.cluster.crash(node));
+    ensure!(script.kept() > Some(5), "{LOST_TRACK}");
+    script
+        .commit_unlogged(C0, vec![ops::open("ann", false), ops::open(&"b".repeat(500), false)])?;
+    script.run_for(ms(300));
+    script.cluster.start(C1);
+    script.run_for(ms(1_000));
+    let decision = script.setup.topology.decision_groups()[0].id;
+    let copies = script.cluster.replica(C1, decision).map(|it| it.storage.snapshots_installed);
+    ensure!(copies > Some(0), "{LOST_TRACK}");
+    ensure!(largest.get() <= FEED_BYTES, "a message of {} bytes", largest.get());
+    script.cluster.hold = None;
+    script.finish()
+}
+
+#[test]
+fn what_waits_for_a_takeover_is_bounded() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.backlog_bytes = 64 << 10;
+    let mut script = Script::with(setup);
+    script.hold(|_, message| message.contains("Fence("));
+    script.cluster.crash(SEATS[0]);
+    for _ in 0..200 {
+        script.begin(C0, vec![ops::put("block", "1", &" ".repeat(8 << 10))]);
+    }
+    let is_waiting =
+        |&node: &NodeId| script.shard_stats(node).is_some_and(|it| !it.awaited.is_empty());
+    let heir = SEATS.into_iter().find(is_waiting).context(LOST_TRACK)?;
+    let freed = -allocation_counter::measure(|| script.cluster.crash(heir)).bytes_current;
+    ensure!(freed < 1 << 20, "it held {freed} bytes");
+    script.lose_held();
+    script.finish()
 }

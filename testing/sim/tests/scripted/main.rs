@@ -11,14 +11,16 @@ mod expiry;
 mod growth;
 mod hollow;
 mod leaders;
+mod losses;
 mod overload;
+mod takeover;
 
 use std::ops::{Deref, DerefMut};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::cluster::Retention;
-use ledgerline_model::status::{Standing, Work};
+use ledgerline_model::status::{ShardStats, Standing, Work};
 use ledgerline_model::{GroupId, NodeId, Op, Outcome, Transaction, TxnId};
 use ledgerline_node::Message;
 use ledgerline_protocol::{RequestId, Response, Tuning};
@@ -29,9 +31,10 @@ use ledgerline_sim::{Dice, Setup, Shape, Sim, TRACING, Time, ms};
 const C0: NodeId = NodeId(0);
 const C1: NodeId = NodeId(1);
 const C2: NodeId = NodeId(2);
-/// The replicas of the one shard of seats, and of payments. At first the first of each leads.
+/// The replicas of the one shard of each store. At first the first of each leads.
 const SEATS: [NodeId; 3] = [NodeId(3), NodeId(4), NodeId(5)];
 const PAYMENTS: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
+const ORDERS: [NodeId; 3] = [NodeId(9), NodeId(10), NodeId(11)];
 
 const LOST_TRACK: &str = "the script has lost track of the protocol";
 
@@ -65,6 +68,12 @@ impl Script {
     fn standing(&mut self, node: NodeId) -> Option<Standing> {
         let group = self.group_of(node);
         self.cluster.replica(node, group).map(|replica| replica.standing)
+    }
+
+    fn shard_stats(&mut self, node: NodeId) -> Option<ShardStats> {
+        let group = self.group_of(node);
+        let Work::Shard(stats) = self.cluster.replica(node, group)?.work else { return None };
+        Some(*stats)
     }
 
     fn await_leader(&mut self, group: GroupId) -> Result<NodeId> {

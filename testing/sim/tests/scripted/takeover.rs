@@ -1,0 +1,199 @@
+//! A shard's leader is lost with commits that only it had applied, and another takes over.
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{Basis, Condition, NodeId, Op, ReadRequest, Transaction, doc, kv};
+use ledgerline_protocol::Response;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::ms;
+
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+
+impl Script {
+    /// Commits each in the decision group that is led by its coordinator. The shard's leader then
+    /// dies without having logged any, and its successor must run them all again.
+    fn replay(&mut self, shard: [NodeId; 3], commits: Vec<(NodeId, Op)>) -> Result<()> {
+        self.hold(move |(from, _), message| from == shard[0] && message.contains("MsgAppend,"));
+        let (group, count) = (self.group_of(shard[0]), commits.len() as u64);
+        for (via, op) in commits {
+            let ask = self.led_by(via, vec![op]);
+            self.decide(via, ask)?;
+        }
+        self.run_for(ms(200));
+        self.lose_held();
+        self.cluster.crash(shard[0]);
+        let heir = self.await_leader(group)?;
+        let replayed = self.shard_stats(heir).map(|stats| stats.replayed);
+        ensure!(replayed == Some(count), "{replayed:?} of {count} were run again");
+        Ok(())
+    }
+
+    /// The replica of seats that has been elected, and lacks only the second decision group's feed.
+    fn await_half_a_takeover(&mut self) -> Result<NodeId> {
+        let second = self.setup.topology.decision_groups()[1].id;
+        let find = |script: &mut Self| {
+            let awaited = |node| script.shard_stats(node).map(|stats| stats.awaited);
+            SEATS.into_iter().zip(SEATS.map(awaited)).find(|(_, it)| *it == Some(vec![second]))
+        };
+        self.until(self.now() + ms(2_000), "one is taking over", |it| find(it).is_some())?;
+        Ok(find(self).expect("it was just there").0)
+    }
+}
+
+/// Each is valid only after the one before it, which is in the other feed.
+#[test]
+fn commits_are_run_again_in_the_order_of_their_dependencies() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let equals = |value: &str| Some(Condition::Equals(value.into()));
+    let seats = vec![
+        (C0, ops::take("block", "1", "ann")),
+        (C2, ops::kv("block", "1", kv::Change::Delete, equals("ann"))),
+        (C0, ops::take("block", "1", "bob")),
+        (C2, ops::kv("block", "1", kv::Change::Put("cat".into()), equals("bob"))),
+    ];
+    script.replay(SEATS, seats)?;
+    let payments = vec![
+        (C0, ops::open("bank", true)),
+        (C2, ops::open("ann", false)),
+        (C0, ops::transfer("bank", "ann", 5, None)),
+        (C2, ops::transfer("ann", "bank", 5, None)),
+        (C0, ops::transfer("bank", "ann", 3, None)),
+        (C2, ops::transfer("ann", "bank", 2, None)),
+    ];
+    script.replay(PAYMENTS, payments)?;
+    script.finish()
+}
+
+/// These are valid in any order, so only their result can show which was used.
+#[test]
+fn patches_are_run_again_in_their_order() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let patch =
+        |json: serde_json::Value| ops::doc("ann", "1", doc::Change::Patch(json.into()), None);
+    let orders = vec![
+        (C0, patch(serde_json::json!({"state": "paid", "seat": 1}))),
+        (C2, patch(serde_json::json!({"state": "sent", "seat": null}))),
+        (C0, patch(serde_json::json!({"state": "used", "gate": 2}))),
+        (C2, patch(serde_json::json!({"gate": 3}))),
+    ];
+    script.replay(ORDERS, orders)?;
+    script.finish()
+}
+
+#[test]
+fn a_commit_is_run_again_after_its_snapshot_has_expired() -> Result<()> {
+    let mut script = Script::forgetful(1);
+    let reads = vec![ops::get("block", "1")];
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
+    let Some(Response::Read(read)) = script.call(C0, read, ms(100)) else { bail!("no snapshot") };
+    script.commit(C0, vec![ops::put("block", "2", "moves the horizon")])?;
+
+    script.hold(|_, message| message.contains("Finish("));
+    let basis = Some(Basis { snapshot: read.snapshot, reads });
+    let (id, ops) = (script.new_id(0), vec![ops::put("block", "1", "ann")]);
+    let ask = script.history.add(Transaction { id, ops, basis });
+    script.decide(C0, ask)?;
+    script.run_for(ms(2_000));
+    script.lose_held();
+    script.cluster.crash(SEATS[0]);
+    script.finish()
+}
+
+/// One number says how much of a feed the log has, so the log must have no commit out of turn.
+#[test]
+fn a_commit_that_is_overtaken_is_not_taken_for_logged() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("Finish(") && message.contains("Place(1)"));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")])?;
+    script.run_for(ms(1_000));
+    script.lose_held();
+    script.cluster.crash(SEATS[0]);
+    script.finish()
+}
+
+/// The commit has left the feed, so the answer would be "aborted". The old leader would then answer
+/// a read that it had confirmed while it still led.
+#[test]
+fn a_fenced_leader_is_not_told_what_became_of_its_votes() -> Result<()> {
+    let (mut script, old) = (Script::new(), SEATS[0]);
+    let seats = script.group_of(old);
+    // So that this coordinator never hears of the new leader.
+    script.cut(&[C0], &SEATS[1..]);
+    script.hold(|_, message| message.contains("Finish(") || message.contains("Inquire("));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(600));
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+    let read = script.send(C0, read, ms(5_000));
+    script.run_for(ms(15));
+
+    script.cut(&[old], &SEATS);
+    script.cluster.pause(old);
+    script.await_leader(seats)?;
+    script.until(script.now() + ms(1_000), "it is logged", |script| script.kept() == Some(0))?;
+    script.cluster.resume(old, ms(60_000));
+    let inquiry = script.lose_held().into_iter().find(|(link, _)| *link == (old, C2));
+    let (link, bytes) = inquiry.filter(|_| script.response(read).is_none()).context(LOST_TRACK)?;
+    script.cluster.release(link, bytes);
+    script.run_for(ms(100));
+    script.finish()
+}
+
+/// It has one feed from before its successor's commits. With the other from after them, it would
+/// find a commit that is not valid, and report it lost.
+#[test]
+fn of_two_leaders_that_take_over_only_the_later_is_given_pages() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let (seats, second) =
+        (script.group_of(SEATS[0]), script.setup.topology.decision_groups()[1].id);
+    let its_fence = format!("Fence {{ group: {second:?}");
+    script.hold(move |_, message| message.contains(&its_fence));
+    script.cluster.crash(SEATS[0]);
+    let earlier = script.await_half_a_takeover()?;
+    script.lose_held();
+    script.cut(&[earlier], &SEATS);
+    script.cluster.pause(earlier);
+    script.cluster.start(SEATS[0]);
+    script.await_leader(seats)?;
+
+    script.hold(|_, message| message.contains("Surveyed"));
+    let refund = ops::kv("block", "1", kv::Change::Delete, Some(Condition::Present));
+    for (via, op) in [(C2, ops::take("block", "1", "ann")), (C0, refund)] {
+        let ask = script.led_by(via, vec![op]);
+        script.decide(via, ask)?;
+    }
+    script.cluster.resume(earlier, ms(60_000));
+    script.run_for(ms(200));
+    let replica = script.cluster.replica(earlier, seats).context("it is down")?;
+    ensure!(!replica.serving && replica.leader.is_none(), "it thinks that it leads");
+    script.lose_held();
+    script.finish()
+}
+
+/// The price of voting from memory, and how far it goes.
+#[test]
+fn a_new_leader_serves_nobody_until_it_has_every_feed() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let second = script.setup.topology.decision_groups()[1].id;
+    script.hold(|_, message| message.contains("Finish("));
+    let sale = script.led_by(C0, vec![ops::take("block", "1", "ann")]);
+    script.decide(C0, sale)?;
+    script.lose_held();
+    // The group that has the sale is silenced, though its nodes are up for the other.
+    let names = [format!("Replica({second:?}"), format!("Fence {{ group: {second:?}")];
+    script.hold(move |_, message| names.iter().any(|name| message.contains(name)));
+    script.cluster.crash(SEATS[0]);
+    script.await_half_a_takeover()?;
+
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+    script.call(C1, read, ms(1_000));
+    let again = script.led_by(C2, vec![ops::take("block", "1", "bob")]);
+    let response = script.call(C1, again, ms(1_000));
+    ensure!(matches!(response, Some(Response::Decided(_))), "it was told {response:?}");
+    let elsewhere = script.led_by(C2, vec![ops::open("bob", false)]);
+    script.decide(C1, elsewhere)?;
+
+    script.lose_held();
+    script.commit(C1, vec![ops::take("block", "2", "bob")])?;
+    script.finish()
+}
