@@ -90,6 +90,30 @@ These were found while known gaps were being closed, and the demands made strict
   would have given up after three seconds, but after two its group changed leader, and the new one
   began it afresh. A commit that the gateway sends again now gets only what is left of its time.
 
+## By review, and then by script
+
+Seeds could not have found these: they never lose a commit for real, and their messages have no limit
+of size. Each was argued first, and has a planted bug or a script that fails with the fix taken out.
+
+**A decision entry or checkpoint could outgrow a frame.** Branches now travel in both, and nothing
+bounded their bytes below the 64 MiB at which a server drops a message. Seventeen of the largest
+transactions in one batch would have stopped a decision group's log. And a shard's backlog counts
+rows, so branches that only check could fill a feed almost without limit. A group now keeps at most
+48 MiB of commits, half of it divided among the shards, and refuses the rest as busy.
+
+**A shard on old disks stayed below its own fence for ever.** After a `vouch` its terms were lower than
+the fence in the decision logs, which rightly gave it no page. They now tell it the term in force.
+
+**A commit that depended on a lost one stopped every leader in turn.** A replay that was not valid was
+a broken invariant unless the shard saw a gap. But a decision group that loses the end of its log leaves
+no gap. The shard now goes on, logs the id and counts it. The simulator fails on any such count.
+
+**A feed that had gone back could wedge a shard.** Places were given out again, and if two arrived out of
+turn the shard waited for one that it already had, with every later commit's keys held.
+
+**What waited for a takeover was bounded only in number**, at 20,000 requests of up to 4 MiB, and it was
+the stale ones that were kept. It is now bounded in bytes, and the oldest go.
+
 ## In the simulator
 
 These failures were the test's own. Each correction is one commit, so that it can be reviewed.

@@ -13,7 +13,8 @@
    attempt's name. The list is its own undo: release each one.
 
 **Why the last won.** Clobbering is impossible rather than guarded against, because committed data is
-only ever written by applying a commit. An abort needs no sync, may be repeated, and is sent before its
+only ever written by applying a commit. An intent is only in the leader's memory, so an abort touches no disk at the shard. It
+may be repeated, and is sent before its
 own outcome is logged. The price is that readers must wait for undecided intents, which
 [ordering.md](ordering.md) keeps short. Option 1 lives on as a planted bug, which the simulator catches.
 
@@ -22,7 +23,7 @@ Durable abort markers would need collecting. Instead a request is valid in one t
 the leader can remember in memory which attempts it has closed, and every message carries a floor
 below which all are over.
 
-**Measured.** From the coordinator's learning of an abort until it hears that the keys are free, which
+**Measured** while shards still logged their intents. From the coordinator's learning of an abort until it hears that the keys are free, which
 includes the reply's trip: p99 0.7 ms at 1,000 checkouts a second on 12 processes, and 8 to 10 ms at
 peak on 162 processes on one machine, where the target was 5. There, aborts skip the coordinator's
 batching, but a shard takes a turn only every 3 ms and may then wait for a core.

@@ -8,8 +8,8 @@ const CHART_SECONDS = 60;
 const SLOW_SYNC_MS = 100;
 
 const PHASES = [
-  ["validate", "Validate", "Until the most contended store claims or refuses, queueing included"],
-  ["vote", "Vote", "Until every store has its part on a majority of its disks"],
+  ["validate", "Validate", "Until the most contended store votes or refuses, queueing included"],
+  ["vote", "Vote", "Until the other stores have checked their parts and voted"],
   ["timestamp", "Timestamp", "Fetching the commit's place in the order"],
   ["decide", "Decide", "Until the outcome is on a majority of coordinators' disks"],
   ["waited", "Queued for a key", "Of those that had to queue"],

@@ -101,7 +101,7 @@ impl Inside {
         totals
     }
 
-    /// Branches, and their bytes, that the stores logged in vain for each refusal.
+    /// Branches that the stores voted for in vain for each refusal.
     pub fn waste_per_refusal(&self) -> Option<f64> {
         let refusals = self.aborted.values().sum::<u64>() as f64;
         (refusals > 0.0).then(|| self.undone as f64 / refusals)
