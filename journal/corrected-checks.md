@@ -201,7 +201,7 @@ empty, and checks that it has damaged exactly two copies.
 
 **Growth.** The short run must reach the steady state, or the comparison measures warming up. The
 ratio and the limit are as they were. A steady leak passes if it is under 1/108 of the base a second,
-where it was 1/36. Every planted leak is still caught, and so is a feed that is never trimmed.
+where it was 1/36. Every planted leak is still caught.
 
 **What the changes missed.** Only two scripts failed, but many more had gone slack. A commit no longer
 needs a shard's disks or followers, so the stories of stalled leaders, failed syncs, restarts and hollow

@@ -125,8 +125,9 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
     let (link, copy) = script.cluster.held[0].clone();
     script.release();
+    // The commit is logged but stays in its feed, where an inquiry about the copy would find it.
+    script.hold(|_, message| message.contains("Surveyed"));
     script.run_for(ms(300));
-    ensure!(script.kept() == Some(0), "{LOST_TRACK}");
 
     // The same node leads again, and remembers nothing of the attempts that it had closed.
     script.cluster.crash(SEATS[0]);
@@ -135,7 +136,10 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     let seats = script.group_of(SEATS[0]);
     ensure!(script.await_leader(seats)? == SEATS[0], "{LOST_TRACK}");
     script.cluster.release(link, copy);
+    script.run_for(ms(15));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the copy holds the counter");
     script.run_for(ms(1_000));
+    script.lose_held();
     script.finish()
 }
 

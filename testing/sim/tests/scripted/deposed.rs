@@ -41,15 +41,30 @@ fn a_shard_leader_answers_no_read() -> Result<()> {
 
 #[test]
 fn a_shard_leader_refuses_nothing() -> Result<()> {
-    let mut script = Script::with_two_decision_groups();
-    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
-    script.cut(&[C0], &SEATS[1..]);
-    let seats = (SEATS[0], script.group_of(SEATS[0]));
-    let refund = script.led_by(C2, vec![ops::kv("block", "1", kv::Change::Delete, None)]);
-    behind_its_back(&mut script, seats, |script| script.decide(C2, refund))?;
-    let sale = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
-    script.call(C0, sale, ms(300));
-    script.finish()
+    for is_fenced_in_this_term in [true, false] {
+        let mut script = Script::with_two_decision_groups();
+        script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+        script.cut(&[C0], &SEATS[1..]);
+        let seats = (SEATS[0], script.group_of(SEATS[0]));
+        let refund = script.led_by(C2, vec![ops::kv("block", "1", kv::Change::Delete, None)]);
+        behind_its_back(&mut script, seats, |script| {
+            script.decide(C2, refund)?;
+            if !is_fenced_in_this_term {
+                let second = script.setup.topology.decision_groups()[1].id;
+                script.cluster.crash(C0);
+                script.await_leader(second)?;
+                script.cluster.start(C0);
+                let is_back = |script: &mut Script| script.cluster.leader(second) == Some(C0);
+                script.until(script.now() + ms(5_000), "it leads again", is_back)?;
+                script.run_for(ms(500));
+            }
+            Ok(())
+        })?;
+        let sale = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
+        script.call(C0, sale, ms(300));
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -30,17 +30,17 @@ impl Script {
         members.iter().for_each(|&node| drop(self.cluster.admin(node, Admin::Vouch(group))));
     }
 
-    /// Sells seats, with a failover after each, and expects to find them all.
-    fn loses_nothing_more(&mut self) -> Result<()> {
+    /// Sells seats, with a failover after each, and expects to find them and those already `sold`.
+    fn loses_nothing_more(&mut self, sold: &[&str]) -> Result<()> {
         let (seats, keys) = (self.group_of(SEATS[0]), ["a", "b", "c"]);
         for key in keys {
-            self.commit_unlogged(C0, vec![ops::take("later", key, "bob")])?;
+            self.commit_unlogged(C0, vec![ops::take("block", key, "bob")])?;
             let leader = self.await_leader(seats)?;
             self.cluster.crash(leader);
             self.cluster.start(leader);
         }
         recovery::converges(self)?;
-        let reads = keys.map(|key| ops::get("later", key)).into();
+        let reads = keys.iter().chain(sold).map(|key| ops::get("block", key)).collect();
         let read = Ask::Read(ReadRequest { snapshot: None, reads });
         let Some(Response::Read(read)) = self.call(C0, read, ms(1_000)) else { bail!("no read") };
         ensure!(read.results.iter().all(|it| matches!(it, Answer::Value(Some(_)))), "{read:?}");
@@ -67,7 +67,7 @@ fn a_shard_on_old_disks_gets_past_its_fence_and_the_gap_in_its_feed() -> Result<
     let leader = script.wait(ms(5_000), |sim| sim.cluster.leader(seats).context("nobody leads"))?;
     let lost = script.shard_stats(leader).map(|stats| stats.lost);
     ensure!(lost == Some(5), "it reports {lost:?} commits lost");
-    script.loses_nothing_more()
+    script.loses_nothing_more(&[])
 }
 
 /// The shard can see no gap: it never logged the sale that the refund in the other feed depends on.
@@ -89,7 +89,7 @@ fn a_commit_that_depends_on_a_lost_one_does_not_stop_every_leader() -> Result<()
     let leader = script.await_leader(seats)?;
     let lost = script.shard_stats(leader).map(|stats| stats.lost);
     ensure!(lost == Some(1), "it reports {lost:?} commits lost");
-    script.loses_nothing_more()
+    script.loses_nothing_more(&[])
 }
 
 #[test]
@@ -115,5 +115,5 @@ fn a_shard_follows_a_feed_that_has_gone_back() -> Result<()> {
     ensure!(script.cluster.leader(seats) == Some(SEATS[0]), "{LOST_TRACK}");
     let holders = script.shard_stats(SEATS[0]).map(|stats| stats.holders);
     ensure!(holders == Some(0), "{holders:?} hold keys");
-    script.loses_nothing_more()
+    script.loses_nothing_more(&["4", "5", "6"])
 }
