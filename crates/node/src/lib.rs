@@ -170,7 +170,8 @@ impl Node {
         let resting = self.role.replicas().filter(|replica| !replica.is_confirming());
         let rest = resting.map(|replica| replica.rest()).max();
         output.rest = rest.unwrap_or_default() / turns_per_entry;
-        let mut next_turn = self.now + Duration::from_secs(1);
+        let has_more = matches!(&self.role, Role::Store(shard) if shard.has_more());
+        let mut next_turn = if has_more { self.now } else { self.now + Duration::from_secs(1) };
         for replica in self.role.replicas() {
             let group = replica.group();
             let (work, due) = replica.flush();

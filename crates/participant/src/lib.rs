@@ -177,6 +177,11 @@ impl Shard {
         Ok(())
     }
 
+    /// Whether another turn is due at once.
+    pub fn has_more(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_more)
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         let mut stats = self.stats.clone();
         if let Some(leader) = &self.leader {

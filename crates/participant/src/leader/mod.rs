@@ -2,6 +2,7 @@
 
 mod batch;
 mod finish;
+mod inbox;
 mod inquiry;
 mod observe;
 mod reads;
@@ -30,6 +31,7 @@ pub struct Leader {
     term: Term,
     /// Until this is done, the leader serves nobody.
     takeover: Option<takeover::Takeover>,
+    inbox: inbox::Inbox,
     locks: Locks,
     holders: HashMap<AttemptId, Holder>,
     waiters: BTreeMap<Ticket, stage::Waiter>,
@@ -83,6 +85,7 @@ impl Leader {
         Self {
             term,
             takeover: Some(takeover::Takeover::new(state, setup, now)),
+            inbox: inbox::Inbox::default(),
             locks: Locks::default(),
             holders: HashMap::default(),
             waiters: BTreeMap::new(),
@@ -105,23 +108,25 @@ impl Leader {
         message: ToShard,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        match (message, &mut self.takeover) {
-            (ToShard::Page(page), _) => self.handle_page(from, page, cx)?,
-            (message, Some(takeover)) => takeover.defer(from, message, cx.setup),
-            (ToShard::Stage(stage), None) => self.handle_stage(from, stage, cx)?,
-            (ToShard::Finish(finish), None) => self.handle_finish(from, finish, cx)?,
-            (ToShard::Read { read, snapshot, check_stale, queries }, None) => {
-                self.handle_read(from, read, snapshot, check_stale, &queries, cx);
-            }
-            // Any replica deals with these.
-            (ToShard::Inquire(_) | ToShard::Fence(_), None) => {}
-            (ToShard::Survey(_) | ToShard::Superseded(_), None) => {}
+        if matches!(message, ToShard::Page(_)) || self.takeover.is_none() && self.inbox.admits() {
+            return self.act(from, message, cx);
         }
+        self.inbox.defer(from, message, cx.setup.tuning.backlog_bytes);
         Ok(())
+    }
+
+    /// Whether it has messages that it could act on in another turn.
+    pub fn has_more(&self) -> bool {
+        self.takeover.is_none() && !self.inbox.is_empty()
     }
 
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         self.fence_predecessors(cx);
+        while self.takeover.is_none()
+            && let Some((from, message)) = self.inbox.next()
+        {
+            self.act(from, message, cx)?;
+        }
         if self.chores.is_due(cx.now) {
             self.expire_waiters(cx);
             self.expire_reads(cx.now);
@@ -133,6 +138,23 @@ impl Leader {
             self.unblock_read(read, cx)?;
         }
         self.batches.propose(cx);
+        Ok(())
+    }
+
+    fn act(&mut self, from: NodeId, message: ToShard, cx: &mut Context) -> Result<(), Fault> {
+        match message {
+            ToShard::Page(page) => self.handle_page(from, page, cx)?,
+            ToShard::Stage(stage) => self.handle_stage(from, stage, cx)?,
+            ToShard::Finish(finish) => self.handle_finish(from, finish, cx)?,
+            ToShard::Read { read, snapshot, check_stale, queries } => {
+                self.handle_read(from, read, snapshot, check_stale, &queries, cx);
+            }
+            // Any replica deals with these.
+            ToShard::Inquire(_)
+            | ToShard::Fence(_)
+            | ToShard::Survey(_)
+            | ToShard::Superseded(_) => {}
+        }
         Ok(())
     }
 

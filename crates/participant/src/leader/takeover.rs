@@ -23,9 +23,6 @@ pub struct Takeover {
     feeds: BTreeMap<GroupId, Feed>,
     asking: Every,
     since: Moment,
-    /// What has arrived meanwhile, and its size.
-    deferred: VecDeque<(NodeId, ToShard)>,
-    deferred_bytes: usize,
 }
 
 struct Feed {
@@ -49,26 +46,7 @@ impl Takeover {
             (group, Feed { commits: VecDeque::new(), after, is_complete: false })
         };
         let feeds = setup.topology.decision_groups().iter().map(|group| feed(group.id)).collect();
-        Self {
-            feeds,
-            asking: Every::new(ASK_AGAIN_AFTER),
-            since: now,
-            deferred: VecDeque::new(),
-            deferred_bytes: 0,
-        }
-    }
-
-    /// The oldest make room for it. Their senders have given up, or will send them again.
-    pub fn defer(&mut self, from: NodeId, message: ToShard, setup: &Setup) {
-        let bytes = |message: &ToShard| size_of::<ToShard>() + codec::encoded_len(message);
-        while self.deferred_bytes > setup.tuning.backlog_bytes
-            && let Some((_, oldest)) = self.deferred.pop_front()
-        {
-            probe!("a new shard leader has too much waiting for it");
-            self.deferred_bytes -= bytes(&oldest);
-        }
-        self.deferred_bytes += bytes(&message);
-        self.deferred.push_back((from, message));
+        Self { feeds, asking: Every::new(ASK_AGAIN_AFTER), since: now }
     }
 
     /// The lowest timestamp among the feeds' next commits.
@@ -143,8 +121,7 @@ impl Leader {
             self.pass_over(group, feed.after, cx);
         }
         self.issued = self.batches.progress.newest;
-        let mut deferred = takeover.deferred.into_iter();
-        deferred.try_for_each(|(from, message)| self.handle(from, message, cx))
+        Ok(())
     }
 
     /// The branch finds what it found when it was voted for, or else counters that are within its
