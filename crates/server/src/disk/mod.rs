@@ -3,6 +3,7 @@
 //! Only its owner can read anything in it.
 
 mod file;
+mod warm;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,9 @@ impl DataDir {
             create_durably(&path)?;
             replicas.insert(group.id, Arc::new(ReplicaDir { path, witness }));
         }
+        // Witnesses last as long as the boot, and so does the page cache.
+        let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
+        warm::warm(cold.map(|replica| replica.path.clone()).collect())?;
         Ok(Self { replicas })
     }
 

@@ -1,0 +1,34 @@
+//! Fills the page cache after a reboot.
+//!
+//! A leader reads a table's blocks one at a time, and does nothing else meanwhile. Left to those
+//! reads, the cache would take minutes to fill, just when a backlog of requests is waiting.
+
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::{cmp::Reverse, fs, thread};
+
+use crate::os;
+
+/// For each replica. The newest rows are the likeliest to be asked for.
+const WARM_BYTES: u64 = 1 << 30;
+
+/// In the background. A failure does no harm, and whoever needs the file will meet it again.
+pub fn warm(replicas: Vec<PathBuf>) -> io::Result<()> {
+    let work = move || {
+        os::lower_thread_priority();
+        replicas.iter().for_each(|path| drop(read_newest_runs(path)));
+    };
+    thread::Builder::new().name("warm".into()).spawn(work).map(drop)
+}
+
+fn read_newest_runs(replica: &Path) -> io::Result<()> {
+    let entries = fs::read_dir(replica)?.flatten();
+    let mut runs: Vec<_> =
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("run-")).collect();
+    runs.sort_by_cached_key(|run| Reverse(run.metadata().and_then(|it| it.modified()).ok()));
+    let mut room = WARM_BYTES;
+    for file in runs.iter().flat_map(|run| fs::File::open(run.path())) {
+        room -= io::copy(&mut file.take(room), &mut io::sink())?;
+    }
+    Ok(())
+}
