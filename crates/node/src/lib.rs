@@ -39,9 +39,6 @@ pub struct Output {
     pub responses: Vec<(RequestId, Response)>,
     /// Each result goes to [`Node::handle_done`].
     pub jobs: Vec<(GroupId, Job<Done>)>,
-    /// The machine is crowded, and it would pay to let this much time pass from the start of this
-    /// turn to the next. A turn begins with cold caches, however little it has to do.
-    pub rest: Duration,
 }
 
 pub struct Node {
@@ -165,11 +162,6 @@ impl Node {
         self.watch_reach(&mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
-        // A checkout passes through its coordinator more often than through a shard, in smaller steps.
-        let turns_per_entry = if matches!(self.role, Role::Store(_)) { 4 } else { 24 };
-        let resting = self.role.replicas().filter(|replica| !replica.is_confirming());
-        let rest = resting.map(|replica| replica.rest()).max();
-        output.rest = rest.unwrap_or_default() / turns_per_entry;
         let has_more = matches!(&self.role, Role::Store(shard) if shard.has_more());
         let mut next_turn = if has_more { self.now } else { self.now + Duration::from_secs(1) };
         for replica in self.role.replicas() {

@@ -172,18 +172,6 @@ pub enum ReadFailure {
     Overloaded,
 }
 
-impl Message {
-    /// Whether it may wait a moment for others that go the same way. Only an abort may not: it
-    /// frees keys that someone else could be buying.
-    pub fn can_wait(&self) -> bool {
-        match self {
-            Self::Shard(ToShard::Finish(finish)) => finish.decision != Decision::Abort,
-            Self::Shard(_) => true,
-            _ => false,
-        }
-    }
-}
-
 impl From<ToShard> for Message {
     fn from(message: ToShard) -> Self {
         Self::Shard(message)

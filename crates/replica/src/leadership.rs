@@ -3,11 +3,10 @@
 use std::ops::Range;
 
 use ledgerline_model::{NodeId, Term};
-use ledgerline_protocol::Moment;
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Replica, Seat, message::Message};
+use crate::{Event, Replica, Seat, WINDOW, message::Message};
 
 const HEARTBEAT_TICKS: usize = 3;
 /// For this long after hearing from its leader a follower helps nobody to depose it, and a leader
@@ -44,7 +43,6 @@ pub struct Leadership {
     wanted: Round,
     sent: Round,
     confirmed: Round,
-    ask_both_at: Option<Moment>,
 }
 
 /// How good a leader a replica would make now.
@@ -90,11 +88,6 @@ impl Replica {
 
     pub fn confirmed(&self) -> Round {
         self.leadership.confirmed
-    }
-
-    /// Somebody is waiting for a round, which takes far less time than a sync.
-    pub fn is_confirming(&self) -> bool {
-        self.leadership.wanted > self.leadership.confirmed
     }
 
     /// Between an [`Event::Lead`] and the first sign that the term is over.
@@ -290,28 +283,14 @@ impl Replica {
     }
 
     /// Few rounds are under way at a time, and each serves everyone who asked before it was sent.
-    /// Returns when to stop waiting for the partner alone.
-    pub(crate) fn send_confirm(&mut self) -> Option<Moment> {
-        let Leadership { wanted, sent, confirmed, ask_both_at, .. } = self.leadership;
-        if !self.is_serving() || wanted == confirmed {
-            return None;
-        } else if self.pacing.is_far() {
-            self.leadership.ask_both_at = None;
-            if wanted > sent && sent.0 < confirmed.0 + self.pacing.window() {
-                self.ask_followers();
-            }
-        } else if sent == confirmed {
-            self.leadership.sent = wanted;
-            self.leadership.ask_both_at = Some(self.now + self.pacing.patience());
-            self.send(self.pacing.partner, Message::Confirm(wanted));
-        } else if ask_both_at.is_some_and(|at| at <= self.now) {
+    pub(crate) fn send_confirm(&mut self) {
+        let Leadership { wanted, sent, confirmed, .. } = self.leadership;
+        if self.is_serving() && wanted > sent && sent.0 < confirmed.0 + WINDOW {
             self.ask_followers();
         }
-        self.leadership.ask_both_at
     }
 
     fn ask_followers(&mut self) {
-        self.leadership.ask_both_at = None;
         self.leadership.sent = self.leadership.sent.max(self.leadership.wanted);
         for peer in self.me.others() {
             self.send(peer, Message::Confirm(self.leadership.sent));

@@ -18,7 +18,6 @@ mod hollow;
 mod leadership;
 mod link;
 mod message;
-mod pacing;
 mod persist;
 mod rejoin;
 mod scrub;
@@ -44,6 +43,8 @@ const TICK: Duration = Duration::from_millis(25);
 
 /// A long backlog is applied over several turns, so that messages are answered meanwhile.
 const APPLIED_BYTES_PER_TURN: usize = 4 << 20;
+/// How many entries, and how many rounds of confirmation, may be under way at once.
+const WINDOW: u64 = 3;
 
 pub struct Replica {
     group: Group,
@@ -68,7 +69,6 @@ pub struct Replica {
     checkpoints: checkpoint::Checkpoints,
     transfers: transfer::Transfers,
     leadership: leadership::Leadership,
-    pacing: pacing::Pacing,
     scrub: scrub::Scrub,
 
     output: Output,
@@ -99,8 +99,8 @@ pub struct Output {
 pub struct Done(Result<Finished, Fault>, Option<Duration>);
 
 impl Done {
-    /// Says how long the job took. Otherwise that is taken to be until the turn that hears of it,
-    /// and a rest between turns would pass for a slow disk, and so feed itself.
+    /// Says how long the job took, for the statistics. Otherwise that is taken to be until the turn
+    /// that hears of it.
     pub fn after(self, took: Duration) -> Self {
         Self(self.0, Some(took))
     }
@@ -192,7 +192,6 @@ impl Replica {
             table: found.table,
             transfers: transfer::Transfers::new(me.others()[0]),
             leadership: leadership::Leadership::default(),
-            pacing: pacing::Pacing::new(me.others()[0], topology.shards().len()),
             scrub: scrub::Scrub::after(None),
             output: Output::default(),
             stats: StorageStats::default(),
@@ -282,28 +281,26 @@ impl Replica {
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
     pub fn flush(&mut self) -> (&mut Output, Moment) {
         self.applied_bytes = 0;
-        let backlog = self.next_to_apply().map(|_| self.now);
-        let due = [self.pace(), self.send_confirm(), self.pacing.proposal_due.take(), backlog];
+        self.send_confirm();
         self.write_frame();
-        (&mut self.output, due.into_iter().flatten().fold(self.next_tick, Moment::min))
+        let due = if self.next_to_apply().is_some() { self.now } else { self.next_tick };
+        (&mut self.output, due)
     }
 
     /// Whether the leader should close its batch. Few entries are under way at a time, so batches
     /// grow with the load.
-    pub fn can_propose(&mut self) -> bool {
+    pub fn can_propose(&self) -> bool {
         self.is_serving()
             && self.raft.raft.lead_transferee.is_none()
             && self.has_room_for_entry()
             && !self.is_table_overfull()
             && !self.is_log_full()
-            && self.has_rested()
     }
 
     /// The entry will come back as an [`Event::Apply`], unless an [`Event::Yield`] comes first.
     pub fn propose(&mut self, entry: Vec<u8>) {
         assert!(self.can_propose() && !entry.is_empty());
         self.raft.propose(Vec::new(), entry).expect("a leader takes proposals");
-        self.note_proposal();
     }
 
     pub fn table(&self) -> &Table {
@@ -375,6 +372,16 @@ impl Replica {
             index <= self.replicated_index() && self.applied_bytes < APPLIED_BYTES_PER_TURN;
         let entry = self.raft.store().entry(index).filter(|_| is_due)?;
         Some((Position { term: entry.term, index }, entry.data.clone()))
+    }
+
+    /// An entry that would only queue for the disk here had better go on growing.
+    fn has_room_for_entry(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        log.last_index() - self.applied.index < WINDOW && log.persisted == log.last_index()
+    }
+
+    fn progress(&self, peer: Seat) -> &raft::Progress {
+        self.raft.raft.prs().get(peer.raft_id()).expect("membership is fixed")
     }
 
     fn is_raft_leader(&self) -> bool {

@@ -148,7 +148,6 @@ impl Replica {
         self.persistence.synced_end = self.persistence.written_end;
         let took = took.unwrap_or(self.now - self.persistence.write_began);
         self.stats.log_syncs.record(took);
-        self.pacing.syncs.record(took);
         self.release_waiting();
         self.release_checkpointed();
         self.check_floor();
@@ -172,7 +171,12 @@ impl Replica {
         }
     }
 
-    pub(crate) fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
+    fn send_raft(&mut self, message: eraftpb::Message) {
+        let addressed = self.address(message);
+        self.output.messages.extend(addressed);
+    }
+
+    fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
         let to = Seat::from_raft(message.to)?;
         let message = Message::Raft(RaftMessage::from_raft(message)?);
         Some((self.group.members[to.0], self.envelope(to, message)))

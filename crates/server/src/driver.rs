@@ -1,13 +1,11 @@
 //! The core thread's loop: sleep, hand the node all that arrived, turn it, carry out its output.
 
-use std::thread;
-
 use anyhow::Result;
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
 
-use crate::network::{Arrival, Network};
-use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper};
+use crate::network::{Arrival, Network, Urgency};
+use crate::{edge::Edge, lanes::Lanes, sleep::Sleeper};
 
 pub struct Driver {
     /// Dropped first, so that peers hear at once that this node is gone.
@@ -66,17 +64,11 @@ impl Driver {
             lanes.submit(group, job)?;
         }
         for (to, message) in output.messages.drain(..) {
-            match &message {
-                Message::Protocol(it) if it.can_wait() => network.send_soon(to, &message),
-                _ => network.send(to, &message),
-            }
+            network.send(to, &message, Urgency::of(&message));
         }
         let network_due = network.flush(clock.now);
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));
-        // Deaf to the sockets meanwhile, so that those who write to them wake nobody.
-        let due = due.min(network_due);
-        thread::sleep(due.min(clock.now + output.rest) - os::monotonic());
-        Ok(due)
+        Ok(due.min(network_due))
     }
 }

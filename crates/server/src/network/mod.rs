@@ -13,6 +13,7 @@ mod peer;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod waves;
 
 use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -25,15 +26,13 @@ use slab::Slab;
 use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, State};
-use self::{hello::Hello, peer::Peer, stream::Stream};
+pub use self::waves::Urgency;
+use self::{hello::Hello, peer::Peer, stream::Stream, waves::Waves};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Messages for a peer are dropped while this much waits for it.
 const QUEUED_BYTES: usize = 32 << 20;
-/// Between rounds.
-const REST_PER_PEER: Duration = Duration::from_micros(50);
-const LONGEST_REST: Duration = Duration::from_millis(4);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest between two looks at the timers.
@@ -66,9 +65,7 @@ pub struct Network<M> {
     ready: Vec<usize>,
     /// Peers whose queue may be able to move.
     to_flush: Vec<NodeId>,
-    /// Peers whose queue waits for the next round.
-    round: Vec<NodeId>,
-    round_due: Moment,
+    waves: Waves,
     arrivals: Vec<Arrival<M>>,
     scratch: Vec<u8>,
     now: Moment,
@@ -95,6 +92,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             |node| Peer::new(topology.node(node).peer.clone(), node != me && is_neighbour(node));
         Ok(Self {
             peers: topology.nodes().map(peer).collect(),
+            waves: Waves::new(topology.nodes().len()),
             fingerprint: topology.fingerprint(),
             topology,
             me,
@@ -106,8 +104,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connections: Slab::new(),
             ready: Vec::new(),
             to_flush: Vec::new(),
-            round: Vec::new(),
-            round_due: Moment::default(),
             arrivals: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES],
             now: Moment::default(),
@@ -143,20 +139,18 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Nothing is written before [`Self::flush`].
-    /// Sends at the end of this turn.
-    pub fn send(&mut self, to: NodeId, message: &M) {
-        self.enqueue(to, message);
-        if self.to_flush.last() != Some(&to) {
-            self.to_flush.push(to);
+    pub fn send(&mut self, to: NodeId, message: &M, urgency: Urgency) {
+        if let Urgency::In(wave) = urgency {
+            self.waves.assign(to, wave);
         }
-    }
-
-    /// Sends with the next *round*. A write and the wake-up that it causes cost the same for one
-    /// message as for fifty, so each round is followed by a rest in proportion to the peers that it
-    /// wrote to. A quiet node hardly waits, and a busy one makes a bounded number of writes a second.
-    pub fn send_soon(&mut self, to: NodeId, message: &M) {
-        if self.peers[usize::from(to.0)].queue.is_empty() {
-            self.round.push(to);
+        match urgency {
+            Urgency::Now if self.to_flush.last() != Some(&to) => self.to_flush.push(to),
+            Urgency::In(_) | Urgency::Whenever
+                if self.peers[usize::from(to.0)].queue.is_empty() =>
+            {
+                self.waves.add(to);
+            }
+            _ => {}
         }
         self.enqueue(to, message);
     }
@@ -174,10 +168,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Writes what was sent, and returns when the network needs another turn.
     pub fn flush(&mut self, now: Moment) -> Moment {
         self.now = now;
-        if self.round_due <= now && !self.round.is_empty() {
-            self.round_due = now + LONGEST_REST.min(REST_PER_PEER * self.round.len() as u32);
-            self.to_flush.append(&mut self.round);
-        }
+        self.waves.take(now, &mut self.to_flush);
         while let Some(node) = self.to_flush.pop() {
             if let Some(key) = self.link(node) {
                 let connection = &mut self.connections[key];
@@ -194,7 +185,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         }
         let due =
             if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
-        let due = if self.round.is_empty() { due } else { due.min(self.round_due) };
+        let due = self.waves.due().map_or(due, |wave| wave.min(due));
         if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 

@@ -93,8 +93,8 @@ fn messages_of_every_size_cross_in_both_directions() {
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
     let texts = [0, 1, SCRATCH_BYTES - 9, 3, 20 << 20, 5].map(|length| "x".repeat(length));
     for text in &texts {
-        a.network.send(B, text);
-        b.network.send(A, text);
+        a.network.send(B, text, Urgency::Now);
+        b.network.send(A, text, Urgency::Now);
     }
     run_until([&mut a, &mut b], |[a, b]| a.heard_from(B).len() + b.heard_from(A).len() == 12);
     assert!(a.heard_from(B) == texts && b.heard_from(A) == texts);
@@ -104,9 +104,9 @@ fn messages_of_every_size_cross_in_both_directions() {
 fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_new_address() {
     let (mut file, [a, b, _]) = cluster();
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
-    b.network.send(A, &"first".into());
+    b.network.send(A, &"first".into(), Urgency::Now);
     run_until([&mut a, &mut b], |[a, _]| a.heard_from(B) == ["first"]);
-    b.network.send(A, &"last".into());
+    b.network.send(A, &"last".into(), Urgency::Now);
     b.turn();
     drop(b);
     run_until([&mut a], |[a]| a.arrivals.contains(&Arrival::Gone(B)));
@@ -122,7 +122,7 @@ fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_ne
     file.nodes[0].peer = "127.0.0.1:1".into();
     let mut b = End::new(&file, B, moved);
     run_until([&mut a, &mut b], |[_, b]| b.network.peers[0].accepted.is_some());
-    a.network.send(B, &"found".into());
+    a.network.send(B, &"found".into(), Urgency::Now);
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["found"]);
 }
 
@@ -139,7 +139,7 @@ fn two_nodes_that_moved_find_each_other_through_a_third() {
     run_until([&mut a, &mut b], |[a, _]| a.network.link(B).is_some());
     let mut c = moved(C);
     run_until([&mut a, &mut b, &mut c], |[_, b, _]| b.network.peers[2].accepted.is_some());
-    b.network.send(C, &"found".into());
+    b.network.send(C, &"found".into(), Urgency::Now);
     run_until([&mut b, &mut c], |[_, c]| c.heard_from(B) == ["found"]);
 }
 
@@ -152,7 +152,7 @@ fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
         let mut a = End::new(&file, A, a);
         change(&mut file);
         let mut b = End::new(&file, B, b);
-        a.network.send(B, &"vote".into());
+        a.network.send(B, &"vote".into(), Urgency::Now);
         run_until([&mut a, &mut b], |[a, b]| a.has_refused() && b.has_refused());
         assert!(b.heard_from(A).is_empty());
     }
@@ -162,7 +162,7 @@ fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
 fn a_message_never_reaches_the_wrong_node_at_the_right_address() {
     let (file, [a, b, _]) = cluster();
     let (mut a, mut c) = (End::new(&file, A, a), End::new(&file, C, b));
-    a.network.send(B, &"for b".into());
+    a.network.send(B, &"for b".into(), Urgency::Now);
     run_until([&mut a, &mut c], |[a, _]| a.has_refused());
     assert!(c.heard_from(A).is_empty());
 }
@@ -172,7 +172,7 @@ fn what_waits_for_a_peer_that_does_not_read_is_bounded() {
     let (file, [a, _paused, _]) = cluster();
     let (mut a, text) = (End::new(&file, A, a), "x".repeat(1 << 20));
     for _ in 0..100 {
-        a.network.send(B, &text);
+        a.network.send(B, &text, Urgency::Now);
         a.turn();
         let unwritten: usize = a.network.connections.iter().map(|(_, c)| c.unwritten_bytes()).sum();
         assert!(unwritten + a.network.peers[1].queue.len() < QUEUED_BYTES + 2 * text.len());
