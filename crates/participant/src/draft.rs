@@ -4,14 +4,13 @@
 //! an undecided attempt it is *blocked*, never guessed. So a refusal is true whichever way the
 //! undecided attempts end: "taken" is never said of a seat that then goes unsold.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use ledgerline_model::{Query, Reason, Timestamp, TxnId, limits};
 use ledgerline_protocol::{BranchBody, codec, probe};
 use ledgerline_storage::Fault;
 
 use crate::effect::{Effect, Kind, Reservation, Starts};
+use crate::key::FewKeys;
 use crate::locks::{Locks, Ticket};
 use crate::version::{self, Start, Value};
 use crate::{Key, Span, Stop, Store, View};
@@ -21,7 +20,7 @@ const EFFECTS_BYTES: usize = 2 * limits::REQUEST_BYTES;
 
 pub enum Validation {
     /// The effects, and what each counter that is added to holds now.
-    Valid(Bytes, Starts),
+    Valid(Vec<u8>, Starts),
     Refused(Reason, Option<u16>),
     /// The snapshot that it read at is gone.
     Expired,
@@ -32,7 +31,7 @@ pub enum Validation {
 pub struct Draft<'a> {
     view: View<'a>,
     locks: &'a Locks,
-    touched: BTreeMap<Key, Touch>,
+    touched: FewKeys<Touch<'a>>,
     ranges: Vec<Span>,
     /// Encoded.
     effects: Vec<u8>,
@@ -40,32 +39,32 @@ pub struct Draft<'a> {
 }
 
 #[derive(Default)]
-struct Touch {
+struct Touch<'a> {
     /// The branch depends on the committed value.
     checked: bool,
-    change: Change,
+    change: Change<'a>,
 }
 
-impl Touch {
+impl Touch<'_> {
     /// About what its effect takes, besides the key.
     fn bytes(&self) -> usize {
-        32 + if let Change::Write(Some(value)) = &self.change { value.bytes() } else { 0 }
+        48 + if let Change::Write(Some(value)) = &self.change { value.bytes() } else { 0 }
     }
 }
 
 #[derive(Default)]
-enum Change {
+enum Change<'a> {
     #[default]
     None,
-    Write(Option<Value<'static>>),
+    Write(Option<Value<'a>>),
     Add(Reservation, Start),
     /// An operation on the key was blocked, so later ones cannot know what they would find.
     Unknown,
 }
 
 /// A key's value at this point in the branch.
-pub struct Current {
-    pub value: Value<'static>,
+pub struct Current<'a> {
+    pub value: Value<'a>,
     /// `None` if the branch itself has changed it.
     pub version: Option<Timestamp>,
 }
@@ -118,9 +117,9 @@ pub fn validate(
     Ok(draft.finish(ticket))
 }
 
-impl Draft<'_> {
+impl<'a> Draft<'a> {
     /// Reads a key, and has it stay that way until the attempt is decided.
-    pub fn get(&mut self, key: &Key) -> Result<Option<Current>, Stop> {
+    pub fn get(&mut self, key: &Key) -> Result<Option<Current<'a>>, Stop> {
         let own_delta = match self.change(key) {
             Change::Write(value) => {
                 return Ok(value.clone().map(|value| Current { value, version: None }));
@@ -144,7 +143,7 @@ impl Draft<'_> {
     }
 
     /// Sets a key, or with `None` deletes it.
-    pub fn write(&mut self, key: &Key, value: Option<Value<'static>>) -> Result<(), Stop> {
+    pub fn write(&mut self, key: &Key, value: Option<Value<'a>>) -> Result<(), Stop> {
         if self.locks.get(key).is_some() || self.locks.is_in_checked_range(key) {
             return Err(self.block(key));
         }
@@ -204,6 +203,8 @@ impl Draft<'_> {
     /// Adds a row that never changes, under `prefix`, the commit's timestamp and `number`. It takes
     /// no lock, so the branch must also change a key that the row's readers have in their span.
     pub fn append(&mut self, prefix: &Key, number: u16, row: &[u8]) {
+        // With room for the change that goes with it.
+        self.effects.reserve(2 * prefix.len() + row.len() + 64);
         push(&mut self.effects, prefix, Kind::Append(number, row));
     }
 
@@ -231,7 +232,7 @@ impl Draft<'_> {
         }
         // Even a key that is free now belongs first to those who were waiting for it.
         if self.locks.has_waiters() {
-            let keys = self.touched.keys().cloned().map(Span::only);
+            let keys = self.touched.iter().map(|(key, _)| Span::only(key.clone()));
             let earlier = |span: Span| self.locks.earlier_waiter(&span.start, &span.end, ticket);
             if let Some(key) = keys.chain(self.ranges.iter().cloned()).find_map(earlier) {
                 probe!("a free key is left for an earlier waiter");
@@ -243,7 +244,7 @@ impl Draft<'_> {
         for span in &self.ranges {
             push(effects, &span.start, Kind::CheckUntil(&span.end));
         }
-        for (key, Touch { checked, change }) in &self.touched {
+        for (key, Touch { checked, change }) in self.touched.iter() {
             if *checked && !matches!(change, Change::Write(_)) {
                 push(effects, key, Kind::Check);
             }
@@ -261,15 +262,15 @@ impl Draft<'_> {
         if effects.len() > EFFECTS_BYTES {
             return Validation::Refused(Reason::OutOfBounds, None);
         }
-        Validation::Valid(self.effects.into(), seen)
+        Validation::Valid(self.effects, seen)
     }
 
-    fn change(&self, key: &Key) -> &Change {
+    fn change(&self, key: &Key) -> &Change<'a> {
         self.touched.get(key).map_or(&Change::None, |touch| &touch.change)
     }
 
-    fn touch(&mut self, key: &Key) -> &mut Touch {
-        self.touched.entry(key.clone()).or_default()
+    fn touch(&mut self, key: &Key) -> &mut Touch<'a> {
+        self.touched.entry(key)
     }
 
     fn block(&mut self, key: &Key) -> Stop {

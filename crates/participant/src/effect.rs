@@ -3,7 +3,6 @@
 //! The list of effects is also the branch's undo, staged with it: to abort is to
 //! release each of them. There is no before-image, because nothing has been changed.
 
-use bytes::Bytes;
 use ledgerline_model::{Timestamp, TxnId};
 use ledgerline_protocol::codec;
 use serde::{Deserialize, Serialize};
@@ -18,7 +17,7 @@ pub type Starts = SmallVec<[Start; 2]>;
 pub struct Intent {
     pub txn: TxnId,
     /// [`Effect`]s, encoded end to end.
-    pub effects: Bytes,
+    pub effects: Vec<u8>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,8 +10,15 @@ use smallvec::SmallVec;
 
 /// The partition's hash, the length of its name, its name, and then the name within it, which
 /// must not begin with `0xff`. UTF-8 never does.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(SmallVec<[u8; 64]>);
+
+/// The derived one would copy byte by byte.
+impl Clone for Key {
+    fn clone(&self) -> Self {
+        Self::from_bytes(self)
+    }
+}
 
 impl Key {
     pub fn new(partition: &str, name: impl AsRef<[u8]>) -> Self {
@@ -72,6 +79,42 @@ impl Span {
 
 pub fn between<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
     (Bound::Included(start), Bound::Excluded(end.max(start)))
+}
+
+/// An ordered map that needs no allocation for a usual branch, and is still quick for the largest.
+pub struct FewKeys<V> {
+    entries: SmallVec<[(Key, V); 8]>,
+    /// Places in `entries`, in order of key.
+    order: SmallVec<[u32; 8]>,
+}
+
+impl<V> Default for FewKeys<V> {
+    fn default() -> Self {
+        Self { entries: SmallVec::new(), order: SmallVec::new() }
+    }
+}
+
+impl<V: Default> FewKeys<V> {
+    pub fn get(&self, key: &Key) -> Option<&V> {
+        self.search(key).ok().map(|rank| &self.entries[self.order[rank] as usize].1)
+    }
+
+    pub fn entry(&mut self, key: &Key) -> &mut V {
+        let rank = self.search(key).unwrap_or_else(|rank| {
+            self.order.insert(rank, self.entries.len() as u32);
+            self.entries.push((key.clone(), V::default()));
+            rank
+        });
+        &mut self.entries[self.order[rank] as usize].1
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(Key, V)> {
+        self.order.iter().map(|&at| &self.entries[at as usize])
+    }
+
+    fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        self.order.binary_search_by(|&at| self.entries[at as usize].0[..].cmp(key))
+    }
 }
 
 /// A map that is ordered within each partition.

@@ -44,7 +44,7 @@ pub use self::view::{RawPage, View};
 /// It knows nothing of locks, logs or replicas.
 pub trait Store: Sync {
     /// Evaluates one leg of one operation.
-    fn stage(&self, step: &Step, txn: TxnId, draft: &mut Draft) -> Result<(), Stop>;
+    fn stage<'a>(&self, step: &'a Step, txn: TxnId, draft: &mut Draft<'a>) -> Result<(), Stop>;
 
     /// Keys, of which one is changed by any commit that changes the query's answer.
     fn span(&self, query: &Query) -> Span;

@@ -124,7 +124,7 @@ impl Locks {
                     escrow.get_or_insert_with(first).add(attempt, reservation);
                 }
                 Kind::CheckUntil(end) => {
-                    let [start, end] = [key, end].map(|key| intent.effects.slice_ref(key));
+                    let [start, end] = [key, end].map(Bytes::copy_from_slice);
                     self.ranges.entry(group_of(key)).or_default().push((attempt, start, end));
                 }
                 Kind::Append(..) => {}

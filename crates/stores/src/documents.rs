@@ -13,7 +13,7 @@ use crate::{ROUTED, blob, keyed, require, text};
 pub struct Documents;
 
 impl Store for Documents {
-    fn stage(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
+    fn stage<'a>(&self, step: &'a Step, _: TxnId, draft: &mut Draft<'a>) -> Result<(), Stop> {
         let Action::Doc(op) = &step.action else { unreachable!("{ROUTED}") };
         let key = Key::new(&op.partition, &op.key);
         require(&op.condition, &key, draft, |found, wanted| {
@@ -29,7 +29,7 @@ impl Store for Documents {
                 if body.len() > limits::VALUE_BYTES {
                     return Err(Reason::OutOfBounds.into());
                 }
-                draft.write(&key, blob(&body))
+                draft.write(&key, Some(Value::Blob(body.into_bytes().into())))
             }
         }
     }

@@ -37,8 +37,8 @@ fn require<V>(
     if holds { Ok(()) } else { Err(Reason::ConditionFailed.into()) }
 }
 
-fn blob(text: &str) -> Option<Value<'static>> {
-    Some(Value::Blob(text.as_bytes().to_vec().into()))
+fn blob(text: &str) -> Option<Value<'_>> {
+    Some(Value::Blob(text.as_bytes().into()))
 }
 
 fn text(bytes: impl AsRef<[u8]>) -> Text {
