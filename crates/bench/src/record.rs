@@ -63,6 +63,8 @@ pub struct Request {
     /// For a refund, the index of the purchase, which is in the same lane.
     pub reverses: Option<u32>,
     pub sent_us: u64,
+    /// Goes into the id, which the system may like better for it.
+    pub salt: u8,
     /// When the outcome was first heard. `u64::MAX` until then.
     pub answered_us: u64,
     pub outcome: Option<Outcome>,
@@ -70,7 +72,7 @@ pub struct Request {
 
 impl Request {
     pub fn new(sale: Sale, reverses: Option<u32>, sent_us: u64) -> Self {
-        Self { sale, reverses, sent_us, answered_us: u64::MAX, outcome: None }
+        Self { sale, reverses, sent_us, salt: 0, answered_us: u64::MAX, outcome: None }
     }
 
     /// Notes an answer. If it contradicts an earlier one, returns that one.
@@ -202,7 +204,8 @@ impl Clock {
     }
 
     pub(crate) fn id(&self, ticket: Ticket, request: &Request) -> TxnId {
-        let unique = u128::from(self.nonce) << 48 | u128::from(ticket.number());
+        let nonce = self.nonce ^ u32::from(request.salt);
+        let unique = u128::from(nonce) << 48 | u128::from(ticket.number());
         TxnId::from_parts(self.start_unix_ms + request.sent_us / 1_000, unique)
     }
 }

@@ -28,6 +28,11 @@ pub trait Target: Sized + 'static {
     /// Opens accounts with these balances. An error ends the run.
     async fn open(&self, accounts: &[(Account, i64)]) -> Result<()>;
 
+    /// Whether the system's own client might have made this id. Every id must work.
+    fn likes(&self, _id: TxnId) -> bool {
+        true
+    }
+
     /// Begins an interactive checkout: reads the places and the buyer's balance.
     async fn look(&self, sale: &Sale) -> Result<Self::View>;
 

@@ -3,7 +3,7 @@
 //! The servers keep nothing for one. Its reads share a snapshot, and its commit carries them as
 //! conditions, so dropping it costs nothing and holds up nobody.
 
-use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction, TxnId};
+use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Error, Rejection, Verdict, driver::back_off};
@@ -95,7 +95,7 @@ impl Interactive {
             Some(basis) if self.ops.is_empty() => Ok(Verdict::Committed(basis.snapshot)),
             _ if self.doomed => Ok(Verdict::Aborted { reason: Reason::Conflict, op: None }),
             basis => {
-                let transaction = Transaction { id: TxnId::generate(), ops: self.ops, basis };
+                let transaction = Transaction { id: self.client.new_id(), ops: self.ops, basis };
                 self.client.commit(transaction).await
             }
         }

@@ -32,7 +32,8 @@ mod link;
 mod routes;
 mod throttle;
 
-use std::{sync::Arc, time::Duration};
+use std::time::{Duration, SystemTime};
+use std::{iter, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{
@@ -42,7 +43,7 @@ use ledgerline_model::{
 use ledgerline_proto as proto;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
 use prost::Message;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, mpsc::error::TrySendError, oneshot, watch};
 use tokio::{task::coop::unconstrained, time::Instant};
 
 pub use admin::NodeClient;
@@ -158,6 +159,8 @@ struct Shared {
     credentials: Credentials,
     calls: mpsc::Sender<Call>,
     throttles: Arc<Throttles>,
+    /// So that clients do not all turn to the same decision group at once.
+    phase: u64,
     leaders: watch::Receiver<Vec<Option<NodeId>>>,
 }
 
@@ -173,7 +176,8 @@ impl Client {
         let throttles = Arc::new(Throttles::new(&topology));
         let calls =
             driver::spawn(topology.clone(), &credentials, throttles.clone(), leaders_sender);
-        let shared = Arc::new(Shared { topology, credentials, calls, throttles, leaders });
+        let phase = fastrand::u32(..).into();
+        let shared = Arc::new(Shared { topology, credentials, calls, throttles, phase, leaders });
         Self { shared, timeout: limits::TIMEOUT_DEFAULT, via: None }
     }
 
@@ -218,6 +222,18 @@ impl Client {
         self.shared.leaders.borrow()[usize::from(group.0)]
     }
 
+    /// A new id, and one that [batches well](Self::batches_well). Any other would do, at more cost.
+    pub fn new_id(&self) -> TxnId {
+        iter::repeat_with(TxnId::generate).find(|&id| self.batches_well(id)).expect("ids never end")
+    }
+
+    /// An id decides which coordinator its commit goes to, and a message costs several times as much
+    /// as a commit in it. So a client takes the decision groups in turn, a millisecond each: ids
+    /// that follow it leave together.
+    pub fn batches_well(&self, id: TxnId) -> bool {
+        self.topology().decision_group_of(id) == self.group_at(id.unix_ms())
+    }
+
     /// Sends the transaction, and sends it again under the same id until it has an outcome or
     /// the timeout has passed. An overloaded cluster may make it [`Verdict::Unknown`] sooner.
     ///
@@ -235,7 +251,7 @@ impl Client {
         build: impl FnOnce() -> Encoded,
     ) -> Result<Verdict, Rejection> {
         let group = self.topology().decision_group_of(id);
-        let class = Class::of(id, group);
+        let class = Class { group, is_old: id.is_old_at(unix_ms()) };
         if !self.shared.throttles.of(class).admits() {
             return Ok(Verdict::Unknown(id));
         }
@@ -269,9 +285,8 @@ impl Client {
     async fn send_read(&self, request: ReadRequest) -> Result<ReadResponse, Error> {
         let bytes = pb::ReadRequest::from(request).encode_to_vec();
         check_size("reads", &bytes)?;
-        // Any coordinator would do, but the streams to leaders are busy already and batch best.
-        let groups = self.topology().decision_groups();
-        let route = Route::Leader(groups[fastrand::usize(..groups.len())].id);
+        // Any coordinator would do, but one that is being sent commits is awake already.
+        let route = Route::Leader(self.group_at(unix_ms()));
         match self.call(proto::Encoded::Read(bytes.into()), route, None).await.response {
             Some(Response::Read(response)) => response.try_into().map_err(Error::unavailable),
             other => Err(failure(other)),
@@ -291,19 +306,28 @@ impl Client {
         }
     }
 
+    fn group_at(&self, unix_ms: u64) -> GroupId {
+        let groups = self.topology().decision_groups();
+        groups[((unix_ms + self.shared.phase) % groups.len() as u64) as usize].id
+    }
+
     async fn call(&self, request: proto::Encoded, route: Route, class: Option<Class>) -> Ending {
         let route = self.via.map_or(route, Route::Via);
         let (caller, ending) = oneshot::channel();
         let call = Call { request, route, class, deadline: Instant::now() + self.timeout, caller };
         // The driver is gone only if its runtime is. Then the call is dropped, and has no response.
-        let exchange = async {
-            let _ = self.shared.calls.send(call).await;
-            ending.await.unwrap_or_default()
-        };
+        if let Err(TrySendError::Full(call)) = self.shared.calls.try_send(call) {
+            // Boxed, to keep every waiting call small.
+            let _ = Box::pin(self.shared.calls.send(call)).await;
+        }
         // Every call waits for the network, so none can hog a thread. Under Tokio's budget, a task
         // with thousands of calls would poll each many times for nothing.
-        unconstrained(exchange).await
+        unconstrained(ending).await.unwrap_or_default()
     }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// A larger message would break the stream that other calls share.

@@ -5,9 +5,8 @@
 //! Coordinators refuse old ids sooner than fresh ones, so each has a throttle of its own.
 
 use std::sync::{Mutex, MutexGuard};
-use std::time::SystemTime;
 
-use ledgerline_model::{GroupId, Topology, TxnId};
+use ledgerline_model::{GroupId, Topology};
 
 /// Commits sent for each that is answered. The surplus is how a recovery gets noticed.
 const SURPLUS: f32 = 1.1;
@@ -19,15 +18,8 @@ const SWEEPS: u32 = 10;
 /// Commits that share a throttle.
 #[derive(Clone, Copy)]
 pub struct Class {
-    group: GroupId,
-    is_old: bool,
-}
-
-impl Class {
-    pub fn of(id: TxnId, group: GroupId) -> Self {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { group, is_old: id.is_old_at(now.as_millis() as u64) }
-    }
+    pub group: GroupId,
+    pub is_old: bool,
 }
 
 /// Indexed by group. Callers ask them, and the driver keeps them up to date.

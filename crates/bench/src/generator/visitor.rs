@@ -318,8 +318,11 @@ impl<T: Target> Lane<T> {
         let mut log = self.log.borrow_mut();
         let ticket = Ticket { lane: log.lane, index: log.requests.len() };
         let request = Request::new(*sale, reverses, self.shared.clock.now_us());
+        let id = |request: &Request| self.shared.clock.id(ticket, request);
+        let mut salted = (0..=u8::MAX).map(|salt| Request { salt, ..request });
+        let request = salted.find(|request| self.target.likes(id(request))).unwrap_or(request);
         log.requests.push(request);
-        (ticket, self.shared.clock.id(ticket, &request))
+        (ticket, id(&request))
     }
 
     fn sent(&self, ticket: Ticket) -> (TxnId, Sale) {

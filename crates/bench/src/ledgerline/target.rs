@@ -79,6 +79,10 @@ impl Target for Connection {
         Ok(())
     }
 
+    fn likes(&self, id: TxnId) -> bool {
+        self.client.batches_well(id)
+    }
+
     async fn look(&self, sale: &Sale) -> Result<Basis> {
         let mut reads = self.schema.get_places(&sale.places);
         reads.push(self.schema.get_balance(sale.payer()));
