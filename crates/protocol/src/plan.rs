@@ -3,6 +3,8 @@
 //! This is the only work on a coordinator that grows with a request's content, and it needs no
 //! state, so the API layer does it on its own threads. From here on a branch is opaque bytes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Query, Read, ReadRequest, Timestamp, Topology, Transaction,
@@ -28,8 +30,9 @@ pub struct CommitPlan {
     pub digest: u64,
     /// An interactive transaction's snapshot.
     pub snapshot: Option<Timestamp>,
-    /// In order of shard: the global order in which it is safe to wait.
-    pub branches: Vec<Branch>,
+    /// In order of shard: the global order in which it is safe to wait. Shared, since the
+    /// gateway keeps the plan in case it must send it again.
+    pub branches: Arc<[Branch]>,
     /// The branch most likely to be refused, which is validated before the others are sent.
     pub first: usize,
 }
@@ -105,14 +108,14 @@ impl CommitPlan {
 }
 
 /// The bodies share one allocation. It is freed on another thread, which is dear.
-fn encode_together(bodies: &[(GroupId, impl Serialize)]) -> Vec<Branch> {
+fn encode_together(bodies: &[(GroupId, impl Serialize)]) -> Arc<[Branch]> {
     let lengths: SmallVec<[_; 8]> =
         bodies.iter().map(|(_, body)| codec::encoded_len(body)).collect();
     let mut all = Vec::with_capacity(lengths.iter().sum());
     bodies.iter().for_each(|(_, body)| codec::encode_into(body, &mut all));
     let mut all = Bytes::from(all);
-    let branch = |(&(shard, _), length)| Branch { shard, body: all.split_to(length) };
-    bodies.iter().zip(lengths).map(branch).collect()
+    let branch = |(&(shard, _), &length)| Branch { shard, body: all.split_to(length) };
+    bodies.iter().zip(&lengths).map(branch).collect()
 }
 
 /// How likely a branch is to lose a race, judged by its form alone. Ties go to the earlier

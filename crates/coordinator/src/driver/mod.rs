@@ -140,7 +140,7 @@ impl Driver {
         };
         let attempt = self.end_attempt(pending.sequence, committed_at, cx);
         if let (Some(expired), None) = (attempt, committed_at) {
-            for Branch { shard, body } in &expired.plan.branches {
+            for Branch { shard, body } in &*expired.plan.branches {
                 self.room.give_back(*shard, feeds::size(body));
             }
         }

@@ -199,7 +199,7 @@ impl Demand {
     fn cannot_commit(&self, sim: &Sim, id: TxnId) -> bool {
         let plan = |content| CommitPlan::new(&sim.setup.topology, AppId::default(), content);
         let plans = sim.history.contents.get(&id).into_iter().flatten().flat_map(plan);
-        let shards = plans.flat_map(|plan| plan.branches).map(|branch| branch.shard);
+        let shards = plans.flat_map(|plan| plan.branches.to_vec()).map(|branch| branch.shard);
         shards.chain([Topology::CATALOG]).any(|group| self.stuck.contains(&group))
     }
 
