@@ -105,6 +105,7 @@ async fn catches_up_after(spoil: fn(data: &Path, older_copy: &Path)) {
 
         cluster.kill(other);
         load.sell(500).await;
+        cluster.until_it_logs(group, victim).await;
         cluster.start_node(other).unwrap();
         cluster.wait_ready().unwrap();
     }
@@ -157,6 +158,7 @@ async fn a_replaced_machine_is_found_at_its_new_address() {
 
         cluster.kill(other);
         load.sell(500).await;
+        cluster.until_it_logs(group, moved).await;
         cluster.start_node(other).unwrap();
         cluster.wait_ready().unwrap();
     }

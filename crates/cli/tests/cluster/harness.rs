@@ -112,8 +112,23 @@ impl Cluster {
         .await;
     }
 
-    /// For a quiet cluster with every node up.
+    /// A shard commits from memory for a while without any majority, so a sale does not show this.
+    pub async fn until_it_logs(&self, group: &Group, node: NodeId) {
+        let applied = async || Some(self.replica(group, node).await?.applied_index);
+        let before = eventually("a status", &applied).await;
+        until("a replica to apply an entry", async || applied().await > Some(before)).await;
+    }
+
+    /// For a quiet cluster with every node up. It waits for the shards to log what they have.
     pub async fn assert_replicas_equal(&self) {
+        let keeps_nothing =
+            |replica: &ReplicaStatus| matches!(&replica.work, Work::Decision(it) if it.kept == 0);
+        for group in self.topology().decision_groups() {
+            until("the feeds to empty", async || {
+                self.replicas(group).await.iter().all(|it| it.as_ref().is_some_and(keeps_nothing))
+            })
+            .await;
+        }
         for group in self.topology().groups() {
             let digests = eventually("replicas to reach the same index", async || {
                 let digest = async |node| self.client.node(node).digest(group.id).await.ok();
