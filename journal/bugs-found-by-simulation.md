@@ -89,6 +89,9 @@ These were found while known gaps were being closed, and the demands made strict
 - **A patient commit held a seat through two leaders** (100909). It needed a store that was away. It
   would have given up after three seconds, but after two its group changed leader, and the new one
   began it afresh. A commit that the gateway sends again now gets only what is left of its time.
+- **And through two leaders of a shard** (7893405160), since each new attempt had three seconds of its
+  own. They now share them. The first guess was that the simulator had dated the key too early. With
+  that changed the seed still failed, and the change was taken back.
 
 ## By review, and then by script
 

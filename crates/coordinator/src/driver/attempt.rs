@@ -38,6 +38,9 @@ pub struct Attempt {
     phase: Phase,
     /// When its first branch was sent.
     pub began: Moment,
+    /// The same for the earliest of the attempts that were lost, one after another, with a shard's
+    /// leader. An election must not give it the same keys for as long again.
+    trying_since: Option<Moment>,
     phase_began: Moment,
     resend_at: Moment,
 }
@@ -88,6 +91,7 @@ impl Attempt {
             failure,
             phase,
             began,
+            trying_since: None,
             phase_began,
             resend_at,
         })
@@ -161,6 +165,7 @@ impl Attempt {
                 body: branch.body.clone(),
             };
             cx.shared.send(leader.node, ToShard::Stage(stage));
+            self.trying_since.get_or_insert(cx.now);
         }
     }
 }
@@ -219,6 +224,7 @@ impl Driver {
                 self.abort(sequence, Reason::Conflict, None, cx);
             }
             Reply::Blocked => {
+                attempt.trying_since = None;
                 attempt.order = match attempt.order {
                     Order::Guessed => Order::Learned(at),
                     Order::Learned(_) | Order::OneByOne => {
@@ -293,7 +299,7 @@ impl Driver {
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
             if attempt.deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
                 self.abort(sequence, Reason::Unavailable, None, cx);
-            } else if cx.now - attempt.began >= GIVE_UP_AFTER && attempt.may_hold_keys() {
+            } else if attempt.trying_since.is_some_and(|since| cx.now - since >= GIVE_UP_AFTER) {
                 probe!("an attempt gets nowhere and gives up");
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else {

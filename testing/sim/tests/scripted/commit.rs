@@ -155,6 +155,25 @@ fn a_patient_client_does_not_keep_keys_held_through_a_fault() -> Result<()> {
 }
 
 #[test]
+fn nor_does_it_take_them_again_from_each_new_leader_of_the_shard() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    let bound = script.now() + ms(5_000);
+    script.begin(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
+    script.run_for(ms(2_500));
+    script.cluster.drain(SEATS[0]);
+    script.run_for(ms(200));
+    let heir = script.await_leader(seats)?;
+    ensure!(heir != SEATS[0] && locks(&mut script, heir) == 1, "{LOST_TRACK}");
+    let left = bound - script.now();
+    script.run_for(left);
+    ensure!(locks(&mut script, heir) == 0, "the seat is still held");
+    script.lose_held();
+    script.finish()
+}
+
+#[test]
 fn an_attempt_lets_go_when_its_id_expires() -> Result<()> {
     let mut script = Script::forgetful(1);
     script.hold(|_, message| message.contains("Reply("));
