@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
+use std::{hint::black_box, mem::MaybeUninit};
 
 use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
@@ -14,31 +16,48 @@ use tokio::time::Instant;
 use crate::{Sale, Ticket};
 
 /// A list that grows in pieces, so that a push never copies what is already there.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Log<T>(Vec<Vec<T>>);
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Log<T> {
+    pieces: Vec<Vec<T>>,
+    /// The first touch of fresh memory can stop a thread for ten milliseconds, so another has it.
+    #[serde(skip, default = "Option::default")]
+    next: Option<JoinHandle<Vec<T>>>,
+}
 
 const PIECE: usize = 1 << 14;
 
 impl<T> Log<T> {
     pub fn len(&self) -> u32 {
-        self.0.last().map_or(0, |last| (self.0.len() - 1) * PIECE + last.len()) as u32
+        self.pieces.last().map_or(0, |last| (self.pieces.len() - 1) * PIECE + last.len()) as u32
     }
 
-    pub fn push(&mut self, item: T) {
-        if self.0.last().is_none_or(|last| last.len() == PIECE) {
-            self.0.push(Vec::with_capacity(PIECE));
+    pub fn push(&mut self, item: T)
+    where
+        T: Send + 'static,
+    {
+        if self.pieces.last().is_none_or(|last| last.len() == PIECE) {
+            let ready = self.next.replace(thread::spawn(touched_piece));
+            let ready = ready.and_then(|ready| ready.join().ok());
+            self.pieces.push(ready.unwrap_or_else(|| Vec::with_capacity(PIECE)));
         }
-        self.0.last_mut().expect("there is a piece").push(item);
+        self.pieces.last_mut().expect("there is a piece").push(item);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().flatten()
+        self.pieces.iter().flatten()
     }
+}
+
+fn touched_piece<T>() -> Vec<T> {
+    let mut piece = Vec::with_capacity(PIECE);
+    piece.spare_capacity_mut().fill_with(MaybeUninit::zeroed);
+    black_box(piece)
 }
 
 impl<T> Default for Log<T> {
     fn default() -> Self {
-        Self(Vec::new())
+        Self { pieces: Vec::new(), next: None }
     }
 }
 
@@ -46,13 +65,13 @@ impl<T> Index<u32> for Log<T> {
     type Output = T;
 
     fn index(&self, index: u32) -> &T {
-        &self.0[index as usize / PIECE][index as usize % PIECE]
+        &self.pieces[index as usize / PIECE][index as usize % PIECE]
     }
 }
 
 impl<T> IndexMut<u32> for Log<T> {
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.0[index as usize / PIECE][index as usize % PIECE]
+        &mut self.pieces[index as usize / PIECE][index as usize % PIECE]
     }
 }
 
@@ -141,7 +160,7 @@ impl Wait {
 }
 
 /// The requests of all lanes, by lane.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Record(pub BTreeMap<u32, Log<Request>>);
 
 impl Record {
