@@ -92,6 +92,11 @@ These were found while known gaps were being closed, and the demands made strict
 - **And through two leaders of a shard** (7893405160), since each new attempt had three seconds of its
   own. They now share them. The first guess was that the simulator had dated the key too early. With
   that changed the seed still failed, and the change was taken back.
+- **An idle shard was handed to a slow disk** (238565). Its preferred leader had written nothing since
+  its disk became slow, so it called itself fit. Its vote took two seconds to sync, deposed the leader
+  and got nowhere. It is now sent an empty entry half a second before it is due to get its group back.
+- **A shard leader that reached no coordinator stayed** (203617), because a decision group was down and
+  no successor could have served. Nor could it. It now hands over, which at least frees its keys.
 
 ## By review, and then by script
 

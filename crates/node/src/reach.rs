@@ -134,11 +134,13 @@ impl Reach {
         theirs: Score,
         topology: &Topology,
     ) -> bool {
-        // A shard's new leader can do nothing at all until it has heard from every decision group.
-        let can_serve = !matches!(own.kind, GroupKind::Shard { .. })
-            || theirs.leaders == topology.decision_groups().len();
-        if !can_serve || !self.lacks_a_leader(own, topology) || theirs <= self.score(own, topology)
-        {
+        // A shard's new leader can do nothing at all until it has heard from every decision group,
+        // so one that is still of some use stays.
+        let mine = self.score(own, topology);
+        let would_lose = matches!(own.kind, GroupKind::Shard { .. })
+            && mine.leaders > 0
+            && theirs.leaders < topology.decision_groups().len();
+        if would_lose || theirs <= mine || !self.lacks_a_leader(own, topology) {
             return false;
         }
         let (first, last) = self.outdone.entry((own.id, follower)).or_default();

@@ -19,6 +19,8 @@ const HASTY_PATIENCE_TICKS: Range<usize> = 1..5;
 const HASTE_TICKS: u32 = 30;
 /// The preferred leader gets its group back once it has been fit for this long.
 const RETURN_TICKS: u32 = 80;
+/// It is sent an entry first, because in an idle group it would not know that its disk is slow.
+const TRIAL_TICKS: u32 = RETURN_TICKS - STALL_TICKS;
 /// A replica whose disk was slow, or that was partly cut off, does not ask to lead for this long.
 const DOUBTFUL_TICKS: u32 = 1_200;
 /// A follower's disk is slow once it has held up the log for this long.
@@ -275,6 +277,9 @@ impl Replica {
         }
         if self.fitness() < Fitness::Fit {
             self.hand_over_to_better_than(self.fitness());
+        } else if self.links[0].fit_for_ticks == TRIAL_TICKS {
+            // It is refused only during a handover.
+            let _ = self.raft.propose(Vec::new(), Vec::new());
         } else if self.keeps_up(Seat(0)) && self.links[0].fit_for_ticks > RETURN_TICKS {
             probe!("the preferred leader gets its group back");
             self.links[0].fit_for_ticks = 0;

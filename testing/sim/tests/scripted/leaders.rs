@@ -207,3 +207,33 @@ fn nobody_hands_over_because_another_group_is_down_or_slow() -> Result<()> {
     ensure!(terms(&mut script) == before, "there were elections");
     script.finish()
 }
+
+#[test]
+fn an_idle_group_is_not_handed_to_a_preferred_leader_whose_disk_has_not_been_tried() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    script.cluster.crash(SEATS[0]);
+    let leader = script.await_leader(seats)?;
+    script.cluster.start(SEATS[0]);
+    script.run_for(ms(500));
+    script.cluster.host(SEATS[0]).disk_delay = ms(2_000);
+    for _ in 0..80 {
+        script.run_for(ms(100));
+        ensure!(script.cluster.leader(seats) == Some(leader), "it has lost its leader");
+    }
+    script.finish()
+}
+
+#[test]
+fn a_shard_leader_that_reaches_no_coordinator_hands_over_though_a_group_is_down() -> Result<()> {
+    let shape = Shape { coordinators: 5, decision_groups: 2, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    let shard = script.setup.topology.shards()[0].clone();
+    // That leaves the first decision group its majority, and not the second.
+    [0, 4].into_iter().for_each(|node| script.cluster.crash(NodeId(node)));
+    script.cut(&shard.members[..1], &Vec::from_iter((0..5).map(NodeId)));
+    script.run_for(ms(3_000));
+    let leader = script.cluster.replica(shard.members[0], shard.id).and_then(|it| it.leader);
+    ensure!(leader != Some(shard.members[0]), "it still leads");
+    script.finish()
+}
