@@ -43,6 +43,7 @@ impl Cluster {
         let host = &mut self.hosts[usize::from(node.0)];
         host.life += 1;
         (host.paused, host.is_drained) = (false, false);
+        host.led.clear();
         let mut process = host.process.take();
         for ((_, lane), queue) in process.iter_mut().flat_map(|process| &mut process.lanes) {
             let is_running = queue.returning.is_none() && !host.stalled.contains(lane);
@@ -171,7 +172,10 @@ impl Cluster {
         match fault {
             _ if blown => {}
             Some(Fault::Io(_)) if has_failed => {}
-            Some(Fault::Damaged(_)) if is_harmed => {}
+            Some(Fault::Damaged(_)) if is_harmed => {
+                let led = &self.hosts[usize::from(node.0)].led;
+                self.beheaded.extend(led.iter().map(|&group| (group, self.now)));
+            }
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
         }
         self.bounce(node, cuts_power);

@@ -27,6 +27,8 @@ pub struct Host {
     pub(super) paused: bool,
     pub(super) is_drained: bool,
     pub(super) was_sound: BTreeSet<GroupId>,
+    /// The groups that it led when it was last asked.
+    pub(super) led: BTreeSet<GroupId>,
     /// Jobs in these lanes make no progress.
     pub(super) stalled: Vec<Lane>,
 }

@@ -113,6 +113,8 @@ impl Cluster {
             assert!(stats.lost == 0 || self.has_lost_data, "node {node} has lost commits");
         }
         let (host, group) = (self.host(node), replica.group);
+        host.led.remove(&group);
+        host.led.extend((replica.leader == Some(node)).then_some(group));
         match replica.standing {
             Standing::Sound if !host.drive.state().directory(group).is_rotten() => {
                 host.doubts.remove(&group);

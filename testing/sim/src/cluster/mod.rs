@@ -11,7 +11,7 @@ mod inspect;
 pub mod network;
 pub mod platter;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub struct Cluster {
     pub restart_within: Duration,
     /// How likely a node is to be struck just as it takes a rare path that the run had not taken.
     pub ambush_percent: u32,
+    /// When each group's leader last stopped because it found damage.
+    pub beheaded: BTreeMap<GroupId, Time>,
     /// Groups in which a disk has been harmed since all three replicas were last sound.
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever go on without a commit.
@@ -83,6 +85,7 @@ impl Cluster {
             network: Network::new(topology.nodes().len(), setup.pace.network),
             restart_within: control::PROMPT_RESTART,
             ambush_percent: 0,
+            beheaded: BTreeMap::new(),
             harmed_groups: BTreeSet::new(),
             has_lost_data: false,
             hold: None,

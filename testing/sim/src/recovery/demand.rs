@@ -1,7 +1,7 @@
 //! The five-second bound: clients that want every outcome, free keys, and a new commit.
 //!
 //! Two things can make the demand impossible to meet, and each excuses only what it must. A group
-//! may be *stuck*, waiting for an operator. And the run may be *throttled*, with queues too small to
+//! may be *stuck*: it waits for an operator, or its leader has only just stopped on damage. And the run may be *throttled*, with queues too small to
 //! pass all the questions in the time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +42,8 @@ pub struct Demand {
     canaries: Vec<TxnId>,
     has_served: bool,
     stuck: BTreeSet<GroupId>,
+    /// Those of them that lost their leader to damage, and when.
+    beheaded: BTreeMap<GroupId, Time>,
     holdings: BTreeMap<GroupId, Holdings>,
     /// Keys that were excused at the deadline, and when their own five seconds end.
     reprieved: BTreeSet<(Time, GroupId, TxnId)>,
@@ -75,6 +77,7 @@ impl Demand {
             canaries: Vec::new(),
             has_served: false,
             stuck: BTreeSet::new(),
+            beheaded: BTreeMap::new(),
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
             reprieved: BTreeSet::new(),
         }
@@ -82,6 +85,7 @@ impl Demand {
 
     pub fn meet(mut self, sim: &mut Sim) -> Result<Verdict> {
         let deadline = sim.now() + BOUND;
+        sim.cluster.beheaded.clear();
         while sim.now() < deadline {
             let poll_at = sim.now() + POLL;
             if self.all_keys_are_free(sim).is_ok() && self.has_served && sim.unsettled.is_empty() {
@@ -106,6 +110,10 @@ impl Demand {
     /// At the deadline: the new transaction, and the keys.
     fn judge(&mut self, sim: &mut Sim) -> Result<()> {
         self.stuck = stuck_groups(sim);
+        let mut beheaded = sim.cluster.beheaded.clone();
+        beheaded
+            .retain(|&group, _| sim.cluster.leader(group).is_none() && self.stuck.insert(group));
+        self.beheaded = beheaded;
         let canary = *self.canaries.last().expect("it is tried at once");
         let is_excused = self.is_undecidable(sim, canary) || self.cannot_commit(sim, canary);
         ensure!(self.has_served || is_excused, "no new transaction has committed");
@@ -149,6 +157,7 @@ impl Demand {
         if let Some(id) = leftovers.iter().find(|id| !self.is_throttled && !may_be_late(id)) {
             bail!("{id} has no outcome");
         }
+        self.await_new_leaders(sim)?;
         // Our own last questions must be out of that queue first.
         let until = sim.now() + TIMEOUT;
         while (!self.resolving.is_empty() || self.canary.is_some())
@@ -166,6 +175,22 @@ impl Demand {
                 }
             }
             ensure!(!sim.unsettled.contains(&id), "{id} has no outcome");
+        }
+        Ok(())
+    }
+
+    /// Damage that is found is a new fault, with five seconds of its own.
+    fn await_new_leaders(&mut self, sim: &mut Sim) -> Result<()> {
+        for (group, since) in self.beheaded.clone() {
+            while sim.cluster.leader(group).is_none() && !stuck_groups(sim).contains(&group) {
+                ensure!(
+                    sim.now() < since + BOUND,
+                    "group {group} has had no leader since {since:?}"
+                );
+                if let Some(call) = self.run_until(sim, (since + BOUND).min(sim.now() + POLL))? {
+                    self.note_end(sim, call);
+                }
+            }
         }
         Ok(())
     }
