@@ -26,7 +26,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Overload](overload.md)
 - [What a real network changed](real-networks.md)
 - [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
-- [The API moves batches](the-api-moves-batches.md)
+- [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
 - [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
 
 **Users and security**

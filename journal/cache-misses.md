@@ -24,5 +24,5 @@ cold, and anything touched a batch later is cold again. The hottest lines were a
 **Wrong guess.** We expected the second change to save twice what it did. Much of the cost moved to
 whichever code touched the same cold line next.
 
-**What is left.** A branch is decoded into owned strings, a scan's items are converted three times on
-their way out, and a cold balance costs a filter probe for each run and a 4 KiB read.
+**What is left.** A cold balance costs a filter probe for each run and a 4 KiB read. Strings are
+[no longer allocated](cost-at-the-edge.md).

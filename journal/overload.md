@@ -6,27 +6,50 @@ started again, and the work done on them was wasted.
 
 **Options.**
 
-1. *A fixed bound on transactions in flight,* which it had: 20,000 for each group. Any bound large
-   enough to ride out an election is far too large for a standing overload.
-2. *A fixed window of attempts, a queue behind it, and shedding by the queue's age.* Stores stayed
-   responsive, but on `small` a transaction still took 2.4 s at the median inside the coordinator.
-   Whenever the queue emptied, 40 ms of arrivals got in, and with clients asking again that was a
-   second's work.
-3. *A window of what gets decided in 120 ms, a queue as long as the window (ten times that in the first
-   1.5 s), and clients that send little more than is being answered.* The median fell to 0.2 s, and the
-   coordinators' CPU from 4.6 cores to 1.9. This is what is there.
+1. *A fixed bound on transactions in flight.* Any bound large enough to ride out an election is far
+   too large for a standing overload.
+2. *A fixed window of attempts, and shedding by the queue's age alone.* By the time the head is old,
+   the tail is three times as far away. At 1.5 s, 35,000 attempts in one run ran out of time.
+3. *A window of what gets decided in 120 ms, a short queue, and clients that send little more than is
+   answered.* It kept committing, but did not recover. Buyers ask again every second for ten, so an
+   overload leaves a crowd twenty times the capacity, and newcomers stood in it. And once a busy host
+   made a commit take longer than 120 ms, the window shrank to its floor and stayed there.
+4. *The same with 200 ms, and fresh ids first.* This is what is there.
 
-Options 2 and 3 were one run each, at 120,000 and 150,000 a second offered, on a host that was taking
-back a fifth to a quarter of the CPU.
+**How it works.** A burst may queue for eight windows or 1.5 s, in order, and nobody is turned away.
+Beyond that it is an overload: the queue is kept to one window, and until 10 s after the last refusal,
+ids older than half a second get a sixty-fourth of the window. That is 3 ms of work, so they use spare
+capacity without making fresh ids wait, and no threshold has to suit both a fast and a slow network.
+The client keeps a throttle for each kind, and ends the surplus before it is built or encoded.
 
 An attempt that waits for an absent shard or a contended key takes no place in the window, or one of
 those would shut everybody out.
 
-**Still wrong.** With option 3, 29,000 to 38,000 a second were bought within the buyers' patience,
-against 65,000 in the first second, and the waits had not recovered 12 s after the overload ended.
-Buyers ask again every second for ten, so the backlog outlives its cause, and it is served no later
-than newcomers. Preferring fresh ids is the next thing to try. On one machine the generator's own
-asking also takes the cores that the cluster needs.
+**Measured.** `small` on three cores, the generator on others, `peak.toml`'s mix: 72,000 buyers a
+second for 15 s, and then 8,000. One run each, while the machine had other work.
 
-**Wrong guess.** We expected turning a request away to be nearly free. Its decoding and planning come
-first, and had the API threads saturated.
+| | bought/s meanwhile | p99 in each second after it, ms | generator late, p99 | servers' memory |
+|---|--:|---|--:|--:|
+| option 3 | 17,000-23,000 | gave up, gave up, 8,562, 8,005 … 1,010, and 33 in the twelfth | 1,058 ms | 2.3 GB |
+| option 4 | 19,000-24,000 | 223, 38, 43, 37, 34, 38 | 23 ms | 2.3 GB |
+
+Offered 36,000 and then 100,000 in one run, with the machine to itself, it bought 18,000 and 20,000 a
+second. But offered only a little too much, it bought 21,000 in one run and 26,000 in another. So the
+rate does not fall as an overload grows, and it is 80 to 95% of the best: we could not measure closer.
+
+At peak on `brambleway`, killing a decision leader, pausing another and pausing the catalog's shed
+nothing, and the longest wait was 1.6 s.
+
+**The price.** After an overload, those who have waited longest are served last, and more of them give
+up than would have to: under option 3 the crowd was served at 26,000 a second, and now at about 4,000.
+A client whose clock is more than half a second behind counts as one of them. Reads are not shed in
+favour of commits.
+
+**Wrong guesses.**
+
+- We expected turning a request away to be nearly free. Its decoding and planning come first.
+- We first ended an overload after half a second without a refusal. Throttled clients cause such gaps,
+  so it kept turning back into a burst, with a long queue.
+- A turn took only 512 requests ([why](real-networks.md)). That puts the queue in front of the node,
+  where nobody is told and nothing is ranked. It now takes 4,096. After 10 s without a majority at
+  30,000 a second, waits were usual again 6.5 s after the restart.

@@ -21,7 +21,7 @@ new leaders. Neither the simulator nor the chaos runs offer that much load.
 while the thread was busy turning the rest away. The gateway added to it: it sent each of up to
 100,000 waiting calls again every 400 ms, and all at once to a new leader.
 
-**Chosen.** A turn takes 512 requests. The rest wait, or are turned away, on the API's threads, and
+**Chosen.** A turn takes 512 requests ([now 4,096](overload.md)). The rest wait, or are turned away, on the API's threads, and
 `resolve` goes first. The gateway sends at most 50,000 calls again in a second. The two were not
 measured apart. Backing off each call's resends was the first idea, and was dropped unbuilt: it
 would slow a lone call's recovery, to cure something that only a crowd causes.
