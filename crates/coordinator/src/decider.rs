@@ -12,6 +12,8 @@ use crate::{Shared, outcomes::Applied, outcomes::State};
 pub struct Decider {
     pub replica: Replica,
     state: State,
+    /// The state at the checkpoint that has begun, but for the commits in its feeds.
+    outline: Option<State>,
     /// Only on the leader, and only for one term.
     driver: Option<Driver>,
     stats: DecisionStats,
@@ -19,14 +21,20 @@ pub struct Decider {
 
 impl Decider {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
-        Self { replica, state: State::new(topology), driver: None, stats: Default::default() }
+        Self {
+            replica,
+            state: State::new(topology),
+            outline: None,
+            driver: None,
+            stats: Default::default(),
+        }
     }
 
     pub fn driver<'a>(
         &'a mut self,
         shared: &'a mut Shared,
     ) -> Option<(&'a mut Driver, Context<'a>)> {
-        let Self { replica, state, driver, stats } = self;
+        let Self { replica, state, driver, stats, .. } = self;
         Some((driver.as_mut()?, Context { now: shared.clock.now, replica, state, stats, shared }))
     }
 
@@ -62,6 +70,7 @@ impl Decider {
             driver.turn(&mut cx)?;
         }
         self.follow_log(shared);
+        self.complete_checkpoint();
         Ok(())
     }
 
@@ -76,6 +85,19 @@ impl Decider {
         self.state.digest(self.replica.table())
     }
 
+    /// The feeds hold megabytes at any instant, and writing those again would hold up the log. But
+    /// a moment later the shards have logged them, and the checkpoint can leave them out.
+    fn complete_checkpoint(&mut self) {
+        let is_time = |outline: &mut State| {
+            self.state.feeds.commits_within(&outline.feeds) == 0
+                || !self.replica.can_checkpoint_wait()
+        };
+        if let Some(mut state) = self.outline.take_if(is_time) {
+            self.state.feeds.fill(&mut state.feeds);
+            self.replica.complete_checkpoint(codec::encode(&state));
+        }
+    }
+
     fn send_page(&self, fence: Fence, shared: &mut Shared) {
         let feed = self.state.feeds.of(fence.shard);
         let page = feed.page(fence, shared.tuning.chunk_bytes);
@@ -86,7 +108,9 @@ impl Decider {
         let group = self.replica.group();
         while let Some(event) = self.replica.poll() {
             match event {
-                Event::Restore(state) => self.state = codec::decode(&state).expect("checksummed"),
+                Event::Restore(state) => {
+                    (self.state, self.outline) = (codec::decode(&state).expect("checksummed"), None)
+                }
                 Event::Apply(term, entry) => {
                     for record in codec::decode_each(&entry) {
                         let (record, table) =
@@ -115,7 +139,11 @@ impl Decider {
                 }
                 Event::Yield => self.driver = None,
                 Event::CheckpointDue => {
-                    self.replica.checkpoint(codec::encode(&self.state), self.state.retention());
+                    self.replica.begin_checkpoint(self.state.retention());
+                    self.outline = Some(State {
+                        horizon: self.state.horizon.clone(),
+                        feeds: self.state.feeds.outline(),
+                    });
                 }
             }
         }

@@ -82,6 +82,33 @@ impl Feeds {
         &mut self.0[usize::from(shard.0)]
     }
 
+    /// Where each feed ends now, without its commits.
+    pub fn outline(&self) -> Self {
+        Self(
+            self.0
+                .iter()
+                .map(|&Feed { fence, end, .. }| Feed { fence, end, ..Feed::default() })
+                .collect(),
+        )
+    }
+
+    /// How many commits are still kept of those that an earlier outline had.
+    pub fn commits_within(&self, outline: &Self) -> u64 {
+        let kept = |(feed, then): (&Feed, &Feed)| {
+            feed.start().map_or(0, |start| then.end.next().0.saturating_sub(start.0))
+        };
+        self.0.iter().zip(&outline.0).map(kept).sum()
+    }
+
+    /// Gives them back to the outline. The others are in their shards' logs, and are not missed.
+    pub fn fill(&self, outline: &mut Self) {
+        for (feed, then) in self.0.iter().zip(&mut outline.0) {
+            then.commits =
+                feed.commits().take_while(|(_, it)| it.place <= then.end).cloned().collect();
+            then.bytes = then.commits().map(|(_, commit)| size(&commit.body)).sum();
+        }
+    }
+
     pub fn commits(&self) -> usize {
         self.0.iter().map(|feed| feed.commits.len()).sum()
     }

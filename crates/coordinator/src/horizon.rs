@@ -8,7 +8,7 @@
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Horizon {
     /// Zero until it is set.
     pub before_ms: u64,

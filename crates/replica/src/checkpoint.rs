@@ -4,12 +4,12 @@
 //! to exactly one position. Once the frozen part is a synced run, one record in the log names the
 //! position, the runs and the state together. There is no second place that could disagree.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, io, mem, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Retention, Run, RunInfo, Written};
-use ledgerline_storage::{Job, Table};
+use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::{Finished, Position, Replica, persist::Record};
@@ -32,8 +32,7 @@ pub struct Checkpoints {
     pub latest: Checkpoint,
     /// What the owner needed as of the latest. A merge must drop no more than that.
     retention: Option<Retention>,
-    /// Waiting for its run to be written.
-    taking: Option<(Position, Bytes, Retention)>,
+    taking: Option<Taking>,
     /// Waiting for their record to be synced.
     recorded: VecDeque<Recorded>,
     /// The frame that records the last checkpoint that was copied from a peer.
@@ -44,6 +43,20 @@ pub struct Checkpoints {
     /// The share of the limits at which the next is due. It is random so that replicas, which all
     /// fill at the same rate, do not all turn to the disk at once.
     due_percent: u64,
+}
+
+struct Taking {
+    position: Position,
+    retention: Retention,
+    step: Step,
+}
+
+enum Step {
+    /// The run is written only once the owner has given its state.
+    Frozen(Job<Result<Written, Fault>>),
+    Flushing {
+        state: Bytes,
+    },
 }
 
 struct Recorded {
@@ -70,11 +83,35 @@ impl Checkpoints {
 impl Replica {
     /// `state` is whatever the owner has built from the log and does not keep in the table.
     pub fn checkpoint(&mut self, state: Vec<u8>, retention: Retention) {
-        let job = self.table.flush(&retention);
-        self.spawn(job, Finished::Flush);
-        self.checkpoints.taking = Some((self.applied, state.into(), retention));
+        self.begin_checkpoint(retention);
+        self.complete_checkpoint(state);
+    }
+
+    /// Fixes the position, for an owner whose state will take less room in a moment. An
+    /// [`Event::Restore`](crate::Event::Restore) cancels it.
+    pub fn begin_checkpoint(&mut self, retention: Retention) {
+        let step = Step::Frozen(self.table.flush(&retention));
+        self.checkpoints.taking = Some(Taking { position: self.applied, retention, step });
         self.checkpoints.logged_bytes = 0;
         self.checkpoints.due_percent = self.rng.u64(60..=100);
+    }
+
+    /// `state` must be as of the position at which the checkpoint began.
+    pub fn complete_checkpoint(&mut self, state: Vec<u8>) {
+        if let Some(Taking { step, .. }) = &mut self.checkpoints.taking
+            && let Step::Frozen(job) = mem::replace(step, Step::Flushing { state: state.into() })
+        {
+            self.spawn(job, Finished::Flush);
+        }
+    }
+
+    /// Whether a checkpoint that has begun holds nothing up yet.
+    pub fn can_checkpoint_wait(&self) -> bool {
+        let Checkpoints { latest, wanted_index, logged_bytes, .. } = &self.checkpoints;
+        *wanted_index <= latest.manifest.position.index
+            && *logged_bytes < 2 * self.tuning.checkpoint_log_bytes
+            && self.table.unflushed_bytes() < self.tuning.checkpoint_table_bytes
+            && !self.is_short_of_log()
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
@@ -96,7 +133,11 @@ impl Replica {
 
     pub(crate) fn handle_flushed(&mut self, written: Written) {
         if self.table.adopt(written) {
-            let (position, state, retention) = self.checkpoints.taking.take().expect("it flushed");
+            let Some(Taking { position, retention, step: Step::Flushing { state } }) =
+                self.checkpoints.taking.take()
+            else {
+                unreachable!("it was flushing")
+            };
             self.table.expire(&retention);
             self.checkpoints.retention = Some(retention);
             self.stats.checkpoints += 1;
