@@ -2,7 +2,7 @@
 //!
 //! Every checkout waits for its coordinator five times, and for the client. If those few threads
 //! have to queue for a core behind a hundred and fifty store nodes, that queue is most of the p99.
-//! So where store nodes far outnumber the cores, the coordinators get three in ten to themselves.
+//! So where store nodes far outnumber the cores, the coordinators get three in eight to themselves.
 //! They are also kept to those, or the scheduler packs them in among the stores all the same.
 
 use std::io;
@@ -21,7 +21,7 @@ pub fn spawn(command: &mut Command, node: NodeId, topology: &Topology) -> io::Re
     }
     let mut own = CpuSet::new();
     for (rank, core) in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).enumerate() {
-        if (rank < cores * 3 / 10) == topology.is_coordinator(node) {
+        if (rank < cores * 3 / 8) == topology.is_coordinator(node) {
             own.set(core);
         }
     }

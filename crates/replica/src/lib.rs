@@ -28,7 +28,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, NodeId, Term, Topology};
-use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_protocol::{Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Table, directory};
 use raft::{RawNode, StateRole};
@@ -266,9 +266,10 @@ impl Replica {
                 return Some(change);
             } else if let Some((position, data)) = self.next_to_apply() {
                 self.applied = position;
-                self.applied_bytes += data.len();
                 if !data.is_empty() {
-                    return Some(Event::Apply(Term(position.term), data));
+                    let entry = codec::decompress(&data);
+                    self.applied_bytes += entry.len();
+                    return Some(Event::Apply(Term(position.term), entry.into()));
                 }
             } else if self.raft.has_ready() {
                 self.take_ready();
@@ -300,7 +301,7 @@ impl Replica {
     /// The entry will come back as an [`Event::Apply`], unless an [`Event::Yield`] comes first.
     pub fn propose(&mut self, entry: Vec<u8>) {
         assert!(self.can_propose() && !entry.is_empty());
-        self.raft.propose(Vec::new(), entry).expect("a leader takes proposals");
+        self.raft.propose(Vec::new(), codec::compress(&entry)).expect("a leader takes proposals");
     }
 
     pub fn table(&self) -> &Table {

@@ -11,7 +11,11 @@ use crate::os;
 /// The most that the device is given at once, and so the most that a log sync can queue behind.
 const PIECE_BYTES: usize = 256 << 10;
 
-const LONGEST_REST: Duration = Duration::from_millis(20);
+/// A piece that takes longer has met a queue. Its writer then stands back, for so many times the
+/// excess, and leaves the disk to the logs. Tables have room in memory for several seconds of that.
+const UNQUEUED: Duration = Duration::from_millis(2);
+const YIELD_FACTOR: u32 = 10;
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 thread_local! {
     static REST_FACTOR: Cell<u32> = const { Cell::new(0) };
@@ -46,7 +50,9 @@ impl RealFile {
             if part.len() == room {
                 let began = Instant::now();
                 os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)?;
-                thread::sleep(LONGEST_REST.min(began.elapsed() * REST_FACTOR.get()));
+                let took = began.elapsed();
+                let rest = took.saturating_sub(UNQUEUED) * YIELD_FACTOR;
+                thread::sleep(LONGEST_REST.min(rest.max(took * REST_FACTOR.get())));
             }
         }
         Ok(())

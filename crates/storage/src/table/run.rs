@@ -1,6 +1,6 @@
 //! An immutable file of sorted rows.
 //!
-//! The file is a sequence of checksummed blocks, then a checksummed index: each block's last key,
+//! The file is a sequence of compressed, checksummed blocks, then a checksummed index: each block's last key,
 //! and a filter. The index stays in memory, so a lookup reads one block or none.
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -219,7 +219,7 @@ impl Rows<'_> {
         run.file.read_at(start, &mut self.bytes).map_err(|error| run.note(error.into()))?;
         let rows =
             unseal(&self.bytes).ok_or_else(|| run.note(bad_checksum(run.info, "a block")))?;
-        self.bytes.truncate(rows.len());
+        self.bytes = codec::decompress(rows);
         self.parse(0);
         Ok(())
     }
@@ -237,10 +237,10 @@ pub struct Writer {
     block_bytes: usize,
     index: Index,
     hash: Xxh3,
-    /// Bytes in the file, and those that follow them, of which the last are the open block.
+    /// Bytes in the file, the blocks that follow them, and the rows of the open block.
     written: u64,
     buffer: Vec<u8>,
-    block_at: usize,
+    rows: Vec<u8>,
     last_key: Vec<u8>,
     /// For the filter. Put in together, their cache misses overlap.
     hashes: Vec<u64>,
@@ -261,7 +261,7 @@ impl Writer {
             hash: Xxh3::new(),
             written: 0,
             buffer: Vec::new(),
-            block_at: 0,
+            rows: Vec::new(),
             last_key: Vec::new(),
             hashes: Vec::new(),
         })
@@ -280,11 +280,11 @@ impl Writer {
             self.note_name(key);
             key.clone_into(&mut self.last_key);
         }
-        self.buffer.extend((key.len() as u16).to_le_bytes());
-        self.buffer.extend((value.len() as u32).to_le_bytes());
-        self.buffer.extend_from_slice(key);
-        self.buffer.extend_from_slice(value);
-        if self.buffer.len() - self.block_at >= self.block_bytes {
+        self.rows.extend((key.len() as u16).to_le_bytes());
+        self.rows.extend((value.len() as u32).to_le_bytes());
+        self.rows.extend_from_slice(key);
+        self.rows.extend_from_slice(value);
+        if self.rows.len() >= self.block_bytes {
             self.close_block();
             if self.buffer.len() >= PIECE_BYTES {
                 self.write_buffer()?;
@@ -294,12 +294,13 @@ impl Writer {
     }
 
     pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
-        if self.buffer.len() > self.block_at {
+        if !self.rows.is_empty() {
             self.close_block();
         }
-        let index_at = self.written + self.buffer.len() as u64;
+        let blocks_end = self.buffer.len();
+        let index_at = self.written + blocks_end as u64;
         codec::encode_into(&self.index, &mut self.buffer);
-        seal(&mut self.buffer, self.block_at);
+        seal(&mut self.buffer, blocks_end);
         self.write_buffer()?;
         self.file.sync()?;
         disk.sync()?;
@@ -317,8 +318,10 @@ impl Writer {
         if let Some(filter) = &mut self.index.filter {
             self.hashes.drain(..).for_each(|hash| filter.insert(hash));
         }
-        seal(&mut self.buffer, self.block_at);
-        self.block_at = self.buffer.len();
+        let block_at = self.buffer.len();
+        self.buffer.extend(codec::compress(&self.rows));
+        self.rows.clear();
+        seal(&mut self.buffer, block_at);
         let key_at = self.index.last_keys.len();
         self.index.last_keys.extend_from_slice(&self.last_key);
         self.index.blocks.push(Block {
@@ -333,7 +336,6 @@ impl Writer {
         self.hash.update(&self.buffer);
         self.written += self.buffer.len() as u64;
         self.buffer.clear();
-        self.block_at = 0;
         Ok(())
     }
 }
