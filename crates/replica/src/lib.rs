@@ -27,10 +27,10 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
-use ledgerline_model::{Group, GroupId, NodeId, Term, Topology};
+use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
-use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Table, directory};
+use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Shape, Table, directory};
 use raft::{RawNode, StateRole};
 
 pub use self::leadership::Round;
@@ -174,7 +174,10 @@ impl Replica {
         let (name, layout) = (&topology.node(node).name, topology.fingerprint());
         let owner = format!("{} of {name} in cluster layout {layout:016x}", group.name);
         let mut rng = fastrand::Rng::with_seed(seed);
-        let found = persist::recover(&disk, &owner, &tuning, &mut rng)?;
+        // Buyers wait for the syncs of decision groups, and of nothing else.
+        let is_filled = matches!(group.kind, GroupKind::Decision);
+        let shape = Shape { bytes: tuning.segment_bytes, is_filled };
+        let found = persist::recover(&disk, &owner, (&tuning, shape), &mut rng)?;
 
         let applied = found.checkpoint.position;
         let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));

@@ -66,9 +66,9 @@ impl Driver {
         for (to, message) in output.messages.drain(..) {
             network.send(to, &message, Urgency::of(&message));
         }
-        let network_due = network.flush(clock.now);
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));
+        let network_due = network.flush(clock.now);
         Ok(due.min(network_due))
     }
 }

@@ -3,7 +3,7 @@
 //! A *frame* is one write and one sync: whatever was appended while the previous frame was on its
 //! way to the disk. It starts on a page boundary, so only the newest frame can ever be torn.
 //!
-//! Segments are filled with zeros ahead of time and then overwritten for ever, so a sync changes
+//! Segments are written once and then overwritten for ever, so that a sync changes
 //! no file metadata. Their names mean nothing: recovery looks for frames on every page, and
 //! returns the unbroken sequence that ends with the newest. A bad frame in mid-log therefore shows
 //! as a missing *beginning*, which the caller notices, and can never pass for the end.
@@ -24,7 +24,7 @@ pub struct Log {
     salt: u64,
     /// Random for each start, so that two histories of one directory never share a frame.
     life: u64,
-    segment_bytes: u64,
+    shape: Shape,
     segments: Vec<Segment>,
     next_segment_name: u64,
     preparing_segment: bool,
@@ -38,6 +38,14 @@ pub struct Log {
     synced: u64,
     /// Frames before this one may be overwritten.
     needed_from: u64,
+}
+
+/// What a new segment is like.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub bytes: u64,
+    /// Filled with zeros ahead of time. That makes even its first syncs quick, for twice the writing.
+    pub is_filled: bool,
 }
 
 pub struct Segment {
@@ -75,7 +83,7 @@ impl Log {
         disk: Arc<dyn Disk>,
         salt: u64,
         life: u64,
-        segment_bytes: u64,
+        shape: Shape,
     ) -> Result<(Self, Vec<Frame>, Provenance), Fault> {
         let names = directory::numbered(&*disk, "log-")?;
         let mut segments = Vec::new();
@@ -84,7 +92,8 @@ impl Log {
             let file = disk.open(&format!("log-{name}"), Access::Log)?;
             let mut bytes = vec![0; file.size()? as usize / PAGE_BYTES * PAGE_BYTES];
             file.read_at(0, &mut bytes)?;
-            let mut segment = Segment { file, bytes: bytes.len() as u64, last_frame: 0 };
+            let mut segment =
+                Segment { file, bytes: shape.bytes.max(bytes.len() as u64), last_frame: 0 };
             for (id, records, end) in scan(bytes.into(), salt) {
                 segment.last_frame = segment.last_frame.max(id.number);
                 found.push((id, records, segments.len(), end));
@@ -113,7 +122,7 @@ impl Log {
 
         let name = names.iter().max().map_or(0, |last| last + 1);
         if segments.is_empty() {
-            segments.push(Segment::prepare(&*disk, name, segment_bytes)?);
+            segments.push(Segment::prepare(&*disk, name, shape)?);
         }
         let (last, current, offset) =
             found.last().map_or((0, 0, 0), |(id, _, segment, end)| (id.number, *segment, *end));
@@ -121,7 +130,7 @@ impl Log {
             disk,
             salt,
             life,
-            segment_bytes,
+            shape,
             segments,
             next_segment_name: name + 1,
             preparing_segment: false,
@@ -212,9 +221,9 @@ impl Log {
             return None;
         }
         self.preparing_segment = true;
-        let (disk, name, bytes) = (self.disk.clone(), self.next_segment_name, self.segment_bytes);
+        let (disk, name, shape) = (self.disk.clone(), self.next_segment_name, self.shape);
         self.next_segment_name += 1;
-        Some(Job::new(Lane::Checkpoint, move || Segment::prepare(&*disk, name, bytes)))
+        Some(Job::new(Lane::Checkpoint, move || Segment::prepare(&*disk, name, shape)))
     }
 
     pub fn handle_segment(&mut self, segment: Segment) {
@@ -232,10 +241,10 @@ impl Log {
 }
 
 impl Segment {
-    fn prepare(disk: &dyn Disk, name: u64, bytes: u64) -> io::Result<Self> {
+    fn prepare(disk: &dyn Disk, name: u64, Shape { bytes, is_filled }: Shape) -> io::Result<Self> {
         let file = disk.create(&format!("log-{name}"), Access::Log)?;
         let zeros = vec![0; bytes.min(256 << 10) as usize];
-        for offset in (0..bytes).step_by(zeros.len()) {
+        for offset in (0..bytes).step_by(zeros.len()).filter(|_| is_filled) {
             file.write_at(offset, &zeros[..zeros.len().min((bytes - offset) as usize)])?;
         }
         file.sync()?;

@@ -168,7 +168,20 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Writes what was sent, and returns when the network needs another turn.
     pub fn flush(&mut self, now: Moment) -> Moment {
         self.now = now;
+        // A wave takes a while, so it goes last.
+        self.write_queues();
         self.waves.take(now, &mut self.to_flush);
+        self.write_queues();
+        if self.timers_due <= now {
+            self.run_timers();
+        }
+        let due =
+            if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
+        let due = self.waves.due().map_or(due, |wave| wave.min(due));
+        if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
+    }
+
+    fn write_queues(&mut self) {
         while let Some(node) = self.to_flush.pop() {
             if let Some(key) = self.link(node) {
                 let connection = &mut self.connections[key];
@@ -180,13 +193,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 self.dial_if_due(node);
             }
         }
-        if self.timers_due <= now {
-            self.run_timers();
-        }
-        let due =
-            if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
-        let due = self.waves.due().map_or(due, |wave| wave.min(due));
-        if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 
     /// The connection to send on. Given two, both ends pick the one that the lower node dialled:
