@@ -8,12 +8,12 @@ started again, and the work done on them was wasted.
 
 1. *A fixed bound on transactions in flight.* Any bound large enough to ride out an election is far
    too large for a standing overload.
-2. *A fixed window of attempts, and shedding by the queue's age alone.* By the time the head is old,
+2. *A window of attempts, and shedding by the queue's age alone.* By the time the head is old,
    the tail is three times as far away. At 1.5 s, 35,000 attempts in one run ran out of time.
 3. *A window of what gets decided in 120 ms, a short queue, and clients that send little more than is
    answered.* It kept committing, but did not recover. Buyers ask again every second for ten, so an
-   overload leaves a crowd twenty times the capacity, and newcomers stood in it. And once a busy host
-   made a commit take longer than 120 ms, the window shrank to its floor and stayed there.
+   overload leaves a crowd twenty times the capacity, and newcomers stood in it. And a busy host that
+   makes a commit take over 120 ms shrinks the window to its floor: we think that ruined one run at peak.
 4. *The same with 200 ms, and fresh ids first.* This is what is there.
 
 **How it works.** A burst may queue for eight windows or 1.5 s, in order, and nobody is turned away.
@@ -41,7 +41,7 @@ At peak on `brambleway`, killing a decision leader, pausing another and pausing 
 nothing, and the longest wait was 1.6 s.
 
 **The price.** After an overload, those who have waited longest are served last, and more of them give
-up than would have to: under option 3 the crowd was served at 26,000 a second, and now at about 4,000.
+up than would have to: under option 3 the crowd was served at 18,000 a second, and now at about 4,000.
 A client whose clock is more than half a second behind counts as one of them. Reads are not shed in
 favour of commits.
 
