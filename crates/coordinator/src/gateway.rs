@@ -11,7 +11,7 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{
     CommitPlan, Every, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
-    RequestId, Response, ToShard, Unavailable, probe,
+    RequestId, Response, ShardRead, ToShard, Unavailable, probe,
 };
 
 use crate::{Shared, stamper::Purpose};
@@ -337,9 +337,8 @@ impl Call {
                 for part in &plan.parts {
                     let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
                     let (check_stale, queries) = (plan.snapshot.is_some(), part.queries.clone());
-                    let read =
-                        ToShard::Read { read: number, snapshot: *snapshot, check_stale, queries };
-                    shared.send(leader.node, read);
+                    let read = ShardRead { number, snapshot: *snapshot, check_stale, queries };
+                    shared.send(leader.node, ToShard::Read(read));
                 }
             }
         }

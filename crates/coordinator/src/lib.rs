@@ -157,7 +157,7 @@ impl Coordinator {
             }
             (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
             (ToCoordinator::Inquire(inquiry), _)
-                if self.speaks_for(from, inquiry.asker, inquiry.shard.0) =>
+                if self.speaks_for(from, inquiry.asker, inquiry.shard) =>
             {
                 if let Some(decider) = find(&mut self.deciders, inquiry.group) {
                     decider.handle_inquiry(from, inquiry, &mut self.shared);

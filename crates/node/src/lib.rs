@@ -227,7 +227,7 @@ impl Node {
                     ToShard::Stage(stage) => is_decider(stage.attempt.group),
                     ToShard::Finish(finish) => is_decider(finish.attempt.group) || is_peer,
                     ToShard::Inquire(_) | ToShard::Fence(_) => is_peer,
-                    ToShard::Read { .. } | ToShard::Superseded(_) => sender_shard.is_none(),
+                    ToShard::Read(_) | ToShard::Superseded(_) => sender_shard.is_none(),
                     ToShard::Survey(group) => is_decider(*group),
                     ToShard::Page(page) => is_decider(page.group) || is_peer,
                 };

@@ -1,4 +1,4 @@
-//! Early validation: a branch is evaluated in memory, before anything is claimed or logged.
+//! Early validation: a branch is evaluated in memory, before anything is claimed.
 //!
 //! A draft sees committed data and the branch's own earlier operations. Where the answer depends on
 //! an undecided attempt it is *blocked*, never guessed. So a refusal is true whichever way the
@@ -31,6 +31,7 @@ pub enum Validation {
 pub struct Draft<'a> {
     view: View<'a>,
     locks: &'a Locks,
+    ticket: Ticket,
     touched: FewKeys<Touch<'a>>,
     ranges: Vec<Span>,
     /// Encoded.
@@ -77,47 +78,52 @@ pub struct Bounds {
     pub below: Reason,
 }
 
-/// `view` is of the newest committed data, and snapshots before `horizon` cannot be read.
-pub fn validate(
-    store: &dyn Store,
-    (txn, body): (TxnId, &BranchBody),
-    (view, horizon): (View, Timestamp),
-    (locks, ticket): (&Locks, Ticket),
-) -> Result<Validation, Fault> {
-    let (touched, ranges, effects) = Default::default();
-    let mut draft = Draft { view, locks, touched, ranges, effects, first_blocked: None };
-    let refusal = |result, op| match result {
-        // A later operation may still fail for certain, and then there is no need to wait.
-        Ok(()) | Err(Stop::Blocked) => Ok(None),
-        Err(Stop::Refused(reason)) => Ok(Some(Validation::Refused(reason, op))),
-        Err(Stop::TooLarge) => Ok(Some(Validation::Refused(Reason::OutOfBounds, op))),
-        Err(Stop::Fault(fault)) => Err(fault),
-    };
-    if let Some(snapshot) = body.snapshot.filter(|_| !body.reads.is_empty()) {
-        if snapshot < horizon {
-            probe!("a transaction's snapshot has expired");
-            return Ok(Validation::Expired);
+impl<'a> Draft<'a> {
+    /// `view` is of the newest committed data. `ticket` is the branch's rank among those that wait.
+    pub(crate) fn new(view: View<'a>, locks: &'a Locks, ticket: Ticket) -> Self {
+        let (touched, ranges, effects) = Default::default();
+        Self { view, locks, ticket, touched, ranges, effects, first_blocked: None }
+    }
+
+    /// Snapshots before `horizon` cannot be read.
+    pub(crate) fn validate(
+        mut self,
+        store: &dyn Store,
+        txn: TxnId,
+        body: &'a BranchBody,
+        horizon: Timestamp,
+    ) -> Result<Validation, Fault> {
+        let refusal = |result, op| match result {
+            // A later operation may still fail for certain, and then there is no need to wait.
+            Ok(()) | Err(Stop::Blocked) => Ok(None),
+            Err(Stop::Refused(reason)) => Ok(Some(Validation::Refused(reason, op))),
+            Err(Stop::TooLarge) => Ok(Some(Validation::Refused(Reason::OutOfBounds, op))),
+            Err(Stop::Fault(fault)) => Err(fault),
+        };
+        if let Some(snapshot) = body.snapshot.filter(|_| !body.reads.is_empty()) {
+            if snapshot < horizon {
+                probe!("a transaction's snapshot has expired");
+                return Ok(Validation::Expired);
+            }
+            let then = self.view.at(snapshot);
+            for query in &body.reads {
+                if let Some(refused) = refusal(self.confirm_read(store, query, &then), None)? {
+                    return Ok(refused);
+                }
+            }
+            // A conflict goes before any other reason, so the operations must wait for the reads.
+            if self.first_blocked.is_some() {
+                return Ok(self.conclude());
+            }
         }
-        let then = draft.view.at(snapshot);
-        for query in &body.reads {
-            if let Some(refused) = refusal(draft.confirm_read(store, query, &then), None)? {
+        for step in &body.steps {
+            if let Some(refused) = refusal(store.stage(step, txn, &mut self), Some(step.op))? {
                 return Ok(refused);
             }
         }
-        // A conflict goes before any other reason, so the operations must wait for the reads.
-        if draft.first_blocked.is_some() {
-            return Ok(draft.finish(ticket));
-        }
+        Ok(self.conclude())
     }
-    for step in &body.steps {
-        if let Some(refused) = refusal(store.stage(step, txn, &mut draft), Some(step.op))? {
-            return Ok(refused);
-        }
-    }
-    Ok(draft.finish(ticket))
-}
 
-impl<'a> Draft<'a> {
     /// Reads a key, and has it stay that way until the attempt is decided.
     pub fn get(&mut self, key: &Key) -> Result<Option<Current<'a>>, Stop> {
         let own_delta = match self.change(key) {
@@ -226,20 +232,21 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn finish(mut self, ticket: Ticket) -> Validation {
+    fn conclude(mut self) -> Validation {
         if let Some(key) = &self.first_blocked {
             return Validation::Blocked(Bytes::copy_from_slice(key));
         }
         // Even a key that is free now belongs first to those who were waiting for it.
         if self.locks.has_waiters() {
             let keys = self.touched.iter().map(|(key, _)| Span::only(key.clone()));
-            let earlier = |span: Span| self.locks.earlier_waiter(&span.start, &span.end, ticket);
+            let earlier =
+                |span: Span| self.locks.earlier_waiter(&span.start, &span.end, self.ticket);
             if let Some(key) = keys.chain(self.ranges.iter().cloned()).find_map(earlier) {
                 probe!("a free key is left for an earlier waiter");
                 return Validation::Blocked(key.clone());
             }
         }
-        let (effects, mut seen) = (&mut self.effects, Starts::new());
+        let (effects, mut starts) = (&mut self.effects, Starts::new());
         effects.reserve(self.touched.iter().map(|(key, touch)| key.len() + touch.bytes()).sum());
         for span in &self.ranges {
             push(effects, &span.start, Kind::CheckUntil(&span.end));
@@ -254,7 +261,7 @@ impl<'a> Draft<'a> {
                 }
                 Change::Add(reservation, start) => {
                     push(effects, key, Kind::Add(*reservation));
-                    seen.push(*start);
+                    starts.push(*start);
                 }
                 Change::None | Change::Unknown => {}
             }
@@ -262,7 +269,7 @@ impl<'a> Draft<'a> {
         if effects.len() > EFFECTS_BYTES {
             return Validation::Refused(Reason::OutOfBounds, None);
         }
-        Validation::Valid(self.effects, seen)
+        Validation::Valid(self.effects, starts)
     }
 
     fn change(&self, key: &Key) -> &Change<'a> {

@@ -41,13 +41,7 @@ pub struct AttemptId {
 pub enum ToShard {
     Stage(Stage),
     Finish(Finish),
-    /// Answered with [`ToCoordinator::Readings`]. `queries` is an encoded `Vec<Query>`.
-    Read {
-        read: u64,
-        snapshot: Timestamp,
-        check_stale: bool,
-        queries: Bytes,
-    },
+    Read(ShardRead),
     /// From the shard's leader to its followers, in case it is the one that cannot reach the
     /// coordinators. They ask in their own name, and pass each [`Finish`] on.
     Inquire(Inquiry),
@@ -149,14 +143,27 @@ pub enum Reply {
 pub struct Inquiry {
     pub group: GroupId,
     pub asker: NodeId,
-    /// The shard, and the term of its leader that holds them.
-    pub shard: (GroupId, Term),
+    pub shard: GroupId,
+    /// Of the leader that holds them.
+    pub shard_term: Term,
     pub attempts: Vec<AttemptId>,
 }
 
 impl Inquiry {
     /// A longer inquiry is dropped.
     pub const ATTEMPTS: usize = 4_096;
+}
+
+/// One shard's part of a read. Answered with [`ToCoordinator::Readings`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardRead {
+    /// The gateway's number for it.
+    pub number: u64,
+    pub snapshot: Timestamp,
+    /// Asks whether any answer has changed since the snapshot.
+    pub check_stale: bool,
+    /// An encoded `Vec<Query>`.
+    pub queries: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

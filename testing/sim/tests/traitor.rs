@@ -44,7 +44,8 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             ToCoordinator::Inquire(Inquiry {
                 group: attempt.group,
                 asker: to,
-                shard: (own.id, Term(u64::MAX)),
+                shard: own.id,
+                shard_term: Term(u64::MAX),
                 attempts: vec![*attempt],
             })
             .into(),

@@ -169,9 +169,8 @@ impl Driver {
     /// This leader has applied every entry of earlier terms, so an earlier attempt that is not in
     /// the feed can never get there. It knows its own attempts. Of later terms it says nothing.
     pub fn answer_inquiry(&self, inquiry: &Inquiry, cx: &Context) -> Vec<Finish> {
-        let (shard, shard_term) = inquiry.shard;
-        let feed = cx.state.feeds.of(shard);
-        if shard_term < feed.fence {
+        let feed = cx.state.feeds.of(inquiry.shard);
+        if inquiry.shard_term < feed.fence {
             // Its successor may have logged a commit that it holds, which has then left the feed.
             probe!("a fenced leader inquires");
             return Vec::new();

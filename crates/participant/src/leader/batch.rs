@@ -6,9 +6,8 @@ use ledgerline_model::{GroupId, Timestamp};
 use ledgerline_protocol::{Moment, Place, codec};
 
 use super::Context;
-use crate::effect::Intent;
 use crate::state::{Entry, Progress};
-use crate::version::Start;
+use crate::{Key, version::Version};
 
 /// A batch is closed when it is this old, or this large.
 const BATCH_AGE: Duration = Duration::from_millis(80);
@@ -39,27 +38,28 @@ impl Batches {
     }
 
     /// Puts a commit's versions in the table, where they are read from now on.
-    pub fn commit(
+    pub fn commit<'a>(
         &mut self,
-        (group, place): (GroupId, Place),
+        group: GroupId,
+        place: Place,
         at: Timestamp,
-        (intent, starts): (&Intent, &[Start]),
+        versions: impl Iterator<Item = (Key, Version<'a>)>,
         cx: &mut Context,
     ) {
         let table = cx.replica.table_mut();
         let before = table.ahead().len();
-        for (key, version) in intent.versions(at, starts) {
+        for (key, version) in versions {
             table.push_ahead(&key, |row| codec::encode_into(&version, row));
         }
         self.open_bytes += table.ahead().len() - before;
-        self.note((group, place), at, cx.now);
+        self.advance(group, place, at, cx.now);
         if self.open_bytes >= BATCH_BYTES.min(cx.setup.tuning.backlog_bytes / 4) {
             self.close(cx);
         }
     }
 
     /// The table has the feed up to here, and the next entry will say so.
-    pub fn note(&mut self, (group, place): (GroupId, Place), at: Timestamp, now: Moment) {
+    pub fn advance(&mut self, group: GroupId, place: Place, at: Timestamp, now: Moment) {
         self.open_since.get_or_insert(now);
         self.progress.advance(group, place, at);
     }

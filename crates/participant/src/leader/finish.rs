@@ -18,7 +18,7 @@ impl Leader {
     ) -> Result<(), Fault> {
         let Finish { attempt, floor, decision, timed } = finish;
         cx.stats.messages += 1;
-        self.admit(attempt, floor);
+        self.track(attempt, floor);
         self.close(attempt);
         if timed {
             reply(cx.out, from, attempt, Reply::Freed);
@@ -66,7 +66,8 @@ impl Leader {
             Decision::Commit { at, place } => {
                 let place = self.reach(attempt, place);
                 let starts = self.locks.commit_additions(&holder.intent, at);
-                self.batches.commit((attempt.group, place), at, (&holder.intent, &starts), cx);
+                let versions = holder.intent.versions(at, &starts);
+                self.batches.commit(attempt.group, place, at, versions, cx);
                 self.issued = self.issued.max(at);
             }
             Decision::Abort => cx.stats.undone += 1,

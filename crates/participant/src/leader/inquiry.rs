@@ -22,8 +22,13 @@ impl Leader {
         }
         for (group, attempts) in by_group {
             for attempts in attempts.chunks(Inquiry::ATTEMPTS) {
-                let (asker, shard) = (cx.setup.me, (cx.replica.group(), self.term));
-                let inquiry = Inquiry { group, asker, shard, attempts: attempts.to_vec() };
+                let inquiry = Inquiry {
+                    group,
+                    asker: cx.setup.me,
+                    shard: cx.replica.group(),
+                    shard_term: self.term,
+                    attempts: attempts.to_vec(),
+                };
                 if needs_help {
                     cx.tell_followers(ToShard::Inquire(inquiry.clone()));
                 }
@@ -41,9 +46,6 @@ impl Leader {
 }
 
 pub fn ask(inquiry: Inquiry, setup: &Setup, out: &mut Outbox) {
-    setup.ask_group(
-        inquiry.group,
-        ToCoordinator::Inquire(Inquiry { asker: setup.me, ..inquiry }),
-        out,
-    );
+    let inquiry = Inquiry { asker: setup.me, ..inquiry };
+    setup.ask_group(inquiry.group, ToCoordinator::Inquire(inquiry), out);
 }

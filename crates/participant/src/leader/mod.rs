@@ -146,9 +146,7 @@ impl Leader {
             ToShard::Page(page) => self.handle_page(from, page, cx)?,
             ToShard::Stage(stage) => self.handle_stage(from, stage, cx)?,
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx)?,
-            ToShard::Read { read, snapshot, check_stale, queries } => {
-                self.handle_read(from, read, snapshot, check_stale, &queries, cx);
-            }
+            ToShard::Read(read) => self.handle_read(from, read, cx),
             // Any replica deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)

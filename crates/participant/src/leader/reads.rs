@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{NodeId, Query, Timestamp};
-use ledgerline_protocol::{Moment, ReadFailure, Readings, ToCoordinator, codec, probe};
+use ledgerline_protocol::{Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe};
 use ledgerline_storage::Fault;
 
 use super::{Context, Leader};
@@ -18,7 +18,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Read {
     from: NodeId,
-    id: u64,
+    number: u64,
     snapshot: Timestamp,
     check_stale: bool,
     queries: Vec<Query>,
@@ -28,21 +28,14 @@ pub struct Read {
 }
 
 impl Leader {
-    pub(super) fn handle_read(
-        &mut self,
-        from: NodeId,
-        id: u64,
-        snapshot: Timestamp,
-        check_stale: bool,
-        queries: &[u8],
-        cx: &mut Context,
-    ) {
+    pub(super) fn handle_read(&mut self, from: NodeId, read: ShardRead, cx: &mut Context) {
+        let ShardRead { number, snapshot, check_stale, queries } = read;
         if self.reads.len() >= cx.setup.tuning.shard_reads {
             probe!("a shard has too many reads");
             let result = Err(ReadFailure::Overloaded);
-            return cx.out.push((from, ToCoordinator::Readings { read: id, result }.into()));
+            return cx.out.push((from, ToCoordinator::Readings { read: number, result }.into()));
         }
-        let Ok(queries) = codec::decode::<Vec<Query>>(queries) else { return };
+        let Ok(queries) = codec::decode::<Vec<Query>>(&queries) else { return };
         cx.stats.reads += 1;
         let ticket = self.take_ticket();
         let mut awaited = 1;
@@ -58,7 +51,7 @@ impl Leader {
             }
         }
         self.issued = self.issued.max(snapshot);
-        let read = Read { from, id, snapshot, check_stale, queries, since: cx.now, awaited };
+        let read = Read { from, number, snapshot, check_stale, queries, since: cx.now, awaited };
         self.reads.insert(ticket, read);
         self.unconfirmed.push_back((cx.replica.confirm(), ticket));
     }
@@ -80,7 +73,7 @@ impl Leader {
                 Err(_) => Err(ReadFailure::TooLarge),
             }
         };
-        cx.out.push((read.from, ToCoordinator::Readings { read: read.id, result }.into()));
+        cx.out.push((read.from, ToCoordinator::Readings { read: read.number, result }.into()));
         Ok(())
     }
 

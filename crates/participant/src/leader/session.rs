@@ -22,7 +22,7 @@ pub struct Session {
     furthest: Place,
 }
 
-pub enum Admission {
+pub enum AttemptState {
     Open,
     /// Refused or finished here. Its coordinator may not have heard.
     Closed,
@@ -46,19 +46,20 @@ impl Leader {
         self.ask_soon(is_orphan);
     }
 
-    pub(super) fn admit(&mut self, attempt: AttemptId, floor: u64) -> Admission {
+    /// Takes in what a message says of its sender's term and floor.
+    pub(super) fn track(&mut self, attempt: AttemptId, floor: u64) -> AttemptState {
         self.note_term(attempt.group, attempt.term);
-        let Some(session) = self.session_of(attempt) else { return Admission::Over };
+        let Some(session) = self.session_of(attempt) else { return AttemptState::Over };
         session.floor = session.floor.max(floor);
         while session.closed.first().is_some_and(|&first| first < session.floor) {
             session.closed.pop_first();
         }
         if attempt.sequence < session.floor {
-            Admission::Over
+            AttemptState::Over
         } else if session.closed.contains(&attempt.sequence) {
-            Admission::Closed
+            AttemptState::Closed
         } else {
-            Admission::Open
+            AttemptState::Open
         }
     }
 

@@ -7,9 +7,9 @@ use ledgerline_model::{NodeId, Reason, Timestamp, TxnId};
 use ledgerline_protocol::{BranchBody, Message, Moment, Reply, Stage, codec, probe};
 use ledgerline_storage::Fault;
 
-use super::session::Admission;
+use super::session::AttemptState;
 use super::{Context, Holder, Leader, inquiry, reply};
-use crate::draft::{self, Validation};
+use crate::draft::{Draft, Validation};
 use crate::{View, effect::Intent, locks::Ticket};
 
 /// A branch that has queued for this long is refused as busy.
@@ -42,17 +42,17 @@ impl Leader {
             cx.out.push((from, Message::Leads(cx.replica.group(), self.term)));
             return Ok(());
         }
-        let known = match self.admit(attempt, stage.floor) {
-            Admission::Over => {
+        let known = match self.track(attempt, stage.floor) {
+            AttemptState::Over => {
                 probe!("a stage request comes after its attempt is over");
                 return Ok(());
             }
-            Admission::Closed => {
+            AttemptState::Closed => {
                 probe!("a stage request comes after its finish or refusal");
                 Some(Reply::Blocked)
             }
-            Admission::Open if self.tickets.contains_key(&attempt) => return Ok(()),
-            Admission::Open => self.holders.contains_key(&attempt).then_some(Reply::Voted),
+            AttemptState::Open if self.tickets.contains_key(&attempt) => return Ok(()),
+            AttemptState::Open => self.holders.contains_key(&attempt).then_some(Reply::Voted),
         };
         if let Some(known) = known {
             reply(cx.out, from, attempt, known);
@@ -119,8 +119,7 @@ impl Leader {
         cx: &Context,
     ) -> Result<Validation, Fault> {
         let view = View::new(cx.replica.table(), Timestamp::MAX);
-        let (committed, locks) = ((view, cx.state.horizon), (&self.locks, ticket));
-        draft::validate(cx.setup.store, (txn, body), committed, locks)
+        Draft::new(view, &self.locks, ticket).validate(cx.setup.store, txn, body, cx.state.horizon)
     }
 
     fn act_on(
@@ -132,9 +131,9 @@ impl Leader {
     ) {
         let Arrival { coordinator, stage: Stage { attempt, txn, .. }, .. } = arrival;
         match validation {
-            Validation::Valid(effects, seen) => {
+            Validation::Valid(effects, starts) => {
                 let intent = Intent { txn: txn.id, effects };
-                self.locks.claim(attempt, &intent, &seen);
+                self.locks.claim(attempt, &intent, &starts);
                 let (since, ask_at) = (cx.now, cx.now + inquiry::IN_DOUBT_AFTER);
                 let holder =
                     Holder { intent, above: self.issued, since, ask_at, readers: Vec::new() };

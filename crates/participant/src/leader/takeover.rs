@@ -102,9 +102,11 @@ impl Leader {
         if !feed.is_complete {
             probe!("a feed takes several pages");
             let fence = feed.fence(group, term, cx);
-            let next = match cx.setup.topology.is_coordinator(from) {
-                true => ToCoordinator::Fence(fence).into(),
-                false => ToShard::Fence(fence).into(),
+            // The next is asked for by the same way, which may be through a follower.
+            let next = if cx.setup.topology.is_coordinator(from) {
+                ToCoordinator::Fence(fence).into()
+            } else {
+                ToShard::Fence(fence).into()
             };
             cx.out.push((from, next));
         }
@@ -138,7 +140,8 @@ impl Leader {
         let validation = body.ok().map(|body| self.validate(commit.txn, &body, 0, cx));
         if let Some(Validation::Valid(effects, starts)) = validation.transpose()? {
             let intent = Intent { txn: commit.txn, effects };
-            self.batches.commit((group, commit.place), commit.at, (&intent, &starts), cx);
+            let versions = intent.versions(commit.at, &starts);
+            self.batches.commit(group, commit.place, commit.at, versions, cx);
             cx.stats.replayed += 1;
         } else {
             tracing::error!(txn = %commit.txn, "a commit is lost, with one that it depended on");
@@ -156,7 +159,7 @@ impl Leader {
             let group_name = &cx.setup.topology.group(group).name;
             tracing::error!(group_name, ?from, ?to, "this shard's log and its feed do not meet");
             cx.stats.lost += to.0.saturating_sub(from.0);
-            self.batches.note((group, to), Timestamp::default(), cx.now);
+            self.batches.advance(group, to, Timestamp::default(), cx.now);
         }
     }
 }

@@ -39,7 +39,7 @@ impl Urgency {
         };
         match message {
             ToShard::Stage(stage) if !stage.may_wait => Self::In(Wave::Later),
-            ToShard::Stage(_) | ToShard::Read { .. } => Self::In(Wave::First),
+            ToShard::Stage(_) | ToShard::Read(_) => Self::In(Wave::First),
             // It frees keys that someone else could be buying.
             ToShard::Finish(finish) if finish.decision == Decision::Abort => Self::Now,
             _ => Self::Whenever,
