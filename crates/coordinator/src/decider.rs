@@ -1,13 +1,16 @@
-//! One replica of a decision group.
+//! One replica of a decision group: it applies the log, answers what any replica can, and keeps a
+//! `driver` while it leads.
 
+use bytes::Bytes;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_model::{NodeId, Topology};
+use ledgerline_model::{NodeId, Term, Topology};
 use ledgerline_protocol::{Fence, Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
+use crate::Shared;
 use crate::driver::{Context, Driver};
-use crate::{Shared, outcomes::Applied, outcomes::State};
+use crate::outcomes::{Applied, State};
 
 pub struct Decider {
     pub replica: Replica,
@@ -89,8 +92,7 @@ impl Decider {
     /// a moment later the shards have logged them, and the checkpoint can leave them out.
     fn complete_checkpoint(&mut self) {
         let is_time = |outline: &mut State| {
-            self.state.feeds.commits_within(&outline.feeds) == 0
-                || !self.replica.can_checkpoint_wait()
+            self.state.feeds.have_passed(&outline.feeds) || !self.replica.can_checkpoint_wait()
         };
         if let Some(mut state) = self.outline.take_if(is_time) {
             self.state.feeds.fill(&mut state.feeds);
@@ -105,47 +107,45 @@ impl Decider {
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {
-        let group = self.replica.group();
         while let Some(event) = self.replica.poll() {
             match event {
                 Event::Restore(state) => {
-                    (self.state, self.outline) = (codec::decode(&state).expect("checksummed"), None)
+                    self.state = codec::decode(&state).expect("checksummed");
+                    self.outline = None;
                 }
-                Event::Apply(term, entry) => {
-                    for record in codec::decode_each(&entry) {
-                        let (record, table) =
-                            (record.expect("checksummed"), self.replica.table_mut());
-                        match (self.state.apply(record, (term, &entry), table), self.driver(shared))
-                        {
-                            (Applied::Decided(txn, decided), Some((driver, mut cx))) => {
-                                driver.handle_decided(txn, decided, &mut cx);
-                            }
-                            (Applied::Fenced(fence), Some(_)) => self.send_page(fence, shared),
-                            (Applied::Dropped(shard, bytes), Some((driver, _))) => {
-                                driver.room.give_back(shard, bytes);
-                            }
-                            _ => {}
-                        }
-                    }
-                }
-                Event::Lead(term) => {
-                    self.driver = Some(Driver::new(group, term, &self.state, shared));
-                    shared.announce(group, term);
-                    // So that they ask about the attempts that the last leader left in doubt.
-                    for shard in shared.topology.shards() {
-                        let leader = shared.directory.leader_of(shard.id);
-                        shared.out.extend(leader.map(|it| (it.node, Message::Leads(group, term))));
-                    }
-                }
+                Event::Apply(term, entry) => self.apply(term, &entry, shared),
+                Event::Lead(term) => self.lead(term, shared),
                 Event::Yield => self.driver = None,
                 Event::CheckpointDue => {
                     self.replica.begin_checkpoint(self.state.retention());
-                    self.outline = Some(State {
-                        horizon: self.state.horizon.clone(),
-                        feeds: self.state.feeds.outline(),
-                    });
+                    self.outline = Some(self.state.outline());
                 }
             }
+        }
+    }
+
+    fn apply(&mut self, term: Term, entry: &Bytes, shared: &mut Shared) {
+        for record in codec::decode_each(entry) {
+            let record = record.expect("checksummed");
+            let applied = self.state.apply(record, term, entry, self.replica.table_mut());
+            let Some((driver, mut cx)) = self.driver(shared) else { continue };
+            match applied {
+                Applied::Decided(txn, decided) => driver.handle_decided(txn, decided, &mut cx),
+                Applied::Fenced(fence) => self.send_page(fence, shared),
+                Applied::Dropped(shard, bytes) => driver.room.give_back(shard, bytes),
+                Applied::Nothing => {}
+            }
+        }
+    }
+
+    fn lead(&mut self, term: Term, shared: &mut Shared) {
+        let group = self.replica.group();
+        self.driver = Some(Driver::new(group, term, &self.state, shared));
+        shared.announce(group, term);
+        // So that they ask about the attempts that the last leader left in doubt.
+        for shard in shared.topology.shards() {
+            let leader = shared.directory.leader_of(shard.id);
+            shared.out.extend(leader.map(|it| (it.node, Message::Leads(group, term))));
         }
     }
 }

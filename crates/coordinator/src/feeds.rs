@@ -22,9 +22,16 @@ pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
     pub end: Place,
-    /// Each with the term and sequence of its attempt.
-    commits: VecDeque<((Term, u64), Commit)>,
+    commits: VecDeque<Kept>,
     bytes: usize,
+}
+
+/// A commit, and the attempt that became it, by which a shard would ask about it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Kept {
+    pub term: Term,
+    pub sequence: u64,
+    pub commit: Commit,
 }
 
 /// The leader's account of the feeds' size, with the commits that are on their way to them.
@@ -84,28 +91,23 @@ impl Feeds {
 
     /// Where each feed ends now, without its commits.
     pub fn outline(&self) -> Self {
-        Self(
-            self.0
-                .iter()
-                .map(|&Feed { fence, end, .. }| Feed { fence, end, ..Feed::default() })
-                .collect(),
-        )
+        let outline = |&Feed { fence, end, .. }: &Feed| Feed { fence, end, ..Feed::default() };
+        Self(self.0.iter().map(outline).collect())
     }
 
-    /// How many commits are still kept of those that an earlier outline had.
-    pub fn commits_within(&self, outline: &Self) -> u64 {
-        let kept = |(feed, then): (&Feed, &Feed)| {
-            feed.start().map_or(0, |start| then.end.next().0.saturating_sub(start.0))
-        };
-        self.0.iter().zip(&outline.0).map(kept).sum()
+    /// Whether the shards have logged every commit that an earlier outline left out.
+    pub fn have_passed(&self, outline: &Self) -> bool {
+        let mut pairs = self.0.iter().zip(&outline.0);
+        pairs.all(|(feed, then)| feed.start().is_none_or(|start| start > then.end))
     }
 
-    /// Gives them back to the outline. The others are in their shards' logs, and are not missed.
+    /// Gives an earlier outline those of its commits that are still kept. The others are in their
+    /// shards' logs, and are not missed.
     pub fn fill(&self, outline: &mut Self) {
         for (feed, then) in self.0.iter().zip(&mut outline.0) {
-            then.commits =
-                feed.commits().take_while(|(_, it)| it.place <= then.end).cloned().collect();
-            then.bytes = then.commits().map(|(_, commit)| size(&commit.body)).sum();
+            let owed = feed.commits().take_while(|kept| kept.commit.place <= then.end);
+            then.commits = owed.cloned().collect();
+            then.bytes = then.commits().map(|kept| size(&kept.commit.body)).sum();
         }
     }
 
@@ -115,28 +117,29 @@ impl Feeds {
 }
 
 impl Feed {
-    pub fn push(&mut self, attempt: (Term, u64), txn: TxnId, at: Timestamp, body: Bytes) {
+    pub fn push(&mut self, term: Term, sequence: u64, txn: TxnId, at: Timestamp, body: Bytes) {
         self.end = self.end.next();
         self.bytes += size(&body);
-        self.commits.push_back((attempt, Commit { place: self.end, txn, at, body }));
+        let commit = Commit { place: self.end, txn, at, body };
+        self.commits.push_back(Kept { term, sequence, commit });
     }
 
     /// Returns how much room that makes.
     pub fn drop_through(&mut self, logged: Place) -> usize {
         let before = self.bytes;
-        while let Some((_, commit)) = self.commits.pop_front_if(|(_, it)| it.place <= logged) {
-            self.bytes -= size(&commit.body);
+        while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
+            self.bytes -= size(&kept.commit.body);
         }
         before - self.bytes
     }
 
-    pub fn commits(&self) -> impl Iterator<Item = &((Term, u64), Commit)> {
+    pub fn commits(&self) -> impl Iterator<Item = &Kept> {
         self.commits.iter()
     }
 
     /// The place of the oldest commit that is kept.
     pub fn start(&self) -> Option<Place> {
-        self.commits.front().map(|(_, commit)| commit.place)
+        self.commits.front().map(|kept| kept.commit.place)
     }
 
     /// `None` unless this is the fence in force. An earlier leader must learn nothing more: the
@@ -146,9 +149,9 @@ impl Feed {
         if leader.term != self.fence {
             return None;
         }
-        let first = self.commits.partition_point(|(_, commit)| commit.place <= after);
+        let first = self.commits.partition_point(|kept| kept.commit.place <= after);
         let mut room = most_bytes;
-        let commits = self.commits.range(first..).map_while(|(_, commit)| {
+        let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
             let fits = room > 0;
             room = room.saturating_sub(size(&commit.body));
             fits.then(|| commit.clone())

@@ -17,8 +17,8 @@ use ledgerline_protocol::{
 use crate::{Shared, stamper::Purpose};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
-/// At most this many calls go again in each round of chores. After an outage there may be a
-/// hundred times as many, and a new leader that got them all at once would be deposed for its silence.
+/// At most this many calls go again in each round of chores. After an outage there may be a hundred
+/// times as many, and a new leader that got them all at once would be deposed for its silence.
 const RESENDS_AT_ONCE: usize = 1_000;
 
 /// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is

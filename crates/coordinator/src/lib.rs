@@ -1,9 +1,9 @@
 //! A coordinator node. It knows nothing of what the stores hold.
 //!
 //! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
-//! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point,
-//!   its `feeds` keep each commit until the shards have logged it,
-//!   and while it leads, its `driver` runs two-phase commit for the ids that hash to the group.
+//! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point, and
+//!   its `feeds` keep each commit until the shards have logged it. While it leads, its `driver` runs
+//!   two-phase commit for the ids that hash to the group.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group.
 //!

@@ -70,14 +70,21 @@ impl State {
         Self { horizon: Horizon::new(), feeds: Feeds::new(topology) }
     }
 
+    /// All but the commits in the feeds.
+    pub fn outline(&self) -> Self {
+        Self { horizon: self.horizon.clone(), feeds: self.feeds.outline() }
+    }
+
     pub fn has_expired(&self, txn: TxnKey) -> bool {
         txn.id.unix_ms() < self.horizon.before_ms
     }
 
+    /// `record` is part of `entry`, which the feeds then share, and was proposed in `term`.
     pub fn apply(
         &mut self,
         record: Record,
-        (term, entry): (Term, &Bytes),
+        term: Term,
+        entry: &Bytes,
         table: &mut Table,
     ) -> Applied {
         match record {
@@ -93,7 +100,7 @@ impl State {
                 if let Outcome::Committed(at) = decided.outcome {
                     for (shard, body) in branches {
                         let feed = self.feeds.of_mut(shard);
-                        feed.push((term, sequence), txn.id, at, entry.slice_ref(body));
+                        feed.push(term, sequence, txn.id, at, entry.slice_ref(body));
                     }
                 }
                 return Applied::Decided(txn, Some(decided));

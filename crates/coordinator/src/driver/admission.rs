@@ -115,12 +115,8 @@ impl Driver {
             if self.pending.get(&txn).is_none_or(|pending| pending.proposed.is_some()) {
                 probe!("a transaction is cancelled before it is admitted");
             } else if expired {
-                self.propose(
-                    txn,
-                    Some(digest),
-                    Outcome::Aborted { reason: Reason::Busy, op: None },
-                    cx,
-                );
+                let busy = Outcome::Aborted { reason: Reason::Busy, op: None };
+                self.propose(txn, Some(digest), busy, cx);
             } else {
                 self.begin(attempt, cx);
             }

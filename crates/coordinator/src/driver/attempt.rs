@@ -1,11 +1,11 @@
 //! One try at a transaction: votes, then a timestamp.
 //!
 //! The branch most likely to be refused goes first and alone, so a buyer who has lost the race
-//! costs one message. It may queue, since the attempt holds nothing yet. The
-//! other branches go together and may not, since by then it does. If one of them is blocked, the
-//! attempt is undone and that branch goes first. If that fails too, the branches go one at a time
-//! in the global order of shards, in which waiting can close no cycle. So there is neither deadlock
-//! nor livelock, and the application sees none of this.
+//! costs one message. It may queue, since the attempt holds nothing yet. The other branches go
+//! together and may not, since by then it does. If one of them is blocked, the attempt is undone and
+//! that branch goes first. If that fails too, the branches go one at a time in the global order of
+//! shards, in which waiting can close no cycle. So there is neither deadlock nor livelock, and the
+//! application sees none of this.
 
 use std::time::Duration;
 
@@ -65,6 +65,7 @@ enum Progress {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
+    /// Until the first reply.
     Validating,
     Voting,
     Stamping,
@@ -80,20 +81,17 @@ impl Progress {
 
 impl Attempt {
     pub fn first(plan: CommitPlan, deadline: Moment) -> Box<Self> {
-        let (began, phase_began, resend_at) = Default::default();
-        let (order, progress, phase) = (Order::Guessed, SmallVec::new(), Phase::Validating);
-        let failure = None;
         Box::new(Self {
             plan,
             deadline,
-            order,
-            progress,
-            failure,
-            phase,
-            began,
+            order: Order::Guessed,
+            progress: SmallVec::new(),
+            failure: None,
+            phase: Phase::Validating,
+            began: Moment::default(),
             trying_since: None,
-            phase_began,
-            resend_at,
+            phase_began: Moment::default(),
+            resend_at: Moment::default(),
         })
     }
 
@@ -106,6 +104,11 @@ impl Attempt {
         let branches = self.plan.branches.iter().zip(&self.progress);
         let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(_)));
         awaited.map(|(branch, _)| branch.shard)
+    }
+
+    /// Which of the plan's branches is the shard's.
+    fn branch_of(&self, shard: GroupId) -> Option<usize> {
+        self.plan.branches.binary_search_by_key(&shard, |branch| branch.shard).ok()
     }
 
     /// The branch that everything after it is held back for, if any is.
@@ -127,6 +130,35 @@ impl Attempt {
         let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
         let fence = |shard: GroupId| fences[usize::from(shard.0)];
         shards.find(|(shard, it)| it.term().is_some_and(|term| term < fence(*shard))).map(|it| it.0)
+    }
+
+    /// Returns what the reply counts as.
+    fn note_reply(&mut self, at: usize, term: Term, mut reply: Reply, cx: &mut Context) -> Reply {
+        if let Reply::Refused { reason, op } = reply
+            && self.plan.snapshot.is_some()
+            && !reason.is_transient()
+        {
+            self.failure.get_or_insert((reason, op));
+            reply = Reply::Voted;
+        }
+        self.progress[at] =
+            if reply == Reply::Voted { Progress::Voted(term) } else { Progress::Idle };
+        if self.phase == Phase::Validating {
+            self.enter(Phase::Voting, cx);
+        }
+        reply
+    }
+
+    /// Chooses how the next attempt will go about it.
+    fn note_blocked(&mut self, at: usize) {
+        self.trying_since = None;
+        self.order = match self.order {
+            Order::Guessed => Order::Learned(at),
+            Order::Learned(_) | Order::OneByOne => {
+                probe!("an attempt takes its branches one by one");
+                Order::OneByOne
+            }
+        };
     }
 
     fn enter(&mut self, phase: Phase, cx: &mut Context) {
@@ -193,52 +225,29 @@ impl Driver {
         }
         self.admission.note_reply(shard, sequence, cx.now);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
-        let Ok(at) = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard) else {
-            return;
-        };
+        let Some(at) = attempt.branch_of(shard) else { return };
         let Progress::Sent(term) = attempt.progress[at] else { return };
         if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
             cx.shared.directory.doubt(shard);
             return self.restart(sequence, cx);
         }
-        let reply = match reply {
-            Reply::Refused { reason, op }
-                if attempt.plan.snapshot.is_some() && !reason.is_transient() =>
-            {
-                attempt.failure.get_or_insert((reason, op));
-                Reply::Voted
-            }
-            reply => reply,
-        };
-        attempt.progress[at] =
-            if reply == Reply::Voted { Progress::Voted(term) } else { Progress::Idle };
-        if attempt.phase == Phase::Validating {
-            attempt.enter(Phase::Voting, cx);
-        }
-        match reply {
+        match attempt.note_reply(at, term, reply, cx) {
             Reply::Refused { reason, op } => self.abort(sequence, reason, op, cx),
             Reply::Expired => {
-                self.pending.get_mut(&attempt.plan.key).expect("it was taken on").is_outdated =
-                    true;
+                let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
+                pending.is_outdated = true;
                 self.abort(sequence, Reason::Conflict, None, cx);
             }
             Reply::Blocked => {
-                attempt.trying_since = None;
-                attempt.order = match attempt.order {
-                    Order::Guessed => Order::Learned(at),
-                    Order::Learned(_) | Order::OneByOne => {
-                        probe!("an attempt takes its branches one by one");
-                        Order::OneByOne
-                    }
-                };
+                attempt.note_blocked(at);
                 self.restart(sequence, cx);
             }
             _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(_))) => {
                 attempt.send(id, floor, false, cx);
             }
             _ => match attempt.failure {
-                // Only now, so that readers need wait for nothing but voted intents.
+                // Only now, so that a read at a later timestamp finds every key already held.
                 None => {
                     attempt.enter(Phase::Stamping, cx);
                     cx.shared.stamper.request(Purpose::Commit(id), cx.now);
@@ -270,7 +279,7 @@ impl Driver {
     /// What the shard's last leader held has gone with it.
     pub fn handle_new_leader(&mut self, shard: GroupId, leader: Leader, cx: &mut Context) {
         let affected = self.attempts.iter().filter_map(|(sequence, attempt)| {
-            let at = attempt.plan.branches.binary_search_by_key(&shard, |b| b.shard).ok()?;
+            let at = attempt.branch_of(shard)?;
             (attempt.phase != Phase::Committing).then_some((*sequence, attempt.progress[at]))
         });
         for (sequence, progress) in affected.collect::<Vec<_>>() {

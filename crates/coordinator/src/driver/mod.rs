@@ -1,9 +1,10 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
-//! `admission` says when it may, and `collect` lets old records go. Nobody hears an outcome, commit or abort, before it has come
-//! back from the log. A driver that is deposed just vanishes: its clients ask again, and its
-//! shards ask what happened.
+//! `admission` says when it may, and `collect` lets old records go.
+//!
+//! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
+//! deposed just vanishes: its clients ask again, and its shards ask what happened.
 
 mod admission;
 mod attempt;
@@ -23,12 +24,12 @@ use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
 use self::attempt::Attempt;
-use crate::feeds::{self, Room};
+use crate::feeds::{self, Kept, Room};
 use crate::outcomes::{self, Decided, Record, State};
 use crate::{Caller, Shared, gateway};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
-const CALLERS: usize = 16;
+const ASKERS: usize = 16;
 
 pub struct Driver {
     group: GroupId,
@@ -62,9 +63,16 @@ pub struct Context<'a> {
     pub shared: &'a mut Shared,
 }
 
+/// A request that waits for an id's outcome.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Asker {
+    caller: Caller,
+    /// Of the content that it sent. A `resolve` sends none.
+    digest: Option<u64>,
+}
+
 struct Pending {
-    /// Each with the digest of the content that it sent, if it sent any.
-    callers: SmallVec<[(Caller, Option<u64>); 1]>,
+    askers: SmallVec<[Asker; 1]>,
     bytes: usize,
     arrived: Moment,
     was_old: bool,
@@ -134,20 +142,22 @@ impl Driver {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
         self.admission.note_decided(pending.was_old, cx.now, cx.shared.tuning.attempts);
-        let committed_at = match decided.map(|decided| decided.outcome) {
+        let outcome = decided.map(|decided| decided.outcome);
+        let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),
             _ => None,
         };
         let attempt = self.end_attempt(pending.sequence, committed_at, cx);
         if let (Some(expired), None) = (attempt, committed_at) {
+            // It was to commit, and had taken room in the feeds.
             for Branch { shard, body } in &*expired.plan.branches {
                 self.room.give_back(*shard, feeds::size(body));
             }
         }
-        for (caller, digest) in pending.callers {
+        for Asker { caller, digest } in pending.askers {
             cx.shared.respond(caller, response(decided, digest));
         }
-        match decided.map(|decided| decided.outcome) {
+        match outcome {
             Some(Outcome::Committed(_)) => cx.stats.committed += 1,
             Some(Outcome::Aborted { reason, .. }) => {
                 *cx.stats.aborted.entry(reason).or_default() += 1
@@ -182,7 +192,7 @@ impl Driver {
         };
         let mut over: BTreeSet<_> = inquiry.attempts.iter().copied().filter(is_over).collect();
         let mut decisions = Vec::new();
-        for &((term, sequence), ref commit) in feed.commits() {
+        for &Kept { term, sequence, ref commit } in feed.commits() {
             if let Some(attempt) = over.take(&AttemptId { group: self.group, term, sequence }) {
                 probe!("an inquiry finds a commit");
                 decisions.push((attempt, Decision::Commit { at: commit.at, place: commit.place }));
@@ -220,7 +230,8 @@ impl Driver {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Response> {
-        if self.take_on(plan.key, (caller, Some(plan.digest)), plan.bytes(), cx)? {
+        let asker = Asker { caller, digest: Some(plan.digest) };
+        if self.take_on(plan.key, asker, plan.bytes(), cx)? {
             // Leave time to log an abort, which is a better answer than "unknown".
             self.admit(Attempt::first(plan, cx.now + timeout * 4 / 5), cx);
         }
@@ -231,7 +242,7 @@ impl Driver {
         if gateway::is_from_the_future(txn.id, cx.shared) && !self.pending.contains_key(&txn) {
             return Err(gateway::from_the_future());
         }
-        self.take_on(txn, (caller, None), 0, cx)?;
+        self.take_on(txn, Asker { caller, digest: None }, 0, cx)?;
         let pending = &self.pending[&txn];
         if pending.proposed.is_none() {
             self.end_attempt(pending.sequence, None, cx);
@@ -240,23 +251,23 @@ impl Driver {
         Ok(())
     }
 
-    /// Has the caller wait for the id's outcome. Returns whether the id is new.
+    /// Has the asker wait for the id's outcome. Returns whether the id is new.
     fn take_on(
         &mut self,
         txn: TxnKey,
-        caller: (Caller, Option<u64>),
+        asker: Asker,
         bytes: usize,
         cx: &mut Context,
     ) -> Result<bool, Response> {
-        if let Some(Pending { callers, .. }) = self.pending.get_mut(&txn) {
-            if !callers.contains(&caller) {
-                callers.drain(..callers.len().saturating_sub(CALLERS - 1));
-                callers.push(caller);
+        if let Some(Pending { askers, .. }) = self.pending.get_mut(&txn) {
+            if !askers.contains(&asker) {
+                askers.drain(..askers.len().saturating_sub(ASKERS - 1));
+                askers.push(asker);
             }
             return Ok(false);
         }
         // Transactions that are stuck must leave room for `resolve`, which needs no store.
-        let (tuning, is_commit) = (&cx.shared.tuning, caller.1.is_some());
+        let (tuning, is_commit) = (&cx.shared.tuning, asker.digest.is_some());
         let reserved = if is_commit { tuning.transactions.div_ceil(8) } else { 0 };
         let is_full = self.pending.len() + reserved >= tuning.transactions
             || is_commit && self.pending_bytes >= tuning.transaction_bytes
@@ -270,9 +281,8 @@ impl Driver {
             return Err(OVERLOADED);
         }
         self.pending_bytes += bytes;
-        let callers = [caller].into();
         let pending = Pending {
-            callers,
+            askers: [asker].into(),
             bytes,
             arrived: cx.now,
             was_old,
