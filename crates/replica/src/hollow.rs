@@ -82,7 +82,8 @@ impl Replica {
             self.transfers.source = leader;
         }
         *self.raft.mut_store() = Entries::after(position);
-        // Raft would learn this only with the next entry, and look for the old ones if it stood first.
+        // Raft would learn this only with the next entry. If it stood first, it would look for the
+        // old ones.
         self.raft.raft.raft_log.applied = position.index;
         self.log.append(&Record::Reset);
         self.record_latest_again();

@@ -153,7 +153,7 @@ impl Replica {
 
     /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
     fn keeps_up(&self, peer: Seat) -> bool {
-        let progress = self.raft.raft.prs().get(peer.raft_id()).expect("membership is fixed");
+        let progress = self.progress(peer);
         progress.state == raft::ProgressState::Replicate
             && progress.recent_active
             && progress.matched + 64 >= self.raft.raft.raft_log.committed

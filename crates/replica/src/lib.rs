@@ -30,8 +30,9 @@ use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
-use ledgerline_storage::{Disk, Fault, Job, Log, Segment, Shape, Table, directory};
+use ledgerline_storage::{Disk, Fault, Job, Log, Segment, SegmentSpec, Table, directory};
 use raft::{RawNode, StateRole};
+use serde::{Deserialize, Serialize};
 
 pub use self::leadership::Round;
 pub use self::message::Envelope;
@@ -85,7 +86,7 @@ pub enum Event {
     Lead(Term),
     /// It no longer does. Whatever the owner kept as leader must go.
     Yield,
-    /// Call [`Replica::checkpoint`] now.
+    /// Call [`Replica::checkpoint`] or [`Replica::begin_checkpoint`] now.
     CheckpointDue,
 }
 
@@ -96,13 +97,16 @@ pub struct Output {
 }
 
 /// The result of a job.
-pub struct Done(Result<Finished, Fault>, Option<Duration>);
+pub struct Done {
+    result: Result<Finished, Fault>,
+    took: Option<Duration>,
+}
 
 impl Done {
     /// Says how long the job took, for the statistics. Otherwise that is taken to be until the turn
     /// that hears of it.
     pub fn after(self, took: Duration) -> Self {
-        Self(self.0, Some(took))
+        Self { took: Some(took), ..self }
     }
 }
 
@@ -118,25 +122,14 @@ enum Finished {
     Chore,
 }
 
-/// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    serde::Serialize,
-    serde::Deserialize,
-)]
+/// Of an entry. Of two logs, the one that ends at the greater position is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Position {
     term: u64,
     index: u64,
 }
 
-/// One of the group's three places. The first is the preferred leader.
+/// One of the group's three members. The first is the preferred leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Seat(usize);
 
@@ -176,8 +169,8 @@ impl Replica {
         let mut rng = fastrand::Rng::with_seed(seed);
         // Buyers wait for the syncs of decision groups, and of nothing else.
         let is_filled = matches!(group.kind, GroupKind::Decision);
-        let shape = Shape { bytes: tuning.segment_bytes, is_filled };
-        let found = persist::recover(&disk, &owner, (&tuning, shape), &mut rng)?;
+        let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
+        let found = persist::recover(&disk, &owner, &tuning, spec, &mut rng)?;
 
         let applied = found.checkpoint.position;
         let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));
@@ -234,7 +227,7 @@ impl Replica {
         }
     }
 
-    pub fn handle_done(&mut self, Done(result, took): Done) -> Result<(), Fault> {
+    pub fn handle_done(&mut self, Done { result, took }: Done) -> Result<(), Fault> {
         match result? {
             Finished::Frame => self.handle_frame_synced(took),
             Finished::Segment(segment) => self.log.handle_segment(segment),
@@ -311,7 +304,7 @@ impl Replica {
         &self.table
     }
 
-    /// For applying entries, and nothing else.
+    /// For applying entries, and for a leader's rows that are ahead of the log.
     pub fn table_mut(&mut self) -> &mut Table {
         &mut self.table
     }
@@ -401,8 +394,10 @@ impl Replica {
         job: Job<Result<T, E>>,
         finished: impl FnOnce(T) -> Finished + Send + 'static,
     ) {
-        self.output
-            .jobs
-            .push(job.map(|result| Done(result.map(finished).map_err(Into::into), None)));
+        let done = |result: Result<T, E>| Done {
+            result: result.map(finished).map_err(Into::into),
+            took: None,
+        };
+        self.output.jobs.push(job.map(done));
     }
 }

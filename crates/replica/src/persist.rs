@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::NodeId;
 use ledgerline_protocol::{Moment, Tuning, codec, probe};
-use ledgerline_storage::{Disk, Fault, Log, Provenance, Shape, Table, directory};
+use ledgerline_storage::{Disk, Fault, Log, Provenance, SegmentSpec, Table, directory};
 use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -198,12 +198,13 @@ pub struct Recovered {
 pub fn recover(
     disk: &Arc<dyn Disk>,
     owner: &str,
-    (tuning, shape): (&Tuning, Shape),
+    tuning: &Tuning,
+    spec: SegmentSpec,
     rng: &mut fastrand::Rng,
 ) -> Result<Recovered, Fault> {
     let mut attempt = || {
         let salt = directory::claim(&**disk, owner, rng.u64(..))?;
-        replay(disk, salt, rng.u64(1..), tuning, shape)
+        replay(disk, salt, rng.u64(1..), tuning, spec)
     };
     match attempt() {
         Err(Fault::Damaged(damage)) => {
@@ -220,9 +221,9 @@ fn replay(
     salt: u64,
     life: u64,
     tuning: &Tuning,
-    shape: Shape,
+    spec: SegmentSpec,
 ) -> Result<Recovered, Fault> {
-    let (mut log, frames, provenance) = Log::open(disk.clone(), salt, life, shape)?;
+    let (mut log, frames, provenance) = Log::open(disk.clone(), salt, life, spec)?;
     let damaged = |what: &str| Fault::Damaged(format!("the log {what}"));
 
     let mut vows = Vows { term: 0, vote: 0, replicated_index: 0, lost: true };

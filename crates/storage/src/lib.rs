@@ -9,7 +9,7 @@ mod log;
 pub mod table;
 
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES};
-pub use log::{Frame, Log, Provenance, Segment, Shape};
+pub use log::{Frame, Log, Provenance, Segment, SegmentSpec};
 pub use table::Table;
 
 fn checksum(bytes: &[u8]) -> u32 {

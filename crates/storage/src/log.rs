@@ -3,10 +3,10 @@
 //! A *frame* is one write and one sync: whatever was appended while the previous frame was on its
 //! way to the disk. It starts on a page boundary, so only the newest frame can ever be torn.
 //!
-//! Segments are written once and then overwritten for ever, so that a sync changes
-//! no file metadata. Their names mean nothing: recovery looks for frames on every page, and
-//! returns the unbroken sequence that ends with the newest. A bad frame in mid-log therefore shows
-//! as a missing *beginning*, which the caller notices, and can never pass for the end.
+//! Segments are overwritten for ever, so that after its first filling a segment's syncs change no
+//! file metadata. Their names mean nothing: recovery looks for frames on every page, and returns the
+//! unbroken sequence that ends with the newest. A bad frame in mid-log therefore shows as a missing
+//! *beginning*, which the caller notices, and can never pass for the end.
 
 use std::{io, mem, sync::Arc};
 
@@ -24,7 +24,7 @@ pub struct Log {
     salt: u64,
     /// Random for each start, so that two histories of one directory never share a frame.
     life: u64,
-    shape: Shape,
+    spec: SegmentSpec,
     segments: Vec<Segment>,
     next_segment_name: u64,
     preparing_segment: bool,
@@ -42,9 +42,9 @@ pub struct Log {
 
 /// What a new segment is like.
 #[derive(Clone, Copy)]
-pub struct Shape {
+pub struct SegmentSpec {
     pub bytes: u64,
-    /// Filled with zeros ahead of time. That makes even its first syncs quick, for twice the writing.
+    /// With zeros, ahead of time. That makes even its first syncs quick, for twice the writing.
     pub is_filled: bool,
 }
 
@@ -83,7 +83,7 @@ impl Log {
         disk: Arc<dyn Disk>,
         salt: u64,
         life: u64,
-        shape: Shape,
+        spec: SegmentSpec,
     ) -> Result<(Self, Vec<Frame>, Provenance), Fault> {
         let names = directory::numbered(&*disk, "log-")?;
         let mut segments = Vec::new();
@@ -93,7 +93,7 @@ impl Log {
             let mut bytes = vec![0; file.size()? as usize / PAGE_BYTES * PAGE_BYTES];
             file.read_at(0, &mut bytes)?;
             let mut segment =
-                Segment { file, bytes: shape.bytes.max(bytes.len() as u64), last_frame: 0 };
+                Segment { file, bytes: spec.bytes.max(bytes.len() as u64), last_frame: 0 };
             for (id, records, end) in scan(bytes.into(), salt) {
                 segment.last_frame = segment.last_frame.max(id.number);
                 found.push((id, records, segments.len(), end));
@@ -122,7 +122,7 @@ impl Log {
 
         let name = names.iter().max().map_or(0, |last| last + 1);
         if segments.is_empty() {
-            segments.push(Segment::prepare(&*disk, name, shape)?);
+            segments.push(Segment::prepare(&*disk, name, spec)?);
         }
         let (last, current, offset) =
             found.last().map_or((0, 0, 0), |(id, _, segment, end)| (id.number, *segment, *end));
@@ -130,7 +130,7 @@ impl Log {
             disk,
             salt,
             life,
-            shape,
+            spec,
             segments,
             next_segment_name: name + 1,
             preparing_segment: false,
@@ -221,9 +221,9 @@ impl Log {
             return None;
         }
         self.preparing_segment = true;
-        let (disk, name, shape) = (self.disk.clone(), self.next_segment_name, self.shape);
+        let (disk, name, spec) = (self.disk.clone(), self.next_segment_name, self.spec);
         self.next_segment_name += 1;
-        Some(Job::new(Lane::Checkpoint, move || Segment::prepare(&*disk, name, shape)))
+        Some(Job::new(Lane::Checkpoint, move || Segment::prepare(&*disk, name, spec)))
     }
 
     pub fn handle_segment(&mut self, segment: Segment) {
@@ -241,7 +241,8 @@ impl Log {
 }
 
 impl Segment {
-    fn prepare(disk: &dyn Disk, name: u64, Shape { bytes, is_filled }: Shape) -> io::Result<Self> {
+    fn prepare(disk: &dyn Disk, name: u64, spec: SegmentSpec) -> io::Result<Self> {
+        let SegmentSpec { bytes, is_filled } = spec;
         let file = disk.create(&format!("log-{name}"), Access::Log)?;
         let zeros = vec![0; bytes.min(256 << 10) as usize];
         for offset in (0..bytes).step_by(zeros.len()).filter(|_| is_filled) {
@@ -253,7 +254,7 @@ impl Segment {
     }
 
     /// The newest frame can be read, but the last life may not have synced it. Syncing is not
-    /// enough: after a failed sync the system still shows the pages, and no longer means to save them.
+    /// enough: after a failed sync the system still shows the pages, but will never save them.
     fn secure(&self, records_bytes: usize, end: u64) -> io::Result<()> {
         let mut frame = vec![0; (HEADER_BYTES + records_bytes).next_multiple_of(PAGE_BYTES)];
         let offset = end - frame.len() as u64;

@@ -1,7 +1,7 @@
 //! An immutable file of sorted rows.
 //!
-//! The file is a sequence of compressed, checksummed blocks, then a checksummed index: each block's last key,
-//! and a filter. The index stays in memory, so a lookup reads one block or none.
+//! The file is a sequence of compressed, checksummed blocks, then a checksummed index: each block's
+//! last key, and a filter. The index stays in memory, so a lookup reads one block or none.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, ops::Range, sync::Arc};
