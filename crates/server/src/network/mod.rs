@@ -1,12 +1,14 @@
 //! Messages between nodes, on non-blocking sockets that the core thread serves itself.
 //!
-//! In a turn, each ready socket is read once, and each peer's messages are encoded into one buffer
-//! and written once. Either end may dial, and both then use that connection. Delivery is best
-//! effort: what cannot be sent soon is dropped, and the protocol sends it again.
+//! In a turn, each ready socket is read once. Each peer's messages are encoded into one buffer, which
+//! is written at the end of the turn or in one of the `waves`. Either end may `dial`, and both then
+//! use that connection. Delivery is best effort: what cannot be sent soon is dropped, and the
+//! protocol sends it again.
 
 mod accept;
 mod address;
 mod connection;
+mod dial;
 mod frame;
 mod hello;
 mod peer;
@@ -27,16 +29,12 @@ use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, State};
 pub use self::waves::Urgency;
-use self::{hello::Hello, peer::Peer, stream::Stream, waves::Waves};
+use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Messages for a peer are dropped while this much waits for it.
 const QUEUED_BYTES: usize = 32 << 20;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest between two looks at the timers.
-const TIMER_INTERVAL: Duration = Duration::from_secs(1);
 /// A refused peer dials again and again. The log says so this often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -143,13 +141,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         if let Urgency::In(wave) = urgency {
             self.waves.assign(to, wave);
         }
+        let is_first = self.peers[usize::from(to.0)].queue.is_empty();
         match urgency {
             Urgency::Now if self.to_flush.last() != Some(&to) => self.to_flush.push(to),
-            Urgency::In(_) | Urgency::Whenever
-                if self.peers[usize::from(to.0)].queue.is_empty() =>
-            {
-                self.waves.add(to);
-            }
+            Urgency::In(_) | Urgency::Whenever if is_first => self.waves.add(to),
             _ => {}
         }
         self.enqueue(to, message);
@@ -246,56 +241,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         Ok(self.connections[key].has_more())
     }
 
-    fn learn_addresses(&mut self, sender: NodeId, hello: &Hello) {
-        if self.peers[usize::from(sender.0)].hear_address(&hello.address) {
-            info!(peer = self.name(sender), address = hello.address, "a peer has a new address");
-        }
-        for (node, address) in &hello.moves {
-            if let Some(peer) = self.peers.get_mut(usize::from(node.0))
-                && !peer.is_connected()
-            {
-                peer.consider_address(address);
-            }
-        }
-    }
-
-    fn handle_hello(&mut self, key: usize, node: NodeId) {
-        let peer = &mut self.peers[usize::from(node.0)];
-        peer.reset_backoff();
-        let was_dialled = self.connections[key].peer.replace(node).is_some();
-        if was_dialled {
-            return;
-        }
-        // A node dials only when it has no connection, so any that we have had for long is dead.
-        let is_old = |key: &mut usize| self.now - self.connections[*key].since > DIAL_TIMEOUT;
-        for dead in [peer.dialled.take_if(is_old), peer.accepted.replace(key)].into_iter().flatten()
-        {
-            self.connections.remove(dead);
-        }
-        self.to_flush.push(node);
-    }
-
-    fn dial_if_due(&mut self, node: NodeId) {
-        let peer = &mut self.peers[usize::from(node.0)];
-        if peer.dial_due().is_some_and(|due| due <= self.now) {
-            let Some(remote) = peer.address.next() else {
-                // The name is being looked up. Its messages wait, within their bound.
-                peer.try_other_address();
-                peer.back_off(self.now);
-                return self.schedule_dial(node);
-            };
-            let stream = self.session(Some(node)).and_then(|tls| Stream::dial(remote, tls));
-            match stream.and_then(|stream| self.add(stream, remote, Some(node))) {
-                Ok(key) => self.peers[usize::from(node.0)].dialled = Some(key),
-                Err(error) => {
-                    self.peers[usize::from(node.0)].try_other_address();
-                    self.handle_failure(node, &error.into());
-                }
-            }
-        }
-        self.schedule_dial(node);
-    }
-
     /// With the node that is being dialled, or else with a caller.
     fn session(&self, to: Option<NodeId>) -> io::Result<Option<rustls::Connection>> {
         let Some(tls) = &self.tls else { return Ok(None) };
@@ -322,12 +267,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         Ok(self.connections.insert(Connection::new(stream, remote, to, hello, self.now)))
     }
 
-    fn hello(&self, to: Option<NodeId>) -> Hello {
-        let peers = self.topology.nodes().zip(&self.peers);
-        let moves = peers.filter_map(|(node, peer)| Some((node, peer.moved_to.as_deref()?)));
-        Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves)
-    }
-
     fn close(&mut self, key: usize, why: &Closed) {
         let Connection { peer, remote, state, .. } = self.connections.remove(key);
         if why.is_refusal() {
@@ -344,50 +283,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 info!(peer = self.name(node), %why, "disconnected");
             }
             self.handle_failure(node, why);
-        }
-    }
-
-    /// There is no connection to `node` left.
-    fn handle_failure(&mut self, node: NodeId, why: &Closed) {
-        let peer = &mut self.peers[usize::from(node.0)];
-        peer.queue = Vec::new();
-        peer.back_off(self.now);
-        self.schedule_dial(node);
-        if why.means_gone() {
-            self.arrivals.push(Arrival::Gone(node));
-        }
-    }
-
-    fn schedule_dial(&mut self, node: NodeId) {
-        if let Some(due) = self.peers[usize::from(node.0)].dial_due() {
-            self.timers_due = self.timers_due.min(due);
-        }
-    }
-
-    fn run_timers(&mut self) {
-        self.timers_due = self.now + TIMER_INTERVAL;
-        let mut late = Vec::new();
-        for (key, connection) in &self.connections {
-            let deadline = match connection.state {
-                State::Dialling => connection.since + DIAL_TIMEOUT,
-                // A paused process says no hello, but will read what we sent when it wakes.
-                // With TLS nothing has been sent, and whatever listens there may be an impostor.
-                State::AwaitingHello if connection.peer.is_none() || self.tls.is_some() => {
-                    connection.since + HELLO_TIMEOUT
-                }
-                State::AwaitingHello | State::Greeted => continue,
-            };
-            if deadline <= self.now {
-                late.push(key);
-            } else {
-                self.timers_due = self.timers_due.min(deadline);
-            }
-        }
-        for key in late {
-            self.close(key, &io::Error::from(io::ErrorKind::TimedOut).into());
-        }
-        for node in self.topology.nodes() {
-            self.dial_if_due(node);
         }
     }
 

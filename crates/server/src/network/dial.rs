@@ -1,0 +1,117 @@
+//! Getting a connection to a peer and keeping one: dialling, greeting, giving up and trying again.
+
+use std::{io, time::Duration};
+
+use ledgerline_model::NodeId;
+use serde::{Serialize, de::DeserializeOwned};
+use tracing::info;
+
+use super::connection::{Closed, State};
+use super::{Arrival, Network, hello::Hello, stream::Stream};
+
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+pub const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest between two looks at the timers.
+const TIMER_INTERVAL: Duration = Duration::from_secs(1);
+
+impl<M: Serialize + DeserializeOwned> Network<M> {
+    pub(super) fn learn_addresses(&mut self, sender: NodeId, hello: &Hello) {
+        if self.peers[usize::from(sender.0)].hear_address(&hello.address) {
+            info!(peer = self.name(sender), address = hello.address, "a peer has a new address");
+        }
+        for (node, address) in &hello.moves {
+            if let Some(peer) = self.peers.get_mut(usize::from(node.0))
+                && !peer.is_connected()
+            {
+                peer.consider_address(address);
+            }
+        }
+    }
+
+    pub(super) fn handle_hello(&mut self, key: usize, node: NodeId) {
+        let peer = &mut self.peers[usize::from(node.0)];
+        peer.reset_backoff();
+        let was_dialled = self.connections[key].peer.replace(node).is_some();
+        if was_dialled {
+            return;
+        }
+        // A node dials only when it has no connection, so any that we have had for long is dead.
+        let is_old = |key: &mut usize| self.now - self.connections[*key].since > DIAL_TIMEOUT;
+        for dead in [peer.dialled.take_if(is_old), peer.accepted.replace(key)].into_iter().flatten()
+        {
+            self.connections.remove(dead);
+        }
+        self.to_flush.push(node);
+    }
+
+    pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {
+        let peers = self.topology.nodes().zip(&self.peers);
+        let moves = peers.filter_map(|(node, peer)| Some((node, peer.moved_to.as_deref()?)));
+        Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves)
+    }
+
+    pub(super) fn dial_if_due(&mut self, node: NodeId) {
+        let peer = &mut self.peers[usize::from(node.0)];
+        if peer.dial_due().is_some_and(|due| due <= self.now) {
+            let Some(remote) = peer.address.next() else {
+                // The name is being looked up. Its messages wait, within their bound.
+                peer.try_other_address();
+                peer.back_off(self.now);
+                return self.schedule_dial(node);
+            };
+            let stream = self.session(Some(node)).and_then(|tls| Stream::dial(remote, tls));
+            match stream.and_then(|stream| self.add(stream, remote, Some(node))) {
+                Ok(key) => self.peers[usize::from(node.0)].dialled = Some(key),
+                Err(error) => {
+                    self.peers[usize::from(node.0)].try_other_address();
+                    self.handle_failure(node, &error.into());
+                }
+            }
+        }
+        self.schedule_dial(node);
+    }
+
+    /// There is no connection to `node` left.
+    pub(super) fn handle_failure(&mut self, node: NodeId, why: &Closed) {
+        let peer = &mut self.peers[usize::from(node.0)];
+        peer.queue = Vec::new();
+        peer.back_off(self.now);
+        self.schedule_dial(node);
+        if why.means_gone() {
+            self.arrivals.push(Arrival::Gone(node));
+        }
+    }
+
+    fn schedule_dial(&mut self, node: NodeId) {
+        if let Some(due) = self.peers[usize::from(node.0)].dial_due() {
+            self.timers_due = self.timers_due.min(due);
+        }
+    }
+
+    pub(super) fn run_timers(&mut self) {
+        self.timers_due = self.now + TIMER_INTERVAL;
+        let mut late = Vec::new();
+        for (key, connection) in &self.connections {
+            let deadline = match connection.state {
+                State::Dialling => connection.since + DIAL_TIMEOUT,
+                // A paused process says no hello, but will read what we sent when it wakes.
+                // With TLS nothing has been sent, and whatever listens there may be an impostor.
+                State::AwaitingHello if connection.peer.is_none() || self.tls.is_some() => {
+                    connection.since + HELLO_TIMEOUT
+                }
+                State::AwaitingHello | State::Greeted => continue,
+            };
+            if deadline <= self.now {
+                late.push(key);
+            } else {
+                self.timers_due = self.timers_due.min(deadline);
+            }
+        }
+        for key in late {
+            self.close(key, &io::Error::from(io::ErrorKind::TimedOut).into());
+        }
+        for node in self.topology.nodes() {
+            self.dial_if_due(node);
+        }
+    }
+}
