@@ -213,10 +213,6 @@ impl LocalCluster {
         self.end(&[node], Signal::TERM);
     }
 
-    pub fn stop_all(&self) {
-        self.end(&self.topology.nodes().collect::<Vec<_>>(), Signal::TERM);
-    }
-
     pub fn pause(&self, node: NodeId) {
         self.signal(&[node], Signal::STOP);
     }

@@ -10,7 +10,7 @@ use super::connection::{Closed, State};
 use super::{Arrival, Network, hello::Hello, stream::Stream};
 
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-pub const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest between two looks at the timers.
 const TIMER_INTERVAL: Duration = Duration::from_secs(1);
 

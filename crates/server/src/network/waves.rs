@@ -86,3 +86,68 @@ impl Waves {
         self.rested_at = now + LONGEST_REST.min(REST_PER_PEER * (peers.len() - before) as u32);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::{GroupId, Term, Timestamp};
+    use ledgerline_protocol::{AttemptId, Finish, Place};
+
+    use super::*;
+
+    fn add(waves: &mut Waves, wave: Wave, peers: impl IntoIterator<Item = u16>) {
+        for peer in peers.into_iter().map(NodeId) {
+            waves.assign(peer, wave);
+            waves.add(peer);
+        }
+    }
+
+    fn take(waves: &mut Waves, now: Moment) -> Vec<u16> {
+        let mut peers = Vec::new();
+        waves.take(now, &mut peers);
+        peers.into_iter().map(|peer| peer.0).collect()
+    }
+
+    #[test]
+    fn a_wave_is_followed_by_a_rest_in_proportion_and_never_a_long_one() {
+        for (peers, rest) in [(1, REST_PER_PEER), (10, 10 * REST_PER_PEER), (999, LONGEST_REST)] {
+            let (mut waves, now) = (Waves::new(1_000), Moment(5));
+            add(&mut waves, Wave::First, 0..peers);
+            assert_eq!(take(&mut waves, now), Vec::from_iter(0..peers));
+            assert_eq!(waves.due(), None);
+
+            add(&mut waves, Wave::First, [7]);
+            let rested = now + rest;
+            assert_eq!(waves.due(), Some(rested));
+            assert!(take(&mut waves, Moment(rested.0 - 1)).is_empty());
+            assert_eq!(take(&mut waves, rested), [7]);
+        }
+    }
+
+    #[test]
+    fn the_kinds_take_turns_so_that_neither_starves() {
+        let mut waves = Waves::new(4);
+        let next = |waves: &mut Waves| take(waves, waves.due().expect("somebody waits"));
+        add(&mut waves, Wave::Later, [2, 3]);
+        add(&mut waves, Wave::First, [0, 1]);
+        assert_eq!(next(&mut waves), [0, 1]);
+        add(&mut waves, Wave::First, [1]);
+        assert_eq!(next(&mut waves), [2, 3]);
+        // With no wave named, it goes in the kind that it went in before.
+        waves.add(NodeId(3));
+        assert_eq!(next(&mut waves), [1]);
+        assert_eq!(next(&mut waves), [3]);
+        assert_eq!(waves.due(), None);
+    }
+
+    #[test]
+    fn an_abort_waits_for_no_wave() {
+        let urgency = |decision| {
+            let attempt = AttemptId { group: GroupId(1), term: Term(1), sequence: 1 };
+            let finish = Finish { attempt, floor: 0, decision, timed: false };
+            Urgency::of(&Message::Protocol(ToShard::Finish(finish).into()))
+        };
+        let commit = Decision::Commit { at: Timestamp::default(), place: Place(1) };
+        assert!(matches!(urgency(Decision::Abort), Urgency::Now));
+        assert!(matches!(urgency(commit), Urgency::Whenever));
+    }
+}
