@@ -1,0 +1,55 @@
+//! A decision group's checkpoint begins as an outline without the feeds. It waits for the shards to
+//! log those commits, and is filled with any that they have not.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::Op;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::{Setup, Shape};
+use ledgerline_storage::Lane;
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+impl Script {
+    /// The fewest that any replica of the decision group has taken.
+    fn decision_checkpoints(&mut self) -> Result<u64> {
+        let group = self.setup.topology.decision_groups()[0].id;
+        let taken = |node| self.cluster.replica(node, group).map(|it| it.storage.checkpoints);
+        [C0, C1, C2].map(taken).into_iter().min().flatten().context("one is down")
+    }
+}
+
+fn sale() -> Vec<Op> {
+    vec![ops::add("stock", "sold", 1, None, None)]
+}
+
+/// Sales go on while the checkpoint waits. Those before it must be in it, and the rest must not.
+#[test]
+fn a_checkpoint_that_can_wait_no_longer_keeps_what_a_shard_has_not_logged() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.checkpoint_log_bytes = 64 << 10;
+    let mut script = Script::with(setup);
+    SEATS.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Log]));
+    // The first may have begun before any sale.
+    let (wanted, mut sales) = (script.decision_checkpoints()? + 2, 0);
+    while script.decision_checkpoints()? < wanted {
+        ensure!(sales < 200, "the checkpoint waits for ever");
+        script.commit_unlogged(C0, sale())?;
+        sales += 1;
+    }
+    script.commit_unlogged(C0, sale())?;
+    sales += 1;
+    ensure!(script.kept() == Some(sales), "{LOST_TRACK}");
+
+    for node in [C0, C1, C2].into_iter().chain(SEATS) {
+        script.cluster.crash(node);
+        script.cluster.stall(node, &[]);
+        script.cluster.start(node);
+    }
+    let decision = script.setup.topology.decision_groups()[0].id;
+    script.await_leader(decision)?;
+    let seats = script.group_of(SEATS[0]);
+    let heir = script.await_leader(seats)?;
+    let replayed = script.shard_stats(heir).map(|stats| stats.replayed);
+    ensure!(replayed == Some(sales), "{replayed:?} of {sales} sales were run again");
+    script.finish()
+}
