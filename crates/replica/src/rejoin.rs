@@ -164,9 +164,7 @@ impl Replica {
         // The frame that carries this also brings the witness back.
         self.log_vows();
         let disk = self.disk.clone();
-        let tidy = Job::new(Lane::Merge, move || {
-            directory::set_aside(&*disk)?.iter().try_for_each(|name| disk.remove(name))
-        });
+        let tidy = Job::new(Lane::Merge, move || directory::remove_set_aside(&*disk));
         self.spawn(tidy, |()| Finished::Chore);
     }
 

@@ -68,6 +68,13 @@ pub fn set_aside(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(disk.list()?.into_iter().filter(|name| name.starts_with(SET_ASIDE)).collect())
 }
 
+/// For good: otherwise a power cut could bring them back.
+pub fn remove_set_aside(disk: &dyn Disk) -> io::Result<()> {
+    let names = set_aside(disk)?;
+    names.iter().try_for_each(|name| disk.remove(name))?;
+    if names.is_empty() { Ok(()) } else { disk.sync() }
+}
+
 /// The numbers of the files named `<prefix><number>`.
 pub(crate) fn numbered(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<u64>> {
     Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect())
