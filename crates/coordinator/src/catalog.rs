@@ -98,24 +98,25 @@ impl Catalog {
         partition_hash(&format!("{:?}", self.registry))
     }
 
+    fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
+        for (name, value) in codec::decode::<Vec<Change>>(entry).expect("checksummed") {
+            match value {
+                Some(value) => self.registry.insert(name, value),
+                None => self.registry.remove(&name),
+            };
+        }
+        for caller in self.reign.iter_mut().flat_map(|reign| reign.proposed.drain(..)) {
+            shared.respond(caller, Response::Done);
+        }
+    }
+
     fn follow_log(&mut self, shared: &mut Shared) {
         while let Some(event) = self.replica.poll() {
             match event {
                 Event::Restore(state) => {
-                    self.registry = codec::decode(&state).expect("checksummed")
+                    self.registry = codec::decode(&state).expect("checksummed");
                 }
-                Event::Apply(_, entry) => {
-                    for (name, value) in codec::decode::<Vec<Change>>(&entry).expect("checksummed")
-                    {
-                        match value {
-                            Some(value) => self.registry.insert(name, value),
-                            None => self.registry.remove(&name),
-                        };
-                    }
-                    for caller in self.reign.iter_mut().flat_map(|reign| reign.proposed.drain(..)) {
-                        shared.respond(caller, Response::Done);
-                    }
-                }
+                Event::Apply(_, entry) => self.apply(&entry, shared),
                 Event::Lead(term) => {
                     self.reign = Some(Reign { term, ..Reign::default() });
                     shared.announce(Topology::CATALOG, term);

@@ -118,9 +118,8 @@ impl Gateway {
                 Work::Forward(request)
             }
             _ if self.calls.len() >= shared.tuning.requests => {
-                return self
-                    .responses
-                    .push((client, Response::Unavailable(Unavailable::Overloaded)));
+                let overloaded = Response::Unavailable(Unavailable::Overloaded);
+                return self.responses.push((client, overloaded));
             }
             Request::Read(plan) => match plan.snapshot {
                 Some(snapshot) if snapshot <= shared.stamper.issued() && !plan.parts.is_empty() => {
@@ -195,14 +194,15 @@ impl Gateway {
         let Some(Work::Read { plan, snapshot, answers, stale }) = work else { return };
         let Some(at) = plan.parts.iter().position(|part| part.shard == shard) else { return };
         let response = match result {
-            Ok(readings) if readings.answers.len() != plan.parts[at].places.len() => return,
+            Ok(readings) if readings.answers.len() != plan.parts[at].indexes.len() => return,
             Ok(readings) => {
-                answers.extend(plan.parts.swap_remove(at).places.into_iter().zip(readings.answers));
+                answers
+                    .extend(plan.parts.swap_remove(at).indexes.into_iter().zip(readings.answers));
                 *stale |= readings.stale;
                 if !plan.parts.is_empty() {
                     return;
                 }
-                answers.sort_by_key(|(place, _)| *place);
+                answers.sort_by_key(|(index, _)| *index);
                 let results = answers.drain(..).map(|(_, answer)| answer).collect();
                 Response::Read(ReadResponse { snapshot: *snapshot, results, stale: *stale })
             }
@@ -323,14 +323,10 @@ impl Call {
                 shared.out.extend(to.map(|to| (to, message)));
             }
             Work::Vet(plan) => {
-                let leader =
-                    shared.directory.leader_of(shared.topology.decision_group_of(plan.key.id));
-                let message = Message::Request(
-                    RequestId(number),
-                    Request::Lookup(plan.key),
-                    self.deadline - now,
-                );
-                shared.out.extend(leader.map(|leader| (leader.node, message)));
+                let group = shared.topology.decision_group_of(plan.key.id);
+                let Some(leader) = shared.directory.leader_of(group) else { return };
+                let (lookup, timeout) = (Request::Lookup(plan.key), self.deadline - now);
+                shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
             Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
             Work::Read { plan, snapshot, .. } => {

@@ -39,8 +39,15 @@ struct Batch {
     purposes: Vec<Purpose>,
     closed: Moment,
     resend_at: Moment,
-    /// Each replica's latest answer: its term and, if it led, the first of the timestamps.
-    answers: [Option<(Term, Option<Timestamp>)>; 3],
+    /// Each replica's latest.
+    answers: [Option<Answer>; 3],
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    term: Term,
+    /// Of the batch's timestamps. Only a leader gives any.
+    first: Option<Timestamp>,
 }
 
 impl Stamper {
@@ -90,13 +97,14 @@ impl Stamper {
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(seat), Some(at)) = (seat, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
-        batch.answers[seat] = Some((term, first));
-        let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.0 == term);
-        let (Some(first), 2..) = (agreeing().find_map(|answer| answer.1), agreeing().count())
+        batch.answers[seat] = Some(Answer { term, first });
+        let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.term == term);
+        let (Some(first), 2..) = (agreeing().find_map(|answer| answer.first), agreeing().count())
         else {
             return Vec::new();
         };
-        self.spared = batch.answers.iter().position(|it| it.is_none_or(|answer| answer.0 != term));
+        self.spared =
+            batch.answers.iter().position(|it| it.is_none_or(|answer| answer.term != term));
         let purposes = self.batches.remove(at).purposes;
         self.issued = self.issued.max(Timestamp(first.0 + purposes.len() as u64 - 1));
         purposes.into_iter().zip((first.0..).map(Timestamp)).collect()

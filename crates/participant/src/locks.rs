@@ -13,18 +13,24 @@ use crate::effect::{Effect, Intent, Kind, Reservation, Starts};
 use crate::key::{Key, KeyMap, between};
 use crate::version::Start;
 
-/// A branch's place in the order of arrival.
+/// A branch's rank in the order of arrival.
 pub type Ticket = u64;
 
 #[derive(Default)]
 pub struct Locks {
     keys: KeyMap<Lock>,
     /// Checked ranges, by the group that they lie in.
-    ranges: HashMap<u64, Vec<(AttemptId, Bytes, Bytes)>>,
+    ranges: HashMap<u64, Vec<CheckedRange>>,
     /// A waiter is in the queue of one key, the first that it found in its way.
     queues: BTreeMap<Bytes, BTreeSet<Ticket>>,
     /// Keys whose first waiter may be able to move.
     stirred: BTreeSet<Bytes>,
+}
+
+struct CheckedRange {
+    holder: AttemptId,
+    start: Bytes,
+    end: Bytes,
 }
 
 #[derive(Default)]
@@ -107,25 +113,26 @@ impl Locks {
 
     pub fn is_in_checked_range(&self, key: &[u8]) -> bool {
         let mut ranges = self.ranges.get(&group_of(key)).into_iter().flatten();
-        ranges.any(|(_, start, end)| (&start[..]..&end[..]).contains(&key))
+        ranges.any(|CheckedRange { start, end, .. }| (&start[..]..&end[..]).contains(&key))
     }
 
-    /// `seen` is what each counter holds now.
-    pub fn claim(&mut self, attempt: AttemptId, intent: &Intent, seen: &[Start]) {
-        let mut seen = seen.iter().copied();
+    /// `starts` is what each counter holds now.
+    pub fn claim(&mut self, attempt: AttemptId, intent: &Intent, starts: &[Start]) {
+        let mut starts = starts.iter().copied();
         for Effect { key, kind } in intent.effects() {
             match kind {
                 Kind::Check => self.keys.entry(key).checkers += 1,
                 Kind::Write(_) => assert_eq!(self.keys.entry(key).writer.replace(attempt), None),
                 Kind::Add(reservation) => {
-                    let head = seen.next().expect("one for each addition");
+                    let head = starts.next().expect("one for each addition");
                     let escrow = &mut self.keys.entry(key).escrow;
                     let first = || Box::new(Escrow { head, ..Escrow::default() });
                     escrow.get_or_insert_with(first).add(attempt, reservation);
                 }
                 Kind::CheckUntil(end) => {
                     let [start, end] = [key, end].map(Bytes::copy_from_slice);
-                    self.ranges.entry(group_of(key)).or_default().push((attempt, start, end));
+                    let range = CheckedRange { holder: attempt, start, end };
+                    self.ranges.entry(group_of(key)).or_default().push(range);
                 }
                 Kind::Append(..) => {}
             }
@@ -171,7 +178,7 @@ impl Locks {
 
     fn release_ranges(&mut self, attempt: AttemptId, start: &[u8], end: &[u8]) {
         if let Some(ranges) = self.ranges.get_mut(&group_of(start)) {
-            ranges.retain(|(holder, ..)| *holder != attempt);
+            ranges.retain(|range| range.holder != attempt);
             if ranges.is_empty() {
                 self.ranges.remove(&group_of(start));
             }

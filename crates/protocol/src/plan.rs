@@ -155,7 +155,7 @@ pub struct ReadPlan {
 pub struct ReadPart {
     pub shard: GroupId,
     /// Where each answer belongs among the results.
-    pub places: Vec<u16>,
+    pub indexes: Vec<u16>,
     /// An encoded `Vec<Query>`.
     pub queries: Bytes,
 }
@@ -166,13 +166,14 @@ impl ReadPlan {
         check::count("reads", request.reads.len(), 0, limits::READS)?;
         let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::new();
         for (index, read) in request.reads.iter().enumerate() {
-            let (places, queries) = parts.entry(shard_of(topology, read, index)?, Default::default);
-            places.push(index as u16);
+            let (indexes, queries) =
+                parts.entry(shard_of(topology, read, index)?, Default::default);
+            indexes.push(index as u16);
             queries.push(&read.query);
         }
-        let parts = parts.0.into_iter().map(|(shard, (places, queries))| ReadPart {
+        let parts = parts.0.into_iter().map(|(shard, (indexes, queries))| ReadPart {
             shard,
-            places,
+            indexes,
             queries: codec::encode(&queries).into(),
         });
         let parts: Vec<_> = parts.collect();
