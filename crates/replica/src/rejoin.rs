@@ -11,9 +11,8 @@
 //! 3. It *catches up*: it follows, but neither stands for election nor votes for a log below the
 //!    floor, until its own log is there.
 //!
-//! A replica that is known to have lost data gives no answers until then, nor while it is
-//! hollow. With two such replicas
-//! the group waits for an operator, rather than take the word of the blind.
+//! A replica that is known to have lost data gives no answers until then, nor while it is hollow.
+//! With two such replicas the group waits for an operator, rather than take the word of the blind.
 
 use ledgerline_model::status;
 use ledgerline_protocol::probe;
@@ -23,12 +22,13 @@ use raft::eraftpb::{self, MessageType};
 use crate::{Finished, Position, Replica, Seat, message::Message};
 
 pub enum Standing {
-    Suspect { lost: bool, unused: bool, inquiry: Inquiry },
+    Suspect { lost: bool, unused: bool, canvass: Canvass },
     CatchingUp { lost: bool, floor: Position },
     Sound,
 }
 
-pub struct Inquiry {
+/// The questions put to the two others, and what they have said.
+pub struct Canvass {
     round: u8,
     nonce: u64,
     answered: [bool; 3],
@@ -43,9 +43,9 @@ impl Standing {
             return Self::Sound;
         }
         let (nonce, floor) = (rng.u64(..), Position::default());
-        let inquiry = Inquiry { round: 1, nonce, answered: [false; 3], term: 0, floor };
+        let canvass = Canvass { round: 1, nonce, answered: [false; 3], term: 0, floor };
         let behind = found == Provenance::Behind;
-        Self::Suspect { lost: lost || behind, unused: unused && !behind, inquiry }
+        Self::Suspect { lost: lost || behind, unused: unused && !behind, canvass }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -99,8 +99,8 @@ impl Replica {
     }
 
     pub(crate) fn tick_rejoin(&mut self) {
-        let Standing::Suspect { inquiry, .. } = &self.standing else { return };
-        let (nonce, answered) = (inquiry.nonce, inquiry.answered);
+        let Standing::Suspect { canvass, .. } = &self.standing else { return };
+        let (nonce, answered) = (canvass.nonce, canvass.answered);
         for peer in self.me.others().into_iter().filter(|peer| !answered[peer.0]) {
             self.send(peer, Message::Ask { nonce });
         }
@@ -121,31 +121,31 @@ impl Replica {
     }
 
     pub(crate) fn handle_answer(&mut self, from: Seat, nonce: u64, term: u64, reach: Position) {
-        let Standing::Suspect { inquiry, .. } = &mut self.standing else { return };
-        if nonce != inquiry.nonce {
+        let Standing::Suspect { canvass, .. } = &mut self.standing else { return };
+        if nonce != canvass.nonce {
             return;
         }
-        inquiry.answered[from.0] = true;
-        inquiry.term = inquiry.term.max(term);
-        inquiry.floor = inquiry.floor.max(reach);
-        if !self.me.others().iter().all(|peer| inquiry.answered[peer.0]) {
+        canvass.answered[from.0] = true;
+        canvass.term = canvass.term.max(term);
+        canvass.floor = canvass.floor.max(reach);
+        if !self.me.others().iter().all(|peer| canvass.answered[peer.0]) {
             return;
         }
-        if inquiry.round == 2 {
+        if canvass.round == 2 {
             return self.end_inquiry();
         }
-        (inquiry.round, inquiry.nonce, inquiry.answered) = (2, self.rng.u64(..), [false; 3]);
+        (canvass.round, canvass.nonce, canvass.answered) = (2, self.rng.u64(..), [false; 3]);
         self.tick_rejoin();
     }
 
     fn end_inquiry(&mut self) {
-        let Standing::Suspect { lost, ref inquiry, .. } = self.standing else { return };
+        let Standing::Suspect { lost, ref canvass, .. } = self.standing else { return };
         let raft = &mut self.raft.raft;
-        raft.become_follower(raft.term.max(inquiry.term), raft::INVALID_ID);
+        raft.become_follower(raft.term.max(canvass.term), raft::INVALID_ID);
         if raft.vote == raft::INVALID_ID {
             raft.vote = raft.id;
         }
-        self.standing = Standing::CatchingUp { lost, floor: inquiry.floor };
+        self.standing = Standing::CatchingUp { lost, floor: canvass.floor };
         self.check_floor();
     }
 
@@ -170,8 +170,8 @@ impl Replica {
 
     pub(crate) fn describe_standing(&self) -> status::Standing {
         match &self.standing {
-            Standing::Suspect { lost, inquiry, .. } => {
-                let silent = self.me.others().into_iter().filter(|peer| !inquiry.answered[peer.0]);
+            Standing::Suspect { lost, canvass, .. } => {
+                let silent = self.me.others().into_iter().filter(|peer| !canvass.answered[peer.0]);
                 let silent = silent.map(|peer| self.group.members[peer.0]).collect();
                 status::Standing::Suspect { lost: *lost, silent }
             }

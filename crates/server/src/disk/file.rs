@@ -17,13 +17,23 @@ const UNQUEUED: Duration = Duration::from_millis(2);
 const YIELD_FACTOR: u32 = 10;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
+/// A gentle writer stands back for this many times as long as it wrote, queue or no queue.
+const GENTLE_FACTOR: u32 = 8;
+
 thread_local! {
-    static REST_FACTOR: Cell<u32> = const { Cell::new(0) };
+    static IS_GENTLE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// From now on this thread leaves the disk to others for most of the time.
 pub fn write_gently() {
-    REST_FACTOR.set(8);
+    IS_GENTLE.set(true);
+}
+
+/// After a piece of a bulk file that took this long.
+fn rest_after(took: Duration) -> Duration {
+    let for_queue = took.saturating_sub(UNQUEUED) * YIELD_FACTOR;
+    let for_gentleness = if IS_GENTLE.get() { took * GENTLE_FACTOR } else { Duration::ZERO };
+    LONGEST_REST.min(for_queue.max(for_gentleness))
 }
 
 pub struct RealFile {
@@ -50,9 +60,7 @@ impl RealFile {
             if part.len() == room {
                 let began = Instant::now();
                 os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)?;
-                let took = began.elapsed();
-                let rest = took.saturating_sub(UNQUEUED) * YIELD_FACTOR;
-                thread::sleep(LONGEST_REST.min(rest.max(took * REST_FACTOR.get())));
+                thread::sleep(rest_after(began.elapsed()));
             }
         }
         Ok(())
