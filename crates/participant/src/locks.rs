@@ -91,10 +91,12 @@ fn safe_range(reservation: &Reservation) -> (i128, i128) {
 }
 
 impl Lock {
-    /// The attempts that would change the key.
-    pub fn changers(&self) -> impl Iterator<Item = AttemptId> {
-        let pending = self.escrow.iter().flat_map(|escrow| &escrow.pending);
-        self.writer.into_iter().chain(pending.map(|(attempt, _)| *attempt))
+    /// The latest of the attempts that would change the key and are early enough. `is_early` must be
+    /// true of all that claimed it before one of which it is true.
+    pub fn last_changer(&self, is_early: impl Fn(&AttemptId) -> bool) -> Option<AttemptId> {
+        let Some(escrow) = &self.escrow else { return self.writer.filter(is_early) };
+        let early = escrow.pending.partition_point(|(attempt, _)| is_early(attempt));
+        early.checked_sub(1).map(|last| escrow.pending[last].0)
     }
 
     pub fn is_changing(&self) -> bool {

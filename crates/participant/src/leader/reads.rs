@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use ledgerline_model::{NodeId, Query, Timestamp};
-use ledgerline_protocol::{Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe};
+use ledgerline_protocol::{
+    AttemptId, Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe,
+};
 use ledgerline_storage::Fault;
 
 use super::{Context, Leader};
@@ -23,8 +25,6 @@ pub struct Read {
     check_stale: bool,
     queries: Vec<Query>,
     since: Moment,
-    /// Decisions, and one confirmation.
-    awaited: usize,
 }
 
 impl Leader {
@@ -38,28 +38,18 @@ impl Leader {
         let Ok(queries) = codec::decode::<Vec<Query>>(&queries) else { return };
         cx.stats.reads += 1;
         let ticket = self.take_ticket();
-        let mut awaited = 1;
-        for span in queries.iter().map(|query| cx.setup.store.span(query)) {
-            let locks = self.locks.between(&span.start, &span.end);
-            for attempt in locks.flat_map(|(_, lock)| lock.changers()) {
-                let holder = self.holders.get_mut(&attempt).expect("a lock has its holder");
-                if holder.above < snapshot && holder.readers.last() != Some(&ticket) {
-                    probe!("a read waits for a decision");
-                    holder.readers.push(ticket);
-                    awaited += 1;
-                }
-            }
-        }
         self.issued = self.issued.max(snapshot);
-        let read = Read { from, number, snapshot, check_stale, queries, since: cx.now, awaited };
+        let read = Read { from, number, snapshot, check_stale, queries, since: cx.now };
         self.reads.insert(ticket, read);
         self.unconfirmed.push_back((cx.replica.confirm(), ticket));
     }
 
+    /// The read has been confirmed. It is answered, or waits for one more decision.
     pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
-        let Some(read) = self.reads.get_mut(&ticket) else { return Ok(()) };
-        read.awaited -= 1;
-        if read.awaited > 0 {
+        let Some(read) = self.reads.get(&ticket) else { return Ok(()) };
+        if let Some(blocker) = self.blocker(read, cx) {
+            probe!("a read waits for a decision");
+            self.holders.get_mut(&blocker).expect("a lock has its holder").readers.push(ticket);
             return Ok(());
         }
         let read = self.reads.remove(&ticket).expect("it was just here");
@@ -91,6 +81,22 @@ impl Leader {
                 holder.readers.retain(|&ticket| ticket >= oldest);
             }
         }
+    }
+
+    /// Of the attempts that may commit within the snapshot, the one likely to be decided last. A hot
+    /// counter has hundreds, and waiting for each would make every read cost as much as all of them.
+    fn blocker(&self, read: &Read, cx: &Context) -> Option<AttemptId> {
+        let is_within = |attempt: &AttemptId| {
+            let holder = &self.holders[attempt];
+            holder.above < read.snapshot
+        };
+        let in_span = |query| {
+            let span = cx.setup.store.span(query);
+            let locks = self.locks.between(&span.start, &span.end);
+            let blockers = locks.filter_map(|(_, lock)| lock.last_changer(is_within));
+            blockers.max_by_key(|attempt| self.holders[attempt].since)
+        };
+        read.queries.iter().filter_map(in_span).max_by_key(|attempt| self.holders[attempt].since)
     }
 
     fn answer(&self, read: &Read, cx: &Context) -> Result<Readings, Stop> {

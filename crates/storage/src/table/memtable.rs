@@ -100,9 +100,9 @@ impl Memtable {
         let keys = index.group(key);
         let newest = search(&self.rows, keys, key).ok().map(|found| keys[found]);
         // Lazily, since most callers stop at the first.
-        let mut previous = None;
+        let (mut previous, mut links) = (None, &index.older[..]);
         std::iter::from_fn(move || {
-            let at = previous.map_or(newest, |newer| index.older_than(newer))?;
+            let at = previous.map_or(newest, |newer| older_than(newer, &mut links))?;
             previous = Some(at);
             Some(row(&self.rows, at).1)
         })
@@ -189,11 +189,16 @@ impl Index {
     fn group(&self, key: &[u8]) -> &[u32] {
         self.groups.get(&group_of(key)).map_or(&[], |keys| keys)
     }
+}
 
-    fn older_than(&self, newer: u32) -> Option<u32> {
-        let found = self.older.binary_search_by_key(&newer, |(newer, _)| *newer).ok()?;
-        Some(self.older[found].1)
-    }
+/// Follows a row's link, and drops the links after it. A hot key's next one is among the last few.
+fn older_than(newer: u32, links: &mut &[(u32, u32)]) -> Option<u32> {
+    let near = links.len().saturating_sub(8);
+    let from = if links.get(near)?.0 <= newer { near } else { 0 };
+    let found = from + links[from..].binary_search_by_key(&newer, |(newer, _)| *newer).ok()?;
+    let (_, older) = links[found];
+    *links = &links[..found];
+    Some(older)
 }
 
 /// Each probe is likely a cache miss, so the two ends come first: in a large group, the key is
@@ -242,7 +247,11 @@ impl<'a> Rows<'a> {
     }
 
     pub fn advance(&mut self) {
-        match self.index.zip(self.current).and_then(|(index, (at, _))| index.older_than(at)) {
+        match self
+            .index
+            .zip(self.current)
+            .and_then(|(index, (at, _))| older_than(at, &mut &index.older[..]))
+        {
             Some(older) => self.current = Some((older, row(self.rows, older))),
             None => self.next_listed(),
         }
