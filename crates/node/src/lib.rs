@@ -236,6 +236,10 @@ impl Node {
                 }
             }
             (Coordinator(message), Role::Coordinator(coordinator)) => {
+                if let (protocol::ToCoordinator::Reply(..), Some(shard)) = (&message, sender_shard)
+                {
+                    self.reach.note_vote(shard, from);
+                }
                 coordinator.handle(from, sender_shard, message);
             }
             (WhoLeads(group), role) => {

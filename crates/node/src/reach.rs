@@ -80,6 +80,11 @@ impl Reach {
         Self { rounds: Every::new(ROUND), round: FRESH_ROUNDS, answers, outdone, signals }
     }
 
+    /// A vote is as good as a pong, which may be queueing behind thousands of them.
+    pub fn note_vote(&mut self, shard: GroupId, leader: NodeId) {
+        self.answers[usize::from(shard.0)].leader = Some((leader, self.round));
+    }
+
     fn is_fresh(&self, round: u64) -> bool {
         self.round - round < FRESH_ROUNDS
     }
