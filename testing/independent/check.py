@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import gc
 import json
+import os
 import random
 import resource
 import shutil
@@ -21,28 +22,33 @@ import selftest
 from checkers import judge
 from client import Client
 from cluster import Cluster, Stuck
-from faults import Faults
+from harder import HarderWorkload
 from history import History
-from workload import Workload
+from strikes import Strikes
 
 
 async def exercise(cluster, options):
+    if options.versions_s:
+        await cluster.keep_versions_for(options.versions_s)
     await cluster.install_proxies()
-    await cluster.sound_groups()
-    workload = Workload(cluster, random.Random(f"load {options.seed}"))
+    groups = await cluster.sound_groups()
+    workload = HarderWorkload(cluster, random.Random(f"load {options.seed}"), groups)
     await workload.set_up()
     forbidden = await probes.forbidden_requests(cluster) if options.secure else []
     load = asyncio.gather(
         workload.run(options.rate),
+        workload.write_everywhere(),
+        workload.read_everywhere(),
         workload.watch_locks(),
         probes.send_bad_input(workload),
         probes.send_forbidden(workload, forbidden),
     )
     try:
         await asyncio.sleep(1)
-        await Faults(cluster, random.Random(f"faults {options.seed}")).run(options.seconds)
+        faults = Strikes(cluster, random.Random(f"faults {options.seed}"), workload)
+        await faults.run(options.rounds, options.only)
     finally:
-        cluster.client.mark("load_ends")
+        cluster.client.mark("load_ends", load=os.getloadavg()[0])
         workload.stopping = True
         await load
     await workload.settle_the_rest()
@@ -73,9 +79,11 @@ def parse_options():
     add = parser.add_argument
     add("--binary", type=Path, default="target/release/ledgerline")
     add("--shape", default="small")
-    add("--seconds", type=int, default=110, help="how long to go on starting faults")
+    add("--rounds", type=int, default=1, help="how often to make each kind of fault")
+    add("--only", nargs="+", metavar="FAULT", help="make only these")
     add("--seed", type=int, default=1, help="chooses faults and requests, but not their timing")
     add("--rate", type=int, default=1500, help="visits a second")
+    add("--versions-s", type=int, help="keep versions so briefly that snapshots expire")
     add("--secure", action="store_true", help="with TLS and tokens")
     add("--commit", help="what the binary was built from; given this, README.md is updated")
     add("--keep", action="store_true", help="keep the record even if all is well")
@@ -99,8 +107,9 @@ def main():
     description = report.describe(history, verdicts)
     print(description)
     if options.commit:
-        title = f"`--shape {options.shape} --seconds {options.seconds} --seed {options.seed}"
-        title += f" --rate {options.rate}{' --secure' * options.secure}`"
+        title = f"`--shape {options.shape} --rounds {options.rounds} --seed {options.seed}"
+        title += f" --rate {options.rate}{' --secure' * options.secure}"
+        title += f" --versions-s {options.versions_s}`" if options.versions_s else "`"
         report.update_readme(title, options.commit, description)
     violated = any(violations for _, violations in verdicts.values())
     if violated or options.keep:

@@ -1,12 +1,14 @@
 """Each checker yields one item for each case that it examines: None, or what is wrong."""
 
 from collections import Counter, defaultdict
+from itertools import pairwise
 
 from client import final_outcome, hash_of
 from model import addresses
-from workload import CANARY, POOR, POOR_FUNDS
+from workload import CANARY, POOR, POOR_FUNDS, SCRATCH
 
 BOUND_S = 5.0
+EXIT_BOUND_S = 1.5
 TRUE_OF_DATA = {
     "condition_failed",
     "insufficient_funds",
@@ -46,15 +48,14 @@ def statuses(history):
             answer = call["answer"]
             is_right = (call["status"], answer.get("outcome")) in pairs
             is_right &= answer.get("id", call["id"]) == call["id"]
+            if kind == "commit" and call["status"] == 410:
+                is_right = history.may_have_expired(call["request"], call["done"])
             if answer.get("outcome") == "aborted":
                 is_right &= answer["reason"] in TRUE_OF_DATA | WORTH_A_NEW_TRY
             yield unless(is_right, f"{kind} of {call['id']}: {call['status']} {answer}")
-    issued = {}
-    for call in history.reads:
-        issued.setdefault(call["answer"]["snapshot"], call["sent"])
     for call in history.lines["read"]:
-        age_s = call["done"] - issued.get(call["request"].get("snapshot"), call["done"])
-        is_right = call["status"] in (200, *NO_ANSWER) or (call["status"] == 410 and age_s > 60)
+        is_old = history.may_have_expired(call["request"], call["done"])
+        is_right = call["status"] in (200, *NO_ANSWER) or (call["status"] == 410 and is_old)
         yield unless(is_right, f"read at {call['sent']:.3f}: {call['status']} {call['answer']}")
 
 
@@ -115,12 +116,84 @@ def true_refusals(history):
         yield unless(is_true, f"{txn.id} was refused with a false {reason} in op {blamed}")
 
 
+def conflicts_first(history):
+    """An interactive transaction's operation is blamed only where its reads were still good."""
+    model = history.model
+    for txn in history.transactions:
+        reason, blamed, reads = (
+            txn.answer.get("reason"),
+            txn.answer.get("op"),
+            txn.request.get("reads"),
+        )
+        if not reads or reason not in TRUE_OF_DATA:
+            continue
+        then = model.position(txn.request["snapshot"])
+        floor, ceiling = history.floor(txn.sent), history.ceiling(txn.known)
+        moments = {floor}
+        for item in reads:
+            moments.update(model.changes_under(item, floor, ceiling))
+        for address in (a for op in txn.ops for a in addresses(op)):
+            moments.update(model.changes(address, floor, ceiling))
+        is_right = any(
+            all(model.answer(read, then) == model.answer(read, moment) for read in reads)
+            and reason in model.attempt(txn.ops, moment)[0]
+            for moment in moments
+        )
+        yield unless(is_right, f"{txn.id} got {reason} in op {blamed}, but its reads had changed")
+
+
+def true_conflicts(history):
+    """`conflict` is said only if something that was read has been written, or is too old."""
+    for txn in history.transactions:
+        if txn.answer.get("reason") == "conflict" and "reads" in txn.request:
+            since = history.model.position(txn.request["snapshot"]), history.ceiling(txn.known)
+            is_true = any(history.model.changes_under(r, *since) for r in txn.request["reads"])
+            is_true |= history.may_have_expired(txn.request, txn.known)
+            yield unless(is_true, f"{txn.id} met a conflict, but nothing had changed")
+
+
+def true_staleness(history):
+    """A read at an earlier snapshot says whether it would now answer differently."""
+    model = history.model
+    for call in history.reads:
+        reads = call["request"]["reads"]
+        if "snapshot" not in call["request"] or any("limit" in read for read in reads):
+            continue
+        then, floor = history.position_of(call), history.floor(call["sent"])
+        ceiling = history.ceiling(call["done"])
+        if call["answer"]["stale"]:
+            is_true = any(model.changes_under(read, then, ceiling) for read in reads)
+        else:
+            is_true = all(
+                any(
+                    model.answer(read, then) == model.answer(read, moment)
+                    for moment in (floor, *model.changes_under(read, floor, ceiling))
+                )
+                for read in reads
+            )
+        yield unless(is_true, f"{reads} at {call['sent']:.3f}: stale is {call['answer']['stale']}")
+
+
+def expired_commits(history):
+    """A commit that got 410 for its snapshot is aborted with `conflict` to anyone who asks."""
+    for txn in history.transactions:
+        if any(call["status"] == 410 for call in txn.calls):
+            is_right = txn.answer.get("reason") == "conflict"
+            yield unless(is_right, f"{txn.id} got 410, and then {txn.answer}")
+
+
 def whole_transactions(history):
     """Without model or timestamps: twins are equal, and money among the poor is constant."""
     for call in history.reads:
         reads, results = call["request"]["reads"], call["answer"]["results"]
         if [read["op"] for read in reads[:2]] == ["kv.get", "doc.get"]:
             yield unless(results[0]["value"] == results[1]["body"], f"torn twins: {results[:2]}")
+        if call.get("role") == "wide":
+            versions = {result["version"] for result in results if "version" in result}
+            counts = {
+                abs(r.get("value") or r.get("balance") or 0) for r in results if "body" not in r
+            }
+            yield unless(len(versions) == len(counts) == 1, f"shards differ: {versions}, {counts}")
         if [read.get("account") for read in reads] == POOR:
             balances = [result["balance"] for result in results]
             is_right = sum(balances) == POOR_FUNDS * len(POOR) and min(balances) >= 0
@@ -163,7 +236,8 @@ def exact_sums(history):
         if read["op"] == "ledger.balance":
             last[addresses(read)[0]] = result["balance"]
     for _, op in committed_ops(history, "kv.add"):
-        sums[addresses(op)[0]] += op["delta"]
+        if op["partition"] != SCRATCH:
+            sums[addresses(op)[0]] += op["delta"]
     for _, op in committed_ops(history, "ledger.transfer"):
         payer, payee = addresses(op)
         sums[payer] -= op["amount"]
@@ -200,6 +274,25 @@ def no_false_acknowledgment(history):
                 yield unless(not is_false, f"{txn.id} was acknowledged without a majority")
 
 
+def takeover_waits(history):
+    """While a decision group lacks a majority, a shard that has lost its leader serves nobody,
+    outcomes can be had from the other groups, and the other shards go on."""
+    for mark in history.lines["takeover_blocked"]:
+        since, end = mark["since"], mark["at"]
+        probes = [txn for txn in history.transactions if txn.role and since < txn.sent < end]
+        for txn in (txn for txn in probes if txn.role == "blocked"):
+            is_served = txn.outcome == "committed" and txn.known < end
+            yield unless(not is_served, f"{txn.id} committed in a shard that could not take over")
+            yield unless(min(txn.known, end) - txn.sent <= BOUND_S, f"{txn.id} had no outcome")
+        for call in history.reads:
+            if call.get("role") == "blocked" and since < call["sent"] < call["done"] < end:
+                yield f"a shard that could not take over answered at {call['sent']:.3f}"
+        served = [t.known for t in probes if t.role == "bystander" and t.outcome == "committed"]
+        moments = sorted([since, end, *(at for at in served if at < end)])
+        for before, after in pairwise(moments):
+            yield unless(after - before <= BOUND_S, f"other shards stopped at {before:.3f}")
+
+
 def longest_connected(spans, start, end):
     return max(0, *(min(end, until) - max(start, since) for since, until in spans))
 
@@ -223,13 +316,25 @@ def lock_waits(history):
             yield txn_id, longest_connected(spans, since, now)
 
 
+def is_sale(txn):
+    takes_a_seat = any(op["op"] == "kv.put" and op.get("if") == "absent" for op in txn.ops)
+    return takes_a_seat and len({op["store"] for op in txn.ops}) == 3
+
+
 def commit_gaps(history):
     """The stretches in which no newly sent checkout committed in all three stores."""
+    return gaps(history, filter(is_sale, history.commits))
+
+
+def wide_gaps(history):
+    return gaps(history, (txn for txn in history.commits if txn.role == "wide"))
+
+
+def gaps(history, commits):
     spans = history.connected_spans()
-    sales = (txn for txn in history.commits if len({op["store"] for op in txn.ops}) == 3)
     for mark in history.lines["load_ends"]:
         end = mark["at"]
-        for txn in sorted(sales, key=lambda txn: txn.sent, reverse=True):
+        for txn in sorted(commits, key=lambda txn: txn.sent, reverse=True):
             yield f"the gap from {txn.sent:.3f}", longest_connected(spans, txn.sent, end)
             end = min(end, txn.known)
 
@@ -271,6 +376,19 @@ def sales_resume(history):
     return within_bound(commit_gaps(history))
 
 
+def every_shard_resumes(history):
+    """Five connected seconds never pass without a commit to the same keys in every shard."""
+    return within_bound(wide_gaps(history))
+
+
+def exits_in_time(history):
+    """After SIGTERM a node exits within a second and a half."""
+    for mark in history.lines["terminated"]:
+        yield unless(
+            mark["seconds"] <= EXIT_BOUND_S, f"a node took {mark['seconds']:.2f} s to exit"
+        )
+
+
 def turned_away(history):
     """Invalid and forbidden requests get their documented problem, and change nothing."""
     for call in history.lines["probe"]:
@@ -281,6 +399,12 @@ def turned_away(history):
             yield unless(is_right, f"{call['name']}: {status} {answer}")
     written = [address for address in last_keys(history) if address[1] == CANARY]
     yield unless(not written, f"requests that were turned away wrote {written}")
+
+
+def nothing_skipped(history):
+    """No shard says that it went on without a commit. Only a wrong `vouch` may cause that."""
+    for mark in history.lines["counters"]:
+        yield unless(not mark["lost"], f"{mark['life']} lost {mark['lost']} branches")
 
 
 def nodes_recover(history):
@@ -296,16 +420,24 @@ CHECKERS = [
     exact_reads,
     real_time,
     true_refusals,
+    conflicts_first,
+    true_conflicts,
+    true_staleness,
+    expired_commits,
     whole_transactions,
     seats_sold_once,
     exact_sums,
     commits_survive,
     no_false_acknowledgment,
+    takeover_waits,
     outcomes_in_time,
     locks_in_time,
     locks_are_listed,
     sales_resume,
+    every_shard_resumes,
+    exits_in_time,
     turned_away,
+    nothing_skipped,
     nodes_recover,
 ]
 

@@ -6,6 +6,7 @@ line is a mark left by the faults. All times are from one monotonic clock.
 """
 
 import asyncio
+import copy
 import json
 import os
 import ssl
@@ -37,6 +38,11 @@ def hash_of(txn_id):
     return mixed ^ mixed >> 32
 
 
+def id_in(groups, count):
+    """A fresh id that one of these decision groups, out of `count`, decides."""
+    return next(txn_id for txn_id in iter(new_id, None) if hash_of(txn_id) % count in groups)
+
+
 def final_outcome(call):
     """Returns "committed" or "aborted" if the call's answer says so, otherwise None."""
     outcome = call["answer"].get("outcome")
@@ -59,11 +65,21 @@ async def read_response(reader):
 class Client:
     """Never repeats a request by itself, so that the record shows everything that was sent."""
 
-    def __init__(self, record, ca_file=None, token=None):
-        self.record = record
+    def __init__(self, record, ca_file=None, token=None, source=None):
+        self.record, self.source = record, source
         self.tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self.token = token
         self.idle = defaultdict(list)
+
+    def sibling(self):
+        """A client with the same record and connections of its own."""
+        sibling = copy.copy(self)
+        sibling.idle = defaultdict(list)
+        return sibling
+
+    def hang_up(self):
+        for _, writer in (pair for pairs in self.idle.values() for pair in pairs):
+            writer.transport.abort()
 
     def mark(self, kind, **fields):
         self.write({"kind": kind, "at": time.monotonic(), **fields})
@@ -78,7 +94,9 @@ class Client:
                 return reader, writer
             writer.transport.abort()
         address = urlsplit(url)
-        return await asyncio.open_connection(address.hostname, address.port, ssl=self.tls)
+        return await asyncio.open_connection(
+            address.hostname, address.port, ssl=self.tls, local_addr=self.source
+        )
 
     async def http(self, url, method, path, body=None, wait_s=1.0, token=None):
         """Returns the status and the JSON object, unrecorded. `token=""` sends no token."""

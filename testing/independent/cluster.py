@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import select
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 import tomllib
 from pathlib import Path
@@ -27,6 +29,7 @@ class Stuck(Exception):
 class Node:
     def __init__(self, entry, log):
         self.name, self.role, self.url = entry["name"], entry["role"], entry["http"]
+        self.store = entry.get("store")
         self.command, self.data_dir = entry["command"], Path(entry["data_dir"])
         self.old_disk = self.data_dir.with_name(self.name + ".old")
         self.log = log
@@ -69,6 +72,15 @@ class Node:
     def wipe_disk(self):
         shutil.rmtree(self.data_dir)
 
+    def corrupt_disk(self):
+        """Flips a bit in every 4 KiB, beyond the first, of each log and table."""
+        for path in self.data_dir.rglob("*"):
+            if path.is_file() and path.name.startswith(("log-", "run-")):
+                with path.open("r+b") as file:
+                    for offset in range(4099, min(path.stat().st_size, 2**20), 4096):
+                        (byte,) = os.pread(file.fileno(), 1, offset)
+                        os.pwrite(file.fileno(), bytes([byte ^ 16]), offset)
+
     def restore_disk(self):
         self.wipe_disk()
         shutil.copytree(self.old_disk, self.data_dir)
@@ -78,6 +90,8 @@ class Cluster:
     def __init__(self, binary, directory, shape, secure):
         self.directory, self.nodes, self.links, self.client = directory, {}, None, None
         self.peer_ports = set()
+        self.witnesses = Path(tempfile.mkdtemp(prefix="ledgerline-independent-", dir="/dev/shm"))
+        os.environ["LEDGERLINE_RUNTIME_DIR"] = str(self.witnesses)
         command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
         self.dev = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
@@ -99,10 +113,49 @@ class Cluster:
         self.dev.wait()
         if self.links:
             self.links.close()
+        shutil.rmtree(self.witnesses, ignore_errors=True)
+
+    def forget_witnesses(self):
+        files = [path for path in self.witnesses.rglob("*") if path.is_file()]
+        if not files:
+            raise Stuck("there are no witnesses to forget")
+        for path in files:
+            path.unlink()
+
+    async def patiently(self, awaitable, complaint):
+        try:
+            await asyncio.wait_for(awaitable, PATIENCE_S)
+        except TimeoutError:
+            raise Stuck(complaint) from None
+
+    async def leads(self, node):
+        _, answer = await self.client.http(node.url, "GET", "/v1/node")
+        return any(replica["leader"] == answer["node"] for replica in answer.get("replicas", []))
+
+    async def note_counters(self):
+        """Records what each running process says of itself, to show what the faults reached."""
+
+        async def ask(node):
+            _, answer = await self.client.http(node.url, "GET", "/v1/node")
+            for replica in answer.get("replicas", []):
+                shard = replica["work"].get("shard", {}) if node.role == "store" else {}
+                life = f"{node.name} {replica['group']} {node.child and node.child.pid}"
+                counts = {name: shard.get(name, 0) for name in ("replayed", "lost")}
+                counts["copies"] = replica["storage"]["snapshots_installed"]
+                self.client.mark("counters", life=life, **counts)
+
+        await asyncio.gather(*map(ask, self.all))
 
     def unharmed_urls(self):
         unharmed = [node for node in self.coordinators if not node.harmed]
         return [node.url for node in unharmed or self.coordinators]
+
+    async def keep_versions_for(self, seconds):
+        path = self.directory / "cluster.toml"
+        await self.kill(self.all)
+        path.write_text(re.sub(r"versions_s = \d+", f"versions_s = {seconds}", path.read_text()))
+        await self.start(self.all)
+        self.client.mark("retention", seconds=seconds)
 
     async def install_proxies(self):
         """Restarts each node with a cluster file in which the others' addresses are proxies.

@@ -19,8 +19,7 @@ class Faults:
         self.cluster, self.client, self.rng = cluster, cluster.client, rng
         self.groups = []
 
-    async def run(self, seconds):
-        """Goes through the episodes in a shuffled order, over and over, for about `seconds`."""
+    def episodes(self):
         episodes = [
             self.kill_leaders,
             self.kill_random_nodes,
@@ -35,19 +34,23 @@ class Faults:
         ]
         if self.cluster.links:
             episodes += [self.cut_off_leaders, self.deafen_leaders, self.cut_coordinators_apart]
-        self.groups = await self.cluster.sound_groups()
         if self.apart_from_the_catalog():
             episodes.append(self.pause_decision_followers)
-        end = time.monotonic() + seconds
-        while True:
-            for episode in self.rng.sample(episodes, len(episodes)):
-                self.groups = await self.cluster.sound_groups()
-                if time.monotonic() > end:
-                    return
-                print(f"{end - time.monotonic():4.0f} s left: {episode.__name__}", flush=True)
-                self.client.mark("fault", name=episode.__name__)
-                await episode()
-                await asyncio.sleep(0.3)
+        return episodes
+
+    async def run(self, rounds, only):
+        """Goes through all the episodes, or `only` those named, in a shuffled order."""
+        self.groups = await self.cluster.sound_groups()
+        episodes = [e for e in self.episodes() if not only or e.__name__ in only] * rounds
+        self.rng.shuffle(episodes)
+        for number, episode in enumerate(episodes, 1):
+            self.groups = await self.cluster.sound_groups()
+            print(f"{number} of {len(episodes)}: {episode.__name__}", flush=True)
+            self.client.mark("fault", name=episode.__name__)
+            await episode()
+            await asyncio.sleep(0.3)
+            await self.cluster.note_counters()
+        await self.cluster.sound_groups()
 
     def of_kind(self, kind):
         return [group for group in self.groups if group["kind"] == kind]

@@ -8,6 +8,8 @@ from itertools import accumulate
 from client import final_outcome
 from model import Model
 
+SNAPSHOTS_LAST_S = 60
+
 
 class Transaction:
     """All the calls about one id."""
@@ -18,6 +20,7 @@ class Transaction:
         self.first = min(commits, key=lambda call: call["sent"])
         self.request, self.ops = self.first["request"], self.first["request"]["ops"]
         self.sent = self.first["sent"]
+        self.role = self.first.get("role")
         self.pursued = any(call.get("pursued") for call in commits)
         self.finals = sorted(filter(final_outcome, calls), key=lambda call: call["done"])
         self.known = self.finals[0]["done"] if self.finals else math.inf
@@ -37,6 +40,11 @@ class History:
         committed = (txn for txn in self.transactions if txn.outcome == "committed")
         self.commits = sorted(committed, key=lambda txn: txn.timestamp)
         self.reads = [call for call in self.lines["read"] if call["status"] == 200]
+        kept = (mark["seconds"] for mark in self.lines["retention"])
+        self.snapshots_last_s = next(kept, SNAPSHOTS_LAST_S)
+        self.issued = {}  # By snapshot: a time before it was made.
+        for call in self.reads:
+            self.issued.setdefault(call["answer"]["snapshot"], call["sent"])
         self.model = Model()
         self.refusable = [self.model.commit(t.id, t.timestamp, t.ops) for t in self.commits]
 
@@ -52,6 +60,9 @@ class History:
 
     def position_of(self, read):
         return self.model.position(read["answer"]["snapshot"])
+
+    def may_have_expired(self, request, at):
+        return at - self.issued.get(request.get("snapshot"), at) > self.snapshots_last_s
 
     def floor(self, at):
         """The latest position that any client had been shown by then."""

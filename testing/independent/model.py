@@ -8,6 +8,7 @@ from collections import defaultdict
 from operator import itemgetter
 
 position_of = itemgetter(0)
+NOTHING = object()  # Equal to no value.
 
 
 def merge_patch(target, patch):
@@ -87,12 +88,24 @@ class Model:
         start, end = (bisect_right(versions, p, key=position_of) for p in (after, up_to))
         return [position for position, _ in versions[start:end]]
 
+    def changes_under(self, read, after, up_to):
+        """The positions at which anything that a read covers was written."""
+        if read["op"].endswith(".scan"):
+            partition = read["store"], read["partition"]
+            covered = [(*partition, key) for key in self.keys[partition]]
+        else:
+            covered = addresses(read)
+        return [position for address in covered for position in self.changes(address, after, up_to)]
+
     def attempt(self, ops, position):
         """Returns the reason, or None, for which each operation fails there, and the writes."""
         reasons, writes = [], {}
         for op in ops:
             touched = addresses(op)
             values = [writes[a] if a in writes else self.get(a, position)[0] for a in touched]
+            if isinstance(op.get("if"), dict) and "version" in op["if"]:
+                is_met = self.get(touched[0], position)[1] == op["if"]["version"]
+                op = op | {"if": None if is_met else {"equals": NOTHING}}
             reason, new_values = carry_out(op, values)
             reasons.append(reason)
             writes.update(zip(touched, new_values))

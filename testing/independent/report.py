@@ -1,10 +1,11 @@
 """Turns verdicts into Markdown, and keeps the verdicts and results in README.md up to date."""
 
 import re
+from bisect import bisect_left
 from collections import Counter
 from pathlib import Path
 
-from checkers import CHECKERS, commit_gaps, lock_waits, outcome_waits
+from checkers import CHECKERS, commit_gaps, lock_waits, outcome_waits, wide_gaps
 
 README = Path(__file__).with_name("README.md")
 RUN = re.compile(r"^### (.+?) at `(.+?)`\n.*?(?=^### |\Z)", re.DOTALL | re.MULTILINE)
@@ -19,6 +20,20 @@ def longest(waits):
     return f"{max((seconds for _, seconds in waits), default=0):.2f} s"
 
 
+def aim(history):
+    """How soon after an acknowledged commit the aimed faults began, and what they reached."""
+    acks = sorted(txn.known for txn in history.commits)
+    strikes = [mark["at"] for mark in history.lines["strike"]]
+    delays = sorted(1000 * (at - acks[bisect_left(acks, at) - 1]) for at in strikes) or [0]
+    lives = {mark["life"]: mark for mark in history.lines["counters"]}.values()
+    return (
+        f"- {len(strikes)} aimed faults, begun a median of {delays[len(delays) // 2]:.1f} ms "
+        f"and at most {delays[-1]:.1f} ms after an acknowledged commit. By the nodes' own counts, "
+        f"at least {sum(life['replayed'] for life in lives):,} branches were run again "
+        f"and {sum(life['copies'] for life in lives):,} tables copied"
+    )
+
+
 def describe(history, verdicts):
     kinds = "commit", "read", "lookup", "resolve"
     calls = [call for kind in kinds for call in history.lines[kind]]
@@ -27,9 +42,14 @@ def describe(history, verdicts):
         f"- {len(calls):,} calls, by status (0 is no answer): "
         + tally(f"`{call['status']}`" for call in calls),
         f"- Outcomes: {tally(outcomes)}",
-        f"- Faults: {tally(mark['name'] for mark in history.lines['fault'])}",
+        f"- {len(history.lines['fault'])} episodes of faults"
+        + "".join(
+            f", load average {m['load']:.0f} at their end" for m in history.lines["load_ends"]
+        ),
         f"- Longest while connected: {longest(outcome_waits(history))} for an outcome, "
-        f"{longest(lock_waits(history))} for a lock, {longest(commit_gaps(history))} with no sale",
+        f"{longest(lock_waits(history))} for a lock, {longest(commit_gaps(history))} with no sale, "
+        f"{longest(wide_gaps(history))} with no commit to every shard",
+        aim(history),
         "",
         "| checker | cases | violations |",
         "|---|--:|--:|",

@@ -13,15 +13,15 @@ def call(kind, sent, status, answer, request=None, **notes):
     return {"kind": kind, "status": status, "answer": answer, "request": request, **times, **notes}
 
 
-def commit(txn_id, sent, timestamp, *ops, **interactive):
+def commit(txn_id, sent, timestamp, *ops, role=None, **interactive):
     answer = {"outcome": "committed", "timestamp": timestamp}
     request = {"ops": list(ops), **interactive}
-    return call("commit", sent, 200, answer, request, id=txn_id, pursued=True)
+    return call("commit", sent, 200, answer, request, id=txn_id, pursued=True, role=role)
 
 
-def abort(txn_id, sent, reason, blamed, *ops):
+def abort(txn_id, sent, reason, blamed, *ops, **more):
     answer = {"outcome": "aborted", "reason": reason, "op": blamed}
-    return commit(txn_id, sent, None, *ops) | {"status": 409, "answer": answer}
+    return commit(txn_id, sent, None, *ops, **more) | {"status": 409, "answer": answer}
 
 
 def read(sent, snapshot, *pairs, **notes):
@@ -52,18 +52,43 @@ def correct_record():
     debit = entry | {"amount": -10, "counterparty": "gala"}
     cancelled = {"outcome": "aborted", "reason": "cancelled"}
     lock = {"transaction": "slow", "state": "voted", "age_ms": 9}
+    never, twin = kv("check", "void", "x", "present"), kv("get", "twins", "a")
+    expired = {"outcome": "aborted", "reason": "conflict"}
     record = {
         "open": commit("open", 1, "1", *opening),
         "sale": commit("sale", 2, "2", *sale("first")),
         "loser": abort("loser", 3, "condition_failed", 0, *sale("second")),
         "twins": commit("twins", 4, "3", *twins, snapshot="2", reads=[kv("scan", "block")]),
-        "add": commit("add", 4.2, "4", add),
+        "add": commit("add", 4.2, "4", add, role="wide"),
         "look": read(
             4.5,
             "4",
             (kv("get", "twins", "a"), {"value": "m", "version": "3"}),
             (doc("get", "twins", "a"), {"body": "m", "version": "3"}),
         ),
+        "wide": read(
+            4.5,
+            "4",
+            (kv("get", "counters", "a"), {"value": 2, "version": "4"}),
+            (kv("get", "counters", "a"), {"value": 2, "version": "4"}),
+            role="wide",
+        ),
+        "blamed": abort("blamed", 4.7, "condition_failed", 0, never, snapshot="4", reads=[twin]),
+        "beaten": abort("beaten", 4.7, "conflict", None, never, snapshot="2", reads=[twin]),
+        "back": call(
+            "read",
+            4.7,
+            200,
+            {"snapshot": "2", "stale": True, "results": [{"value": None, "version": None}]},
+            {"snapshot": "2", "reads": [twin]},
+        ),
+        "old": commit("old", 70, None, add, snapshot="4", reads=[twin])
+        | {"status": 410, "answer": {"status": 410}},
+        "old_resolved": call("resolve", 71, 200, expired, id="old"),
+        "blocked": abort("blocked", 4.7, "unavailable", None, add, role="blocked"),
+        "takeover": {"kind": "takeover_blocked", "since": 4.1, "at": 6},
+        "counters": {"kind": "counters", "life": "seats-0a", "lost": 0},
+        "terminated": {"kind": "terminated", "seconds": 0.3},
         "slow": commit("slow", 5, None, add) | {"status": 504, "answer": {"outcome": "unknown"}},
         "locks": call("locks", 6, 200, {"locks": [lock], "silent": ["seats-0"]}),
         "no_locks": call("locks", 6.2, 0, {}),
@@ -111,6 +136,21 @@ DOCTORINGS = [
     ("a commit ordered in the past", "real_time", {"add/answer/timestamp": "25"}),
     ("a seat called taken too early", "true_refusals", {"loser/sent": 1.5, "loser/done": 1.6}),
     ("the wrong operation blamed", "true_refusals", {"loser/answer/op": 2}),
+    ("an operation blamed before a conflict", "conflicts_first", {"blamed/request/snapshot": "2"}),
+    ("a conflict with nothing", "true_conflicts", {"beaten/request/snapshot": "4"}),
+    ("a stale snapshot called current", "true_staleness", {"back/answer/stale": False}),
+    ("a current one called stale", "true_staleness", {"back/request/reads/0/key": "b"}),
+    ("a commit's snapshot expired early", "statuses", {"old/sent": 60, "old/done": 60.1}),
+    ("a read's snapshot expired early", "statuses", {"back/status": 410}),
+    ("an expired id left unused", "expired_commits", {"old_resolved/answer/reason": "cancelled"}),
+    ("a wrong version accepted", "serial_commits", {"add/request/ops/0/if": {"version": "1"}}),
+    ("one shard behind the rest", "whole_transactions", {"wide/answer/results/1/value": 1}),
+    ("a commit before the takeover", "takeover_waits", {"add/role": "blocked"}),
+    ("a read before the takeover", "takeover_waits", {"look/role": "blocked"}),
+    ("other shards held up", "takeover_waits", {"takeover/at": 9.2}),
+    ("one shard never resumes", "every_shard_resumes", {"load_ends/at": 9.3}),
+    ("a commit skipped", "nothing_skipped", {"counters/lost": 1}),
+    ("a slow exit", "exits_in_time", {"terminated/seconds": 1.6}),
     ("a lost increment", "exact_sums", {f"{LAST}/1/items/0/value": 0}),
     ("an aborted increment", "exact_sums", {f"{LAST}/1/items/0/value": 4}),
     ("a wrong balance", "exact_sums", {f"{LAST}/5/balance": 0}),

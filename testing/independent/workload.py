@@ -1,6 +1,7 @@
 """What the clients do: an on-sale, with refunds, transfers, counters and doomed writes."""
 
 import asyncio
+import json
 import time
 from collections import deque
 
@@ -15,6 +16,7 @@ SEATS_IN_BLOCK = 60
 BLOCK_LASTS_S = 0.4
 MOST_VISITS_AT_ONCE = 400
 CANARY = "canary"  # A partition that only invalid or forbidden requests try to write.
+SCRATCH = "scratch"  # A partition whose counters are also overwritten and deleted.
 
 
 def kv(op, partition, key=None, condition=None, **fields):
@@ -43,6 +45,18 @@ class Workload:
         self.unsettled, self.settled = set(), []
         self.sales, self.snapshots = deque(maxlen=200), deque(maxlen=2000)
         self.stopping = False
+        self.accounts = ["bank", "nobody", *BUYERS, *EVENTS, *POOR]
+        self.mix = {
+            self.checkout: 34,
+            self.refund: 4,
+            self.move_money: 8,
+            self.count: 10,
+            self.admit: 4,
+            self.overwrite: 8,
+            self.go_on_call: 3,
+            self.look: 18,
+            self.ask_again: 11,
+        }
 
     def anywhere(self):
         """Mostly an unharmed coordinator, but often enough one that is paused or cut off."""
@@ -61,6 +75,9 @@ class Workload:
         ops += [ledger("open", account) for account in BUYERS + EVENTS + POOR]
         ops += [transfer("bank", buyer, 10**6) for buyer in BUYERS]
         ops += [transfer("bank", account, POOR_FUNDS) for account in POOR]
+        await self.must_commit(ops)
+
+    async def must_commit(self, ops):
         request = {"id": new_id(), "timeout_ms": 20_000, "ops": ops}
         call = await self.client.commit(self.anywhere(), request, pursued=False)
         if final_outcome(call) != "committed":
@@ -68,17 +85,6 @@ class Workload:
 
     async def run(self, rate):
         """Starts `rate` visits a second, unless too many are under way, until `stopping`."""
-        mix = {
-            self.checkout: 34,
-            self.refund: 4,
-            self.move_money: 8,
-            self.count: 10,
-            self.admit: 4,
-            self.overwrite: 8,
-            self.go_on_call: 3,
-            self.look: 18,
-            self.ask_again: 11,
-        }
         visits, due = set(), time.monotonic()
         async with asyncio.TaskGroup() as group:
             while not self.stopping:
@@ -86,17 +92,35 @@ class Workload:
                 while due < time.monotonic():
                     due += self.rng.expovariate(rate)
                     if len(visits) < MOST_VISITS_AT_ONCE:
-                        (visit,) = self.rng.choices(list(mix), list(mix.values()))
+                        (visit,) = self.rng.choices(list(self.mix), list(self.mix.values()))
                         task = group.create_task(visit())
                         visits.add(task)
                         task.add_done_callback(visits.discard)
 
-    async def commit(self, ops, **interactive):
-        """Sends a transaction. After "unknown", three in four clients pursue the outcome. The rest
-        walk away, so that their locks must clear with no help."""
+    def note_partitions(self, ops):
         for op in ops:
             if "partition" in op:
                 self.partitions.add((op["op"].split(".")[0], op["partition"]))
+
+    def adopt(self, record):
+        """Takes in another process's record, and the ids that it left without an outcome."""
+        self.client.record.write(record)
+        unknown = (json.loads(line) for line in record.splitlines() if '"status":409' not in line)
+        self.unsettled.update(call["id"] for call in unknown if not final_outcome(call))
+
+    async def commit_steadily(self, ops, txn_id=None, **notes):
+        """Sends a transaction with no mischief of its own, and pursues the outcome."""
+        self.note_partitions(ops)
+        request = {"id": txn_id or new_id(), "timeout_ms": 1000, "ops": ops}
+        call = await self.client.commit(self.somewhere_unharmed(), request, pursued=True, **notes)
+        if not final_outcome(call):
+            call = await self.pursue(request["id"])
+        return final_outcome(call) == "committed"
+
+    async def commit(self, ops, **interactive):
+        """Sends a transaction. After "unknown", three in four clients pursue the outcome. The rest
+        walk away, so that their locks must clear with no help."""
+        self.note_partitions(ops)
         timeout_ms = self.rng.choice([10, 200] + [1000] * 8)
         request = {"id": new_id(), "timeout_ms": timeout_ms, "ops": ops, **interactive}
         pursued = self.rng.random() < 0.75
@@ -239,10 +263,9 @@ class Workload:
         await in_parallel(self.client.lookup(self.anywhere(), r["id"]) for r, _ in sample)
 
     async def read_everything(self):
-        accounts = ["bank", "nobody", *BUYERS, *EVENTS, *POOR]
         reads = [{"kv": kv, "doc": doc}[k]("scan", p, limit=10_000) for k, p in self.partitions]
-        reads += [ledger("entries", account, limit=10_000) for account in accounts]
-        reads += [ledger("balance", account) for account in accounts]
+        reads += [ledger("entries", account, limit=10_000) for account in self.accounts]
+        reads += [ledger("balance", account) for account in self.accounts]
         snapshot = None
         while reads:
             batch, reads = reads[:100], reads[100:]

@@ -1,0 +1,114 @@
+"""More load, aimed at stores that vote from memory and run their commits again after a failure."""
+
+import asyncio
+import base64
+import os
+import time
+
+from client import new_id
+from workload import POOR, SCRATCH, Workload, doc, kv, ledger, transfer
+
+PARTITIONS_FOR_EACH_SHARD = 10  # So that hashing leaves a shard out once in 20,000 times.
+
+
+class HarderWorkload(Workload):
+    def __init__(self, cluster, rng, groups):
+        super().__init__(cluster, rng)
+        shards = sum(group["kind"] == "shard" for group in groups)
+        self.wide = [f"wide-{n}" for n in range(PARTITIONS_FOR_EACH_SHARD * -(-shards // 3))]
+        self.accounts += self.wide
+        self.mix |= {self.churn: 10, self.swap: 3, self.decide_and_fail: 5, self.look_back: 1}
+        self.old_snapshots = []
+        self.wide_sent, self.wide_committed = asyncio.Event(), asyncio.Event()
+
+    async def set_up(self):
+        await super().set_up()
+        await self.must_commit([ledger("open", name, overdraft=True) for name in self.wide])
+
+    async def write_everywhere(self):
+        """Always the same keys, in every shard. It commits only if all serve and have let go."""
+        pairs = list(zip(self.wide[::2], self.wide[1::2]))
+        while not self.stopping:
+            ops = [kv("add", name, "n", delta=1) for name in self.wide]
+            ops += [doc("patch", name, "n", body={"at": time.monotonic_ns()}) for name in self.wide]
+            ops += [transfer(payer, payee, 1) for payer, payee in pairs]
+            self.wide_sent.set()
+            if await self.commit_steadily(ops, role="wide"):
+                self.wide_committed.set()
+            await asyncio.sleep(0.25)
+
+    async def read_everywhere(self):
+        reads = [doc("get", name, "n") for name in self.wide]
+        reads += [kv("get", name, "n") for name in self.wide]
+        reads += [ledger("balance", name) for name in self.wide]
+        while not self.stopping:
+            call = await self.client.read(self.anywhere(), reads, role="wide")
+            if call["status"] == 200:
+                self.old_snapshots.append(call["answer"]["snapshot"])
+            await asyncio.sleep(self.rng.random() * 0.6)
+
+    async def churn(self):
+        """Changes that do not commute, on a few hot keys: a replay out of order would show."""
+        rng, mark = self.rng, new_id()[-17:]
+        counter, paper = rng.choice("abc"), rng.choice("abc")
+        on_counter = [kv("add", SCRATCH, counter, delta=rng.randint(1, 9), max=60)] * 6
+        on_counter += [kv("add", SCRATCH, counter, delta=-rng.randint(1, 9), min=0)] * 4
+        on_counter += [kv("delete", SCRATCH, counter)] * 3 + [
+            kv("put", SCRATCH, counter, value=mark)
+        ]
+        patch = {"by": mark, rng.choice("xyz"): rng.choice([None, mark, {rng.choice("pq"): mark}])}
+        on_paper = [doc("patch", SCRATCH, paper, body=patch)] * 12 + [doc("delete", SCRATCH, paper)]
+        ops = [rng.choice(on_counter), rng.choice(on_paper)]
+        await self.commit(rng.sample(ops, rng.choice([1, 2])))
+
+    async def swap(self):
+        """Compares a version and sets."""
+        key = self.rng.choice("abc")
+        reads = [doc("get", SCRATCH, key), kv("scan", SCRATCH), doc("scan", SCRATCH)]
+        call = await self.client.read(self.anywhere(), reads)
+        if call["status"] == 200 and (version := call["answer"]["results"][0]["version"]):
+            await self.commit(
+                [doc("patch", SCRATCH, key, {"version": version}, body={"v": version})]
+            )
+
+    async def decide_and_fail(self):
+        """An interactive transaction whose reads may change and whose operation may fail, in the
+        same shard or another. If both happen, it must be told `conflict`."""
+        key, payer = self.rng.choice("abcd"), self.rng.choice(POOR)
+        reads = [self.rng.choice([kv, doc])("get", "twins", key), ledger("balance", payer)]
+        reads = self.rng.sample(reads, self.rng.choice([1, 2]))
+        call = await self.client.read(self.anywhere(), reads)
+        if call["status"] != 200:
+            return
+        await asyncio.sleep(self.rng.choice([0, 0, 0.05, 0.3]))
+        payee = self.rng.choice([account for account in POOR if account != payer])
+        failing = kv("check", "void", "x", "present"), doc("check", "void", "x", "present")
+        op = self.rng.choice([*failing, *[transfer(payer, payee, self.rng.randint(1, 30))] * 2])
+        await self.commit([op], snapshot=call["answer"]["snapshot"], reads=reads)
+
+    async def look_back(self):
+        """Reads, or commits, at a snapshot of any age since the run began."""
+        if not self.old_snapshots:
+            return
+        snapshot = self.rng.choice(self.old_snapshots)
+        reads = [
+            self.rng.choice([kv("get", "void", "x"), kv("scan", "twins"), doc("scan", SCRATCH)])
+        ]
+        if self.rng.random() < 0.5:
+            await self.client.read(self.anywhere(), reads, snapshot)
+        else:
+            ops = [kv("add", "counters", "late", delta=1)]
+            await self.commit(ops, snapshot=snapshot, reads=reads)
+
+    async def send_ballast(self, mebibytes):
+        """Fills the logs with random bytes, on keys that nothing reads. It is not recorded."""
+
+        async def send():
+            noise = base64.b64encode(os.urandom(96 * 1024)).decode()
+            ops = [kv("put", "ballast", new_id(), value=noise) for _ in range(4)]
+            ops += [doc("put", "ballast", new_id(), body=noise) for _ in range(4)]
+            url, request = self.somewhere_unharmed(), {"ops": ops, "timeout_ms": 2000}
+            await self.client.http(url, "POST", "/v1/transactions", request, wait_s=2.5)
+
+        for _ in range(mebibytes // 2):
+            await asyncio.gather(send(), send())
