@@ -121,7 +121,7 @@ class Client:
         else:
             self.idle[url].append((reader, writer))
         is_json = "json" in headers.get("content-type", "")
-        return status, json.loads(text) if is_json else {}
+        return status, json.loads(text) if is_json else {"text": text.decode()}
 
     async def call(self, kind, url, method, path, request, timeout_ms, token=None, **notes):
         sent = time.monotonic()

@@ -12,6 +12,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
+from collections import Counter
 from pathlib import Path
 
 from links import Links
@@ -20,6 +21,7 @@ MOST_NODES_WITH_PROXIES = 12  # The number of links grows with the square.
 PATIENCE_S = 60
 DEAD_ADDRESS = "127.0.0.1:1"
 ESTABLISHED = "01"  # In /proc/net/tcp.
+COUNTER = re.compile(r"^ledgerline_(\w+)_total(?:\{.*\})? (\d+)$", re.MULTILINE)
 
 
 class Stuck(Exception):
@@ -105,6 +107,9 @@ class Cluster:
         self.coordinators = [node for node in self.all if node.role == "coordinator"]
         self.ca_file = directory / "keys/ca.crt" if secure else None
         self.token = (directory / "keys/root.token").read_text().strip() if secure else None
+        self.metrics_token = (
+            (directory / "keys/metrics.token").read_text().strip() if secure else None
+        )
 
     def close(self):
         for node in self.all:
@@ -128,23 +133,21 @@ class Cluster:
         except TimeoutError:
             raise Stuck(complaint) from None
 
-    async def leads(self, node):
-        _, answer = await self.client.http(node.url, "GET", "/v1/node")
-        return any(replica["leader"] == answer["node"] for replica in answer.get("replicas", []))
+    async def counters(self, node):
+        """A node's counters, summed over its replicas, or none if it does not answer."""
+        _, answer = await self.client.http(node.url, "GET", "/metrics", token=self.metrics_token)
+        totals = Counter()
+        for name, value in COUNTER.findall(answer.get("text", "")):
+            totals[name] += int(value)
+        return totals
 
     async def note_counters(self):
         """Records what each running process says of itself, to show what the faults reached."""
-
-        async def ask(node):
-            _, answer = await self.client.http(node.url, "GET", "/v1/node")
-            for replica in answer.get("replicas", []):
-                shard = replica["work"].get("shard", {}) if node.role == "store" else {}
-                life = f"{node.name} {replica['group']} {node.child and node.child.pid}"
-                counts = {name: shard.get(name, 0) for name in ("replayed", "lost")}
-                counts["copies"] = replica["storage"]["snapshots_installed"]
-                self.client.mark("counters", life=life, **counts)
-
-        await asyncio.gather(*map(ask, self.all))
+        for node, totals in zip(self.all, await asyncio.gather(*map(self.counters, self.all))):
+            if totals:
+                life = f"{node.name} {node.child and node.child.pid}"
+                counts = {"replayed": totals["replayed"], "copies": totals["snapshots_installed"]}
+                self.client.mark("counters", life=life, lost=totals["lost"], **counts)
 
     def unharmed_urls(self):
         unharmed = [node for node in self.coordinators if not node.harmed]

@@ -92,20 +92,23 @@ class Strikes(Faults):
     async def strike_successors(self):
         """Kills each shard's new leader as soon as it is seen, in or just after its takeover."""
         nodes = self.leaders("shard")
+        followers = [n for n in self.cluster.all if n.role == "store" and n not in nodes]
+        followers = self.rng.sample(followers, min(12, len(followers)))
+        won = {node: (await self.cluster.counters(node))["elections_won"] for node in followers}
         await self.aim()
         async with self.outage():
             await self.cluster.kill(nodes)
-            followers = [n for n in self.cluster.all if n.role == "store" and n not in nodes]
             end = time.monotonic() + 2 * OUTAGE_S
 
             async def watch(node):
                 while time.monotonic() < end:
-                    if await self.cluster.leads(node):
+                    if (await self.cluster.counters(node))["elections_won"] > won[node]:
                         nodes.append(node)
+                        self.client.mark("successor_killed")
                         return await self.cluster.kill([node])
                     await asyncio.sleep(0.01)
 
-            await asyncio.gather(*map(watch, self.rng.sample(followers, min(12, len(followers)))))
+            await asyncio.gather(*map(watch, followers))
             await self.cluster.start(nodes)
 
     async def freeze_store_leaders(self):
