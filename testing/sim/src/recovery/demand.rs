@@ -1,8 +1,8 @@
 //! The five-second bound: clients that want every outcome, free keys, and a new commit.
 //!
 //! Two things can make the demand impossible to meet, and each excuses only what it must. A group
-//! may be *stuck*: it waits for an operator, or its leader has only just stopped on damage. And the run may be *throttled*, with queues too small to
-//! pass all the questions in the time.
+//! may be *stuck*: it waits for an operator, or its leader has only just stopped on damage. And the
+//! run may be *throttled*, with queues too small to pass all the questions in the time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,15 +19,17 @@ use super::awaiting_a_vouch;
 use crate::clients::{self, ops};
 use crate::{Sim, Time, ms};
 
-const BOUND: Duration = ms(5_000);
+pub const BOUND: Duration = ms(5_000);
 const POLL: Duration = ms(100);
 /// How long a client waits for an answer before it tries another coordinator.
 const TIMEOUT: Duration = ms(400);
 
 pub enum Verdict {
     Met,
-    /// Met, but for what depends on a group that is stuck.
-    MetElsewhere,
+    /// Met, but for what depends on a group that is stuck. The rest is due by then.
+    MetElsewhere {
+        rest_by: Time,
+    },
 }
 
 pub struct Demand {
@@ -83,11 +85,10 @@ impl Demand {
         }
     }
 
-    pub fn meet(mut self, sim: &mut Sim) -> Result<Verdict> {
-        let deadline = sim.now() + BOUND;
-        sim.cluster.beheaded.clear();
+    pub fn meet(mut self, sim: &mut Sim, deadline: Time) -> Result<Verdict> {
+        sim.cluster.beheaded.retain(|_, since| *since + BOUND > deadline);
         while sim.now() < deadline {
-            let poll_at = sim.now() + POLL;
+            let poll_at = deadline.min(sim.now() + POLL);
             if self.all_keys_are_free(sim).is_ok() && self.has_served && sim.unsettled.is_empty() {
                 return Ok(Verdict::Met);
             }
@@ -104,7 +105,21 @@ impl Demand {
             ensure!(sim.now() < deadline + BOUND, "at {:?}: {error}", sim.now());
             self.run_until(sim, (deadline + BOUND).min(sim.now() + POLL))?;
         }
-        Ok(if self.stuck.is_empty() { Verdict::Met } else { Verdict::MetElsewhere })
+        if self.stuck.is_empty() {
+            return Ok(Verdict::Met);
+        }
+        Ok(Verdict::MetElsewhere { rest_by: self.next_deadline(sim) })
+    }
+
+    /// Five seconds from the operator's word, or else from the last stop. If this demand's own
+    /// leftovers have used those up, the next gets one try at each coordinator.
+    fn next_deadline(&self, sim: &mut Sim) -> Time {
+        let last_stop =
+            self.beheaded.values().max().filter(|_| {
+                self.stuck.len() == self.beheaded.len() && stuck_groups(sim).is_empty()
+            });
+        let soonest = sim.now() + TIMEOUT * self.coordinators.len() as u32;
+        last_stop.map_or(sim.now() + BOUND, |&since| soonest.max(since + BOUND))
     }
 
     /// At the deadline: the new transaction, and the keys.

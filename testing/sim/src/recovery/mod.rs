@@ -10,7 +10,7 @@ use ledgerline_model::{Group, NodeId};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_storage::Lane;
 
-use self::demand::{Demand, Verdict};
+use self::demand::{BOUND, Demand, Verdict};
 use crate::clients::Clients;
 use crate::cluster::network::both_ways;
 use crate::cluster::platter::Directory;
@@ -128,13 +128,14 @@ fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) {
 /// operator has acted. Everything else is held to the first five.
 fn demand_progress(sim: &mut Sim, minority: &[NodeId]) -> Result<()> {
     let topology = sim.setup.topology.clone();
+    let mut deadline = sim.now() + BOUND;
     for _ in 0..2 * topology.groups().len() {
-        let verdict = Demand::new(sim, minority).meet(sim);
-        if matches!(verdict, Ok(Verdict::Met)) {
-            return Ok(());
+        let verdict = Demand::new(sim, minority).meet(sim, deadline);
+        if !matches!(verdict, Ok(Verdict::Met)) {
+            sim.cluster.trace_replicas();
         }
-        sim.cluster.trace_replicas();
-        verdict?;
+        let Verdict::MetElsewhere { rest_by } = verdict? else { return Ok(()) };
+        deadline = rest_by;
         topology.groups().iter().for_each(|group| vouch_if_in_doubt(&mut sim.cluster, group));
     }
     bail!("groups keep needing an operator")
