@@ -169,7 +169,9 @@ impl Visit {
         if self.rng.u32(..10) == 0 {
             self.read(vec![seats.get(partition, key)]).await;
         } else {
-            let value = format!("{:016x}", self.rng.u64(..)).repeat(BALLAST_BYTES / 16);
+            // Noise, since logs and tables are compressed.
+            let mut noise = self.rng.fork();
+            let value = String::from_iter((0..BALLAST_BYTES).map(|_| noise.alphanumeric()));
             self.commit(vec![seats.put(partition, key, value).into()], None).await;
         }
     }

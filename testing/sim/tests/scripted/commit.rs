@@ -1,8 +1,8 @@
 //! Two-phase commit, with its messages late or lost.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Condition, NodeId, kv};
+use ledgerline_model::{Condition, NodeId, Outcome, kv};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
@@ -50,13 +50,18 @@ fn a_branch_that_only_checks_does_not_outlive_a_failover() -> Result<()> {
         script.await_leader(seats)?;
 
         let second = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
-        script.send(C0, second, ms(10_000));
+        let second = script.send(C0, second, ms(10_000));
         script.run_for(ms(15));
         ensure!(script.response(first).is_none(), "{LOST_TRACK}");
         for (link, bytes) in script.lose_held().into_iter().filter(|it| it.0.0 == PAYMENTS[0]) {
             script.cluster.release(link, bytes);
         }
         script.run_for(ms(500));
+        let (check, sale) = (script.response(first), script.response(second));
+        ensure!(matches!(sale, Some(Response::Decided(Outcome::Committed(_)))), "{sale:?}");
+        // Only a coordinator that hears of it makes the check again in time to be ahead of the sale.
+        let Some(Response::Decided(check)) = check else { bail!("the check has {check:?}") };
+        ensure!(matches!(check, Outcome::Committed(_)) == hears_of_it, "{check:?}");
         script.finish()?;
     }
     Ok(())
@@ -128,6 +133,7 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     // The commit is logged but stays in its feed, where an inquiry about the copy would find it.
     script.hold(|_, message| message.contains("Surveyed"));
     script.run_for(ms(300));
+    ensure!(script.kept() == Some(1), "{LOST_TRACK}");
 
     // The same node leads again, and remembers nothing of the attempts that it had closed.
     script.cluster.crash(SEATS[0]);
@@ -135,6 +141,8 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     script.run_for(ms(5_000));
     let seats = script.group_of(SEATS[0]);
     ensure!(script.await_leader(seats)? == SEATS[0], "{LOST_TRACK}");
+    let replayed = script.shard_stats(SEATS[0]).map(|stats| stats.replayed);
+    ensure!(replayed == Some(0), "{LOST_TRACK}");
     script.cluster.release(link, copy);
     script.run_for(ms(15));
     ensure!(locks(&mut script, SEATS[0]) == 0, "the copy holds the counter");

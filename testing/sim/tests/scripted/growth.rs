@@ -74,9 +74,10 @@ fn no_entry_or_checkpoint_outgrows_the_feeds_and_one_shard_cannot_fill_them() ->
     }));
     script.cluster.crash(C1);
     // They all commit at once, and then the shard is gone before it has logged any.
+    let mut dice = Dice::new(0);
     for key in 0..100 {
-        let ask =
-            script.transaction(vec![ops::put("block", &key.to_string(), &" ".repeat(8 << 10))]);
+        let incompressible = String::from_iter((0..8 << 10).map(|_| dice.alphanumeric()));
+        let ask = script.transaction(vec![ops::put("block", &key.to_string(), &incompressible)]);
         script.send(C0, ask, ms(1_000));
     }
     script.run_for(ms(40));
@@ -97,8 +98,9 @@ fn no_entry_or_checkpoint_outgrows_the_feeds_and_one_shard_cannot_fill_them() ->
 
 #[test]
 fn what_waits_for_a_takeover_is_bounded() -> Result<()> {
+    const BACKLOG_BYTES: usize = 64 << 10;
     let mut setup = Setup::steady(Shape::default());
-    setup.tuning.backlog_bytes = 64 << 10;
+    setup.tuning.backlog_bytes = BACKLOG_BYTES;
     let mut script = Script::with(setup);
     script.hold(|_, message| message.contains("Fence("));
     script.cluster.crash(SEATS[0]);
@@ -109,7 +111,7 @@ fn what_waits_for_a_takeover_is_bounded() -> Result<()> {
         |&node: &NodeId| script.shard_stats(node).is_some_and(|it| !it.awaited.is_empty());
     let heir = SEATS.into_iter().find(is_waiting).context(LOST_TRACK)?;
     let freed = -allocation_counter::measure(|| script.cluster.crash(heir)).bytes_current;
-    ensure!(freed < 1 << 20, "it held {freed} bytes");
+    ensure!(freed < 3 * BACKLOG_BYTES as i64, "it held {freed} bytes");
     script.lose_held();
     script.finish()
 }

@@ -99,6 +99,7 @@ fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()>
     script.hold(holding(&["Chunk", "Surveyed"]));
     script.commit_unlogged(C0, vec![ops::add("stock", "1", 1, None, None)])?;
     script.run_for(ms(500));
+    ensure!(script.kept() == Some(1), "{LOST_TRACK}");
     script.cluster.crash(LEADER);
     script.hold(holding(&["Want", "TimeoutNow", "Surveyed"]));
     script.cluster.start(OTHER);
