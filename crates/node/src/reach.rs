@@ -162,7 +162,11 @@ impl Node {
         if self.reach.rounds.is_due(self.now) {
             self.reach.round += 1;
             for replica in self.role.replicas().filter(|replica| replica.is_serving()) {
-                self.reach.watch(self.me, self.topology.group(replica.group()), &self.topology);
+                let own = self.topology.group(replica.group());
+                // A shard's next leader would need every decision group, and this one does not.
+                let is_shard = matches!(own.kind, GroupKind::Shard { .. });
+                replica.hold_on(is_shard && self.reach.lacks_a_leader(own, &self.topology));
+                self.reach.watch(self.me, own, &self.topology);
             }
         }
         while let Some((to, group, signal)) = self.reach.signals.pop() {

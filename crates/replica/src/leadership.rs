@@ -41,6 +41,8 @@ pub struct Leadership {
     stalled_ticks: u32,
     synced_frame: u64,
     draining: bool,
+    /// A successor could not serve now, so the preferred leader must wait.
+    is_holding_on: bool,
     /// The latest round that the owner waits for, that was sent, and that a follower confirmed.
     wanted: Round,
     sent: Round,
@@ -100,6 +102,10 @@ impl Replica {
     /// Hands over, and does not ask to lead again.
     pub fn drain(&mut self) {
         self.leadership.draining = true;
+    }
+
+    pub fn hold_on(&mut self, is_holding_on: bool) {
+        self.leadership.is_holding_on = is_holding_on;
     }
 
     /// A hint, which may be wrong. Unless the other follower has it too, nothing comes of it.
@@ -280,7 +286,10 @@ impl Replica {
         } else if self.links[0].fit_for_ticks == TRIAL_TICKS {
             // It is refused only during a handover.
             let _ = self.raft.propose(Vec::new(), Vec::new());
-        } else if self.keeps_up(Seat(0)) && self.links[0].fit_for_ticks > RETURN_TICKS {
+        } else if self.keeps_up(Seat(0))
+            && self.links[0].fit_for_ticks > RETURN_TICKS
+            && !self.leadership.is_holding_on
+        {
             probe!("the preferred leader gets its group back");
             self.links[0].fit_for_ticks = 0;
             self.raft.transfer_leader(Seat(0).raft_id());
