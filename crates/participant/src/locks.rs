@@ -193,6 +193,11 @@ impl Locks {
         self.queues.entry(key).or_default().insert(ticket);
     }
 
+    /// Has the key's first waiter try again.
+    pub fn stir(&mut self, key: Bytes) {
+        self.stirred.insert(key);
+    }
+
     pub fn dequeue(&mut self, key: &Bytes, ticket: Ticket) {
         let queue = self.queues.get_mut(key).expect("it was queued");
         queue.remove(&ticket);

@@ -11,8 +11,11 @@ use crate::sales::Load;
 const BATCHES: usize = 40;
 const DOCUMENTS: usize = 15;
 
+/// Noise, since logs and tables are compressed.
 fn body(batch: usize, key: usize) -> Json {
-    serde_json::json!({"text": format!("{batch:04}{key:04}").repeat(30_000)}).into()
+    let mut noise = fastrand::Rng::with_seed((batch * DOCUMENTS + key) as u64);
+    let text = String::from_iter((0..240_000).map(|_| noise.alphanumeric()));
+    serde_json::json!({"text": text}).into()
 }
 
 async fn fill(cluster: &Cluster) {

@@ -10,7 +10,7 @@ use ledgerline_storage::Fault;
 use super::session::AttemptState;
 use super::{Context, Holder, Leader, inquiry, reply};
 use crate::draft::{Draft, Validation};
-use crate::{View, effect::Intent, locks::Ticket};
+use crate::{Key, View, effect::Intent, locks::Ticket};
 
 /// A branch that has queued for this long is refused as busy.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -62,13 +62,21 @@ impl Leader {
         let Ok(body) = codec::decode(&stage.body) else { return Ok(()) };
         let arrival = Arrival { coordinator: from, stage, body, since: cx.now };
         self.heat.sample(&arrival.body, cx.now);
-        if self.batches.is_backlog_full(cx) {
-            probe!("a shard's backlog is full");
+        if cx.replica.is_short_of_log() {
+            // That lasts as long as a table takes to copy, so there is no point in waiting.
             self.refuse(&arrival, Reason::Busy, None, cx);
             return Ok(());
         }
         let ticket = self.take_ticket();
-        let validation = self.validate(arrival.stage.txn.id, &arrival.body, ticket, cx)?;
+        let validation = if self.batches.is_backlog_full(cx) {
+            probe!("a shard's backlog is full");
+            // It queues for room as if for a key, which nobody holds and no store can name.
+            let room = Bytes::copy_from_slice(&Key::new("", [0xff]));
+            self.locks.stir(room.clone());
+            Validation::Blocked(room)
+        } else {
+            self.validate(arrival.stage.txn.id, &arrival.body, ticket, cx)?
+        };
         cx.stats.queued += u64::from(matches!(validation, Validation::Blocked(_)));
         self.act_on(validation, arrival, ticket, cx);
         Ok(())
