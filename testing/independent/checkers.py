@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from client import final_outcome, hash_of
 from model import addresses
-from workload import CANARY, POOR, POOR_FUNDS, SCRATCH
+from workload import CANARY, LOCKS_LISTED, POOR, POOR_FUNDS, SCRATCH
 
 BOUND_S = 5.0
 EXIT_BOUND_S = 1.5
@@ -304,16 +304,36 @@ def outcome_waits(history):
             yield txn.id, longest_connected(spans, txn.sent, txn.known)
 
 
+def last_seen_holding_nothing(history, txn, shard):
+    """When the id was first sent, unless it was stranded in a cut-off or paused coordinator.
+
+    That needs two proofs: the coordinator served nobody, and a complete list of locks lacked the
+    id, as did all before it. Then the last such list counts instead.
+    """
+    sends = (call for call in txn.calls if call["kind"] == "commit")
+    stranded_until = min(history.next_served(call["url"], call["sent"]) for call in sends)
+    since = txn.sent
+    for call in history.lines["locks"]:
+        locks = call["answer"].get("locks", [])
+        if call["done"] >= stranded_until or any(lock["transaction"] == txn.id for lock in locks):
+            break
+        if call["status"] == 200 and len(locks) < LOCKS_LISTED:
+            since = since if shard in call["answer"]["silent"] else max(since, call["sent"])
+    return since
+
+
 def lock_waits(history):
     spans = history.connected_spans()
     for call in history.lines["locks"]:
         for lock in call["answer"].get("locks", []):
             # A new leader may count the age afresh, so a vote goes by when its id was first sent.
-            txn_id, now = lock["transaction"], call["sent"]
-            since = now - lock["age_ms"] / 1000
-            if lock["state"] in ("voted", "in_doubt"):
-                since = history.first_sent.get(txn_id, since)
-            yield txn_id, longest_connected(spans, since, now)
+            txn, now = history.by_id.get(lock["transaction"]), call["sent"]
+            since = aged_since = now - lock["age_ms"] / 1000
+            if txn and lock["state"] in ("voted", "in_doubt"):
+                since = txn.sent
+                if now - since > 1:  # Only to save time: the search is slow.
+                    since = min(aged_since, last_seen_holding_nothing(history, txn, lock["shard"]))
+            yield lock["transaction"], longest_connected(spans, since, now)
 
 
 def is_sale(txn):

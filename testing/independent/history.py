@@ -36,7 +36,14 @@ class History:
             if "id" in line:
                 calls[line["id"]].append(line)
         self.transactions = [Transaction(txn_id, about) for txn_id, about in calls.items()]
-        self.first_sent = {txn.id: txn.sent for txn in self.transactions}
+        self.by_id = {txn.id: txn for txn in self.transactions}
+        self.served = defaultdict(list)  # By coordinator: when each call that it served was sent.
+        for kind in ("commit", "read", "resolve"):
+            for call in self.lines[kind]:
+                if call["status"] in (200, 409):
+                    self.served[call["url"]].append(call["sent"])
+        for times in self.served.values():
+            times.sort()
         committed = (txn for txn in self.transactions if txn.outcome == "committed")
         self.commits = sorted(committed, key=lambda txn: txn.timestamp)
         self.reads = [call for call in self.lines["read"] if call["status"] == 200]
@@ -63,6 +70,11 @@ class History:
 
     def may_have_expired(self, request, at):
         return at - self.issued.get(request.get("snapshot"), at) > self.snapshots_last_s
+
+    def next_served(self, url, at):
+        """When the first call from then on was sent that this coordinator served."""
+        index = bisect_left(self.served[url], at)
+        return self.served[url][index] if index < len(self.served[url]) else math.inf
 
     def floor(self, at):
         """The latest position that any client had been shown by then."""

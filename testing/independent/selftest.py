@@ -9,7 +9,7 @@ from workload import CANARY, doc, kv, ledger, transfer
 
 
 def call(kind, sent, status, answer, request=None, **notes):
-    times = {"sent": sent, "done": sent + 0.1}
+    times = {"url": "a", "sent": sent, "done": sent + 0.1}
     return {"kind": kind, "status": status, "answer": answer, "request": request, **times, **notes}
 
 
@@ -51,7 +51,7 @@ def correct_record():
     credit = entry | {"amount": 10, "counterparty": "bank"}
     debit = entry | {"amount": -10, "counterparty": "gala"}
     cancelled = {"outcome": "aborted", "reason": "cancelled"}
-    lock = {"transaction": "slow", "state": "voted", "age_ms": 9}
+    lock = {"transaction": "slow", "state": "voted", "age_ms": 9, "shard": "seats-0"}
     never, twin = kv("check", "void", "x", "present"), kv("get", "twins", "a")
     expired = {"outcome": "aborted", "reason": "conflict"}
     record = {
@@ -92,6 +92,12 @@ def correct_record():
         "slow": commit("slow", 5, None, add) | {"status": 504, "answer": {"outcome": "unknown"}},
         "locks": call("locks", 6, 200, {"locks": [lock], "silent": ["seats-0"]}),
         "no_locks": call("locks", 6.2, 0, {}),
+        "stranded": commit("stranded", 30, None, add)
+        | {"url": "b", "status": 504, "answer": {"outcome": "unknown"}, "pursued": False},
+        "list_before": call("locks", 31, 200, {"locks": [], "silent": []}),
+        "list_without": call("locks", 36, 200, {"locks": [], "silent": []}),
+        "list_with": call("locks", 37, 200, {"locks": [LATE_LOCK], "silent": []}),
+        "stranded_resolved": call("resolve", 38, 200, cancelled, id="stranded", url="b"),
         "resolve": call("resolve", 6, 200, cancelled, id="slow"),
         "lookup": call("lookup", 6, 200, {"outcome": "committed", "timestamp": "2"}, id="sale"),
         "probe": call("probe", 6, 400, {"status": 400, "field": "x"}, name="bad", expected=[400]),
@@ -116,6 +122,8 @@ def correct_record():
 
 SOLD_TWICE = commit("loser", 3, "25", *sale("second"))
 STALE_READ = read(4.5, "2", (kv("get", "twins", "a"), {"value": None, "version": None}))
+LATE_LOCK = {"transaction": "stranded", "state": "voted", "age_ms": 9, "shard": "seats-0"}
+OTHER_LOCK = LATE_LOCK | {"transaction": "another"}
 LAST = "last/answer/results"
 
 # What went wrong, the checker that must notice, and the values to put at these paths.
@@ -159,6 +167,12 @@ DOCTORINGS = [
     ("a commit without a majority", "no_false_acknowledgment", {"no_majority/since": 4.1}),
     ("a late outcome", "outcomes_in_time", {"resolve/done": 10.1}),
     ("a lock that stays", "locks_in_time", {"locks/sent": 10.1}),
+    ("a late lock from a working coordinator", "locks_in_time", {"stranded_resolved/sent": 30.5}),
+    ("a lock that came back", "locks_in_time", {"list_before/answer/locks": [LATE_LOCK]}),
+    ("a lock behind a silence", "locks_in_time", {"list_without/answer/silent": ["seats-0"]}),
+    ("a lock beyond the list", "locks_in_time", {"list_without/answer/locks": [OTHER_LOCK] * 30}),
+    ("a stranded id's old lock", "locks_in_time", {"list_with/answer/locks/0/age_ms": 5100}),
+    ("a stranded id's lock that stays", "locks_in_time", {"list_with/sent": 41.1}),
     ("a shard that stays silent", "locks_are_listed", {"no_locks/sent": 11.1}),
     ("no more sales", "sales_resume", {"load_ends/at": 7.2}),
     ("only an old sale, heard of late", "sales_resume", {"load_ends/at": 7.2, "sale/done": 4}),

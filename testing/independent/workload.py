@@ -15,6 +15,7 @@ POOR_FUNDS = 20
 SEATS_IN_BLOCK = 60
 BLOCK_LASTS_S = 0.4
 MOST_VISITS_AT_ONCE = 400
+LOCKS_LISTED = 30
 CANARY = "canary"  # A partition that only invalid or forbidden requests try to write.
 SCRATCH = "scratch"  # A partition whose counters are also overwritten and deleted.
 
@@ -251,7 +252,7 @@ class Workload:
 
     async def watch_locks(self):
         while not self.stopping:
-            path = "/v1/locks?limit=30"
+            path = f"/v1/locks?limit={LOCKS_LISTED}"
             await self.client.call("locks", self.somewhere_unharmed(), "GET", path, None, 1000)
             await asyncio.sleep(0.1)
 
