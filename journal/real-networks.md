@@ -1,7 +1,7 @@
 # What a real network changed
 
-Until now all nodes had shared one machine. These runs had 3 coordinators and 39 store nodes on 14
-virtual machines, 2 to 5 ms apart. Every figure is from one run, and the hosts were noisy.
+These runs were on 3 to 39 virtual machines, mostly 2 to 6 ms apart. Every figure is from one run, and
+the hosts were noisy. The first two sections are from when a commit took two forced writes.
 [scaling.md](../docs/scaling.md) has the conditions and the final figures.
 
 ## An outage that outlasted its cause
@@ -40,14 +40,48 @@ batch added half a round trip to a step.
 | | three entries, no rests | 38 | 86 | 125 | 22,000 |
 | | and both followers at once | 39 | 70 | 119 | 31,000 |
 
-**Chosen.** The last, wherever a leader finds its followers *far*. The gain is modest, and it is not
-free. At 20,000 a second one pair of runs showed none. With 15 nodes on each machine the extra packets
-cost as much as was won: a median of 46 ms, against about 42 when most leaders were still thrifty.
+With one forced write only decision groups matter. At 39,000 a second on three machines, the median and
+p99 of the step that logs a decision were:
+
+| one entry, one follower first | one entry, both followers | three entries | six entries |
+|--:|--:|--:|--:|
+| 7.7, 18 | 6.1, 18 | 3.8, 10 | 3.8, 10 |
+
+**Chosen.** Three entries and both followers, always.
 
 **Wrong guesses.**
 
-- *Far* first meant that the usual round took three times the usual sync. But a resting leader noticed
-  its syncs late, so it measured them as slow and went on resting: most shards never switched. The
-  quickest round and the quickest sync do not depend on the pace.
+- A leader used to decide whether its followers were far, from the quickest round that it had seen. On a
+  2 ms network, one decision group of four still wrote only 126 entries a second, where the others wrote 300 to 480.
 - We suspected BBR's pacing of the long tail. CUBIC gave the same waits.
 - We expected packet loss and one-way partitions to expose the TCP timeouts. They needed no change.
+- Sending every branch at once saves a round trip, and one run showed a median of 15 ms against 19. But
+  when the two ways took turns within one run it was 20 against 21, with no better p99, and a loser
+  then touches every store. Asking all three catalog replicas for timestamps gained nothing either.
+
+## A cold cache deposes leaders
+
+**Problem.** After a power cut of every machine, one payments shard went through eight terms in 14 s.
+Payments look up a random account for each branch, and a reboot empties the page cache. We inferred that a
+new leader took the whole backlog in one turn, a disk read at a time, sent no heartbeat for half a
+second, and left the same backlog to its successor.
+
+| three machines, 39,000 a second | usual waits again, after the restart | gave up |
+|---|--:|--:|
+| As it was | 14 s | 45,482 in the run |
+| With the payments' files read by `cat` at the start, in an earlier cut of that run | 8 s | |
+| With both changes below, two cuts | 5 and 7 s | 0 |
+
+**Chosen.** A shard's leader takes 512 messages in a turn, and the rest wait in order. And a node that finds
+no witness, so has been rebooted, reads its newest gibibyte in the background. The two were not
+measured apart. Reading blocks on other threads would be the full cure for data larger than memory.
+
+## Those who waited through an outage
+
+**Problem, still open.** For 10 s after an overload, old ids get a sixty-fourth of the window. At 40 ms a
+commit, that is two or three thousand a second for each group. So after a power cut of 2 s at peak, fresh
+buyers were served as usual within 5 s, while 214,176 earlier ones gave up.
+
+**Tried.** A quarter of the window, for a new leader's first 10 s. In three runs recovery was slower, not
+quicker. By then steal had left the cluster no spare capacity, and a later run without the change was
+nearly as bad, so they prove little. It was not kept.
