@@ -159,16 +159,9 @@ class Strikes(Faults):
             await self.hold_without_majority()
             await self.cluster.start(coordinators)
 
-    async def leadership_returns(self):
-        """Waits until each shard's first replica leads it, so that none is about to hand over."""
-        while any(group["leader"] != group["members"][0] for group in self.of_kind("shard")):
-            await asyncio.sleep(0.1)
-            self.groups = await self.cluster.sound_groups()
-
     async def block_takeover(self):
         """Some decision groups lose their majority, and two stores their leaders. The third store
         must go on for the other groups' ids, and the two must not."""
-        await self.cluster.patiently(self.leadership_returns(), "leadership does not return")
         stuck, count = self.apart_from_the_catalog(), len(self.of_kind("decision"))
         followers = [m for g in stuck.values() for m in g["members"] if m != g["leader"]]
         others = [number for number in range(count) if number not in stuck]
