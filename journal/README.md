@@ -5,6 +5,7 @@ One page for each key decision: the problem, the options with their numbers, and
 **The protocol**
 
 - [The job and the number](job-and-target.md)
+- [One forced write](one-forced-write.md)
 - [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
 - [Undo](undo.md)
 - [One order, without clocks](ordering.md)
@@ -21,7 +22,8 @@ One page for each key decision: the problem, the options with their numbers, and
 
 **Speed**
 
-- [Pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
+- [Waves](waves.md), and [the disk's bandwidth](disk-bandwidth.md)
+- Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
 - [Overload](overload.md)
 - [What a real network changed](real-networks.md)

@@ -19,8 +19,8 @@ occupy 12). Every run bought 40,500 to 40,600 a second and passed its audit. Tim
 
 On one machine fewer is better, as long as the leaders keep up: each doubling costs nearly two
 cores. Two groups win at this rate. `brambleway` keeps four, because at its full rate each has the
-load that each of the two had here, when a leader's node was already using 1.3 cores. Two groups at
-the full rate were not measured.
+load that each of the two had here, when a leader's node was already using 1.3 cores. With one
+forced write, two groups at the full rate had a p99 of 104 ms against four groups' 54, in one run each.
 
 Our first try was at the full rate (`f25c775`, a million accounts), in the belief that more groups
 would help there. The limit was a payments leader instead. Four groups bought 80,600 and 80,800 a

@@ -3,7 +3,7 @@
 In a race most buyers lose. If every branch goes out at once, a loser's payment and order are logged
 before the seats say no. Sending the seats first and alone avoids that, for one more round trip.
 (This was measured while a vote was still a forced write. A loser's branches would now be claimed and
-not logged, and the comparison has not been repeated.)
+not logged, and [one later run](waves.md) shows no difference in waits.)
 
 Commit `f25c775` has both: `LEDGERLINE_TRIAL=all-at-once` sends every branch together. We ran
 `hot-section.toml` on `medium` with `--accounts 1000000 --time-scale 0.2`, in turns, on

@@ -1,5 +1,7 @@
 # Pacing syncs, turns and writes
 
+(This describes the design with two forced writes. [Waves](waves.md) says what replaced it.)
+
 **Problem.** Untuned, 162 processes on one machine could not hold peak: p50 785 ms and p99 4,955 ms,
 with syncs taking 6 to 7 ms at the median. Every shard synced three disks as fast as it could, so the
 decision groups, which everyone waits for, queued behind them.
