@@ -276,7 +276,8 @@ def no_false_acknowledgment(history):
 
 def takeover_waits(history):
     """While a decision group lacks a majority, a shard that has lost its leader serves nobody,
-    outcomes can be had from the other groups, and the other shards go on."""
+    outcomes can be had from the other groups, and each other shard goes on for as long as it
+    keeps its leader and term. All of those serve within five seconds of the healing."""
     for mark in history.lines["takeover_blocked"]:
         since, end = mark["since"], mark["at"]
         probes = [txn for txn in history.transactions if txn.role and since < txn.sent < end]
@@ -287,10 +288,36 @@ def takeover_waits(history):
         for call in history.reads:
             if call.get("role") == "blocked" and since < call["sent"] < call["done"] < end:
                 yield f"a shard that could not take over answered at {call['sent']:.3f}"
-        served = [t.known for t in probes if t.role == "bystander" and t.outcome == "committed"]
-        moments = sorted([since, end, *(at for at in served if at < end)])
-        for before, after in pairwise(moments):
-            yield unless(after - before <= BOUND_S, f"other shards stopped at {before:.3f}")
+        changed = leader_changes(history, mark)
+        if not changed:
+            together = (txn for txn in probes if txn.role == "bystander")
+            yield from goes_on("other shards", together, since, end)
+        for shard in mark["spared"]:
+            own = [txn for txn in history.commits if txn.first.get("shard") == shard]
+            yield from goes_on(shard, own, since, changed.get(shard, end))
+            resumed = any(txn.sent > end and txn.known <= end + BOUND_S for txn in own)
+            yield unless(resumed, f"{shard} did not serve after the healing at {end:.3f}")
+
+
+def leader_changes(history, mark):
+    """The spared shards that were seen to change leader or term during the fault, and when each
+    was last seen unchanged. A missing answer or a missing leader proves no change."""
+    seen = [line for line in history.lines["leaders"] if line["at"] < mark["at"]]
+    start = max(n for n, line in enumerate(seen) if line["at"] < mark["begun"])
+    changed = {}
+    for shard in mark["spared"]:
+        leader, term = seen[start]["leaders"][shard]
+        for before, line in pairwise(seen[start:]):
+            new_leader, new_term = line["leaders"][shard]
+            if new_term > term or new_leader not in (None, leader):
+                changed.setdefault(shard, before["sent"])
+    return changed
+
+
+def goes_on(name, probes, since, end):
+    served = (txn.known for txn in probes if txn.outcome == "committed")
+    for before, after in pairwise([since, *sorted(at for at in served if since < at < end), end]):
+        yield unless(after - before <= BOUND_S, f"{name} stopped at {before:.3f}")
 
 
 def longest_connected(spans, start, end):

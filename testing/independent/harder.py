@@ -4,8 +4,10 @@ import asyncio
 import base64
 import os
 import time
+from collections import Counter, defaultdict
 
 from client import new_id
+from cluster import Stuck
 from workload import POOR, SCRATCH, Workload, doc, kv, ledger, transfer
 
 PARTITIONS_FOR_EACH_SHARD = 10  # So that hashing leaves a shard out once in 20,000 times.
@@ -19,11 +21,46 @@ class HarderWorkload(Workload):
         self.accounts += self.wide
         self.mix |= {self.churn: 10, self.swap: 3, self.decide_and_fail: 5, self.look_back: 1}
         self.old_snapshots = []
+        self.groups, self.shards_found = groups, defaultdict(list)
         self.wide_sent, self.wide_committed = asyncio.Event(), asyncio.Event()
 
     async def set_up(self):
         await super().set_up()
         await self.must_commit([ledger("open", name, overdraft=True) for name in self.wide])
+        finding = asyncio.gather(self.find_shards("seats", kv), self.find_shards("orders", doc))
+        await self.cluster.patiently(finding, "no shard counts a read")
+
+    async def reads_served(self, shards):
+        """By shard, from the counters of its replicas."""
+        urls = {self.cluster.nodes[m].url for group in shards for m in group["members"]}
+        answers = await asyncio.gather(*(self.client.http(url, "GET", "/v1/node") for url in urls))
+        served = Counter()
+        for replica in (replica for _, answer in answers for replica in answer["replicas"]):
+            if "shard" in replica["work"]:
+                name = self.groups[replica["group"]]["name"]
+                served[name] += replica["work"]["shard"]["reads"]
+        return served
+
+    async def find_shards(self, store, op):
+        """Finds a partition in each shard. The hash is not public, so it reads one at a time on
+        the idle cluster and sees which shard counts the read."""
+        shards = [group for group in self.groups if group["name"].startswith(f"{store}-")]
+        missing = {group["name"] for group in shards}
+        before = await self.reads_served(shards)
+        for name in self.wide:
+            request = {"reads": [op("get", name, "x")], "timeout_ms": 5000}
+            await self.client.http(
+                self.cluster.coordinators[0].url, "POST", "/v1/reads", request, 6
+            )
+            while not (counted := await self.reads_served(shards) - before):
+                await asyncio.sleep(0.01)
+            before += counted
+            if len(counted) == 1 and (found := missing & counted.keys()):
+                self.shards_found[store, name] += found
+                missing -= found
+            if not missing:
+                return
+        raise Stuck(f"no partition was found in {sorted(missing)}")
 
     async def write_everywhere(self):
         """Always the same keys, in every shard. It commits only if all serve and have let go."""

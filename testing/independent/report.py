@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import Counter
 from pathlib import Path
 
-from checkers import CHECKERS, commit_gaps, lock_waits, outcome_waits, wide_gaps
+from checkers import CHECKERS, commit_gaps, leader_changes, lock_waits, outcome_waits, wide_gaps
 
 README = Path(__file__).with_name("README.md")
 RUN = re.compile(r"^### (.+?) at `(.+?)`\n.*?(?=^### |\Z)", re.DOTALL | re.MULTILINE)
@@ -34,6 +34,14 @@ def aim(history):
     )
 
 
+def handovers(history):
+    for mark in history.lines["takeover_blocked"]:
+        yield (
+            f"- {len(leader_changes(history, mark))} of {len(mark['spared'])} spared shards "
+            "changed leader or term while takeovers were blocked"
+        )
+
+
 def describe(history, verdicts):
     kinds = "commit", "read", "lookup", "resolve"
     calls = [call for kind in kinds for call in history.lines[kind]]
@@ -50,6 +58,7 @@ def describe(history, verdicts):
         f"{longest(lock_waits(history))} for a lock, {longest(commit_gaps(history))} with no sale, "
         f"{longest(wide_gaps(history))} with no commit to every shard",
         aim(history),
+        *handovers(history),
         "",
         "| checker | cases | violations |",
         "|---|--:|--:|",

@@ -30,6 +30,10 @@ def read(sent, snapshot, *pairs, **notes):
     return call("read", sent, 200, answer, {"reads": reads}, **notes)
 
 
+def leaders(at, **groups):
+    return {"kind": "leaders", "sent": at, "at": at, "leaders": groups}
+
+
 def page(*items):
     return {"items": list(items), "next": None}
 
@@ -86,7 +90,11 @@ def correct_record():
         | {"status": 410, "answer": {"status": 410}},
         "old_resolved": call("resolve", 71, 200, expired, id="old"),
         "blocked": abort("blocked", 4.7, "unavailable", None, add, role="blocked"),
-        "takeover": {"kind": "takeover_blocked", "since": 4.1, "at": 6},
+        "takeover": {"kind": "takeover_blocked", "begun": 4, "since": 4.1, "at": 6, "spared": []},
+        "leaders": leaders(3.9, kept=["a", 1], moved=["b", 2]),
+        "handover": leaders(4.2, kept=["a", 1], moved=["a", 3]),
+        "kept": commit("kept", 90, "5", kv("check", "void", "x", "absent")) | {"shard": "kept"},
+        "moved": commit("moved", 91, "6", kv("check", "void", "x", "absent")) | {"shard": "moved"},
         "counters": {"kind": "counters", "life": "seats-0a", "lost": 0},
         "terminated": {"kind": "terminated", "seconds": 0.3},
         "slow": commit("slow", 5, None, add) | {"status": 504, "answer": {"outcome": "unknown"}},
@@ -124,6 +132,8 @@ SOLD_TWICE = commit("loser", 3, "25", *sale("second"))
 STALE_READ = read(4.5, "2", (kv("get", "twins", "a"), {"value": None, "version": None}))
 LATE_LOCK = {"transaction": "stranded", "state": "voted", "age_ms": 9, "shard": "seats-0"}
 OTHER_LOCK = LATE_LOCK | {"transaction": "another"}
+SPARED = "takeover/spared"
+HANDOVER = {"takeover/at": 88, SPARED: ["moved"]}  # Allowed: it stops until the healing.
 LAST = "last/answer/results"
 
 # What went wrong, the checker that must notice, and the values to put at these paths.
@@ -156,6 +166,15 @@ DOCTORINGS = [
     ("a commit before the takeover", "takeover_waits", {"add/role": "blocked"}),
     ("a read before the takeover", "takeover_waits", {"look/role": "blocked"}),
     ("other shards held up", "takeover_waits", {"takeover/at": 9.2}),
+    (
+        "a shard that kept its leader stops",
+        "takeover_waits",
+        HANDOVER | {SPARED: ["kept", "moved"]},
+    ),
+    ("no leader seen", "takeover_waits", HANDOVER | {"handover/leaders/moved": [None, 2]}),
+    ("a handover before the fault", "takeover_waits", HANDOVER | {"takeover/begun": 4.3}),
+    ("a handover after the fault", "takeover_waits", HANDOVER | {"handover/at": 89}),
+    ("a new leader that serves late", "takeover_waits", HANDOVER | {"moved/done": 93.1}),
     ("one shard never resumes", "every_shard_resumes", {"load_ends/at": 9.3}),
     ("a commit skipped", "nothing_skipped", {"counters/lost": 1}),
     ("a slow exit", "exits_in_time", {"terminated/seconds": 1.6}),
@@ -197,6 +216,7 @@ def run():
     """Raises unless the correct record passes and each doctored one fails as it should."""
     complaints = [violations for _, violations in judge(doctored({})).values() if violations]
     assert not complaints, f"the correct record is rejected: {complaints}"
+    assert not judge(doctored(HANDOVER))["takeover_waits"][1], "a handover is rejected"
     for mistake, checker, changes in DOCTORINGS:
         assert judge(doctored(changes))[checker][1], f"{checker} misses {mistake}"
     untested = {c.__name__ for c in CHECKERS} - {checker for _, checker, _ in DOCTORINGS}

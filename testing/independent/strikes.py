@@ -2,13 +2,15 @@
 
 A `strike` comes just after a commit to every shard was acknowledged, or just after one was sent.
 `takeover_blocked`: from `since` to `at`, shards had lost their leaders while a decision group had
-no majority.
+no majority. The first signal was sent at `begun`, and the shards in `spared` were not harmed.
+`leaders`: each group's leader and term, by `/v1/status`.
 """
 
 import asyncio
 import signal
 import time
 
+from checkers import BOUND_S
 from client import id_in
 from crowd import ARRIVE_WITHIN_S, Crowd
 from faults import OUTAGE_S, OUTLAST_BOUND_S, Faults
@@ -159,9 +161,31 @@ class Strikes(Faults):
             await self.hold_without_majority()
             await self.cluster.start(coordinators)
 
+    async def watch_leaders(self):
+        while True:
+            sent, url = time.monotonic(), self.cluster.unharmed_urls()[0]
+            status, answer = await self.client.http(url, "GET", "/v1/status", wait_s=3)
+            if status == 200:
+                self.note_leaders(answer["groups"], sent)
+            await asyncio.sleep(0.1)
+
+    def note_leaders(self, groups, sent):
+        leaders = {group["name"]: [group["leader"], group["term"]] for group in groups}
+        self.client.mark("leaders", sent=sent, leaders=leaders)
+
+    async def probe_each(self, puts, groups, count, seconds):
+        """Commits to each shard by itself, with ids that these decision groups decide."""
+        end, commit = time.monotonic() + seconds, self.workload.commit_steadily
+        async with asyncio.TaskGroup() as probes:
+            while time.monotonic() < end:
+                for shard, put in puts.items():
+                    probes.create_task(commit([put], id_in(groups, count), shard=shard))
+                await asyncio.sleep(0.3)
+
     async def block_takeover(self):
         """Some decision groups lose their majority, and two stores their leaders. The third store
-        must go on for the other groups' ids, and the two must not."""
+        must go on for the other groups' ids in each shard that keeps its leader, and the two must
+        not."""
         stuck, count = self.apart_from_the_catalog(), len(self.of_kind("decision"))
         followers = [m for g in stuck.values() for m in g["members"] if m != g["leader"]]
         others = [number for number in range(count) if number not in stuck]
@@ -172,12 +196,21 @@ class Strikes(Faults):
         spared, struck = self.rng.sample(sorted(puts), 2)
         nodes = [node for node in self.leaders("shard") if node.store != spared]
         get = kv if struck == "seats" else doc
+        alone = {
+            shard: put | {"key": "alone"}
+            for put in puts[spared]
+            for shard in self.workload.shards_found[spared, put["partition"]]
+        }
+        self.note_leaders(self.groups, time.monotonic())
+        watcher = asyncio.create_task(self.watch_leaders())
         await self.aim()
+        begun = time.monotonic()
         async with self.outage():
             with self.pausing([self.cluster.nodes[name] for name in followers]):
                 await asyncio.sleep(0.005)
                 await self.cluster.kill(nodes)
-                since, tasks = time.monotonic(), []
+                since, seconds = time.monotonic(), OUTLAST_BOUND_S + OUTAGE_S + BOUND_S
+                tasks = [asyncio.create_task(self.probe_each(alone, others, count, seconds))]
                 while time.monotonic() < since + OUTLAST_BOUND_S + OUTAGE_S:
                     reads = [get("get", name, "x") for name in self.workload.wide]
                     url, commit = self.workload.somewhere_unharmed(), self.workload.commit_steadily
@@ -188,7 +221,8 @@ class Strikes(Faults):
                     )
                     tasks += map(asyncio.create_task, calls)
                     await asyncio.sleep(0.3)
-                self.client.mark("takeover_blocked", since=since)
+                watcher.cancel()
+                self.client.mark("takeover_blocked", begun=begun, since=since, spared=list(alone))
                 self.client.mark("no_majority", since=since, only=list(stuck), groups=count)
         await asyncio.gather(*tasks)
         await self.cluster.start(nodes)
