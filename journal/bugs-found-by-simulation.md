@@ -147,3 +147,17 @@ These failures were the test's own. Each correction is one commit, so that it ca
   seconds after the healing, and needed a link that was still cut. In just that case, a key now has
   five seconds from when it was taken.
 - **The last read was too large** (two of 8,000 such seeds). It is now split at the limit.
+
+## In the first drafts of [one forced write](one-forced-write.md)
+
+None gave a wrong answer. Where several seeds failed alike, only some were traced. Seeds drift with the
+code, so these may no longer reach the same states.
+
+- **A new leader that was cut off from the coordinators** never finished its takeover (700598326560 and six
+  more). Its followers now ask for the feeds on its behalf.
+- **The first cure for that**, standing aside, changed leader every second while a decision group was
+  really down (839261048933 and six more). It was taken out.
+- **Rows ahead of the log counted towards a full table** (700598327084, 700598329122), which no checkpoint
+  could then empty. Only logged bytes count now.
+- **A new leader waited for a decision group that had no majority** (252178136933 and nine more). That is
+  the design's price. It was not fixed: [the demand was narrowed](corrected-checks.md).
