@@ -23,3 +23,9 @@ in all: first more majorities, which shows who is at fault, and then more leader
 
 **What remains.** Whoever gave way does not ask for its group for 30 s. If it is the preferred leader
 and the cut lasts, it then gets it back, and the group loses those 1.25 or 1.75 s again.
+
+**Handing a shard back.** A shard's new leader needs every decision group, so the routine return to the
+preferred leader was held off while the pings above said that one was silent. They take up to a second to say
+so, and a cut-off leader takes as long again to notice. An independent run fell into that gap, and shards stopped
+for the whole outage. Now the shard asks each decision leader for a round of confirmation, and hands back on the
+last answer. In the simulator, a majority that is lost 40 ms before the hand-back was due no longer stops it.

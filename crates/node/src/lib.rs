@@ -5,6 +5,7 @@
 //! arrives in a turn, the larger every batch becomes.
 
 mod admin;
+mod hand_back;
 mod reach;
 mod role;
 
@@ -21,7 +22,7 @@ use ledgerline_replica::{Envelope, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
-use self::{reach::Reach, role::Role};
+use self::{hand_back::Checks, reach::Reach, role::Role};
 
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +50,7 @@ pub struct Node {
     /// Indexed by node: the shard that it is a replica of.
     shards: Vec<Option<GroupId>>,
     reach: Reach,
+    checks: Checks,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -86,9 +88,9 @@ impl Node {
         for shard in topology.shards() {
             shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
         }
-        let (outbox, responses) = Default::default();
+        let (checks, outbox, responses) = Default::default();
         let (now, reach) = (clock.now, Reach::new(&topology));
-        let mut node = Self { topology, me, now, role, shards, reach, outbox, responses };
+        let mut node = Self { topology, me, now, role, shards, reach, checks, outbox, responses };
         node.set_clock(clock);
         Ok(node)
     }

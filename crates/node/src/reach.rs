@@ -34,6 +34,9 @@ pub enum Signal {
     /// From a leader to its followers: how far do you reach?
     Compare,
     Reaches(Score),
+    /// For `hand_back`: have you still a majority? Only a leader that has one answers.
+    Check,
+    Intact,
 }
 
 /// Of the groups that are needed, how many have a majority within reach, and how many their leader.
@@ -68,7 +71,10 @@ fn is_decision(group: &Group) -> bool {
 }
 
 /// Decision groups work with all the others, and those with them.
-fn needed_by<'a>(own: &Group, topology: &'a Topology) -> impl Iterator<Item = &'a Group> + use<'a> {
+pub fn needed_by<'a>(
+    own: &Group,
+    topology: &'a Topology,
+) -> impl Iterator<Item = &'a Group> + use<'a> {
     let is_deciding = is_decision(own);
     topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
 }
@@ -83,6 +89,14 @@ impl Reach {
     /// A vote is as good as a pong, which may be queueing behind thousands of them.
     pub fn note_vote(&mut self, shard: GroupId, leader: NodeId) {
         self.answers[usize::from(shard.0)].leader = Some((leader, self.round));
+    }
+
+    pub fn signal(&mut self, to: NodeId, group: GroupId, signal: Signal) {
+        self.signals.push((to, group, signal));
+    }
+
+    pub fn signal_all(&mut self, group: &Group, signal: Signal) {
+        self.signals.extend(group.members.map(|node| (node, group.id, signal)));
     }
 
     fn is_fresh(&self, round: u64) -> bool {
@@ -113,7 +127,7 @@ impl Reach {
     }
 
     fn ping(&mut self, group: &Group) {
-        self.signals.extend(group.members.map(|node| (node, group.id, Signal::Ping)));
+        self.signal_all(group, Signal::Ping);
     }
 
     fn watch(&mut self, me: NodeId, own: &Group, topology: &Topology) {
@@ -163,12 +177,11 @@ impl Node {
             self.reach.round += 1;
             for replica in self.role.replicas().filter(|replica| replica.is_serving()) {
                 let own = self.topology.group(replica.group());
-                // A shard's next leader would need every decision group, and this one does not.
-                let is_shard = matches!(own.kind, GroupKind::Shard { .. });
-                replica.hold_on(is_shard && self.reach.lacks_a_leader(own, &self.topology));
                 self.reach.watch(self.me, own, &self.topology);
             }
+            self.ask_for_checks();
         }
+        self.answer_checks();
         while let Some((to, group, signal)) = self.reach.signals.pop() {
             if to == self.me {
                 self.handle_signal(to, group, signal);
@@ -202,6 +215,8 @@ impl Node {
                 probe!("a leader gives way to a follower that reaches more");
                 replica.give_way_to(from);
             }
+            (Signal::Check, ..) => self.begin_check(from, id),
+            (Signal::Intact, Some(_), _) => self.handle_intact(id),
             _ => {}
         }
     }

@@ -19,6 +19,10 @@ impl Role {
         coordinator.into_iter().flatten().chain(shard)
     }
 
+    pub fn shard(&mut self) -> Option<&mut Replica> {
+        if let Self::Store(shard) = self { Some(&mut shard.replica) } else { None }
+    }
+
     pub fn replica(&mut self, group: GroupId) -> Option<&mut Replica> {
         self.replicas().find(|replica| replica.group() == group)
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_model::{NodeId, Term};
+use ledgerline_model::{GroupKind, NodeId, Term};
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +41,6 @@ pub struct Leadership {
     stalled_ticks: u32,
     synced_frame: u64,
     draining: bool,
-    /// A successor could not serve now, so the preferred leader must wait.
-    is_holding_on: bool,
     /// The latest round that the owner waits for, that was sent, and that a follower confirmed.
     wanted: Round,
     sent: Round,
@@ -104,8 +102,21 @@ impl Replica {
         self.leadership.draining = true;
     }
 
-    pub fn hold_on(&mut self, is_holding_on: bool) {
-        self.leadership.is_holding_on = is_holding_on;
+    /// Whether this replica leads in the place of the preferred one, which is ready to take over.
+    pub fn is_due_to_hand_back(&self) -> bool {
+        self.is_raft_leader()
+            && self.fitness() == Fitness::Fit
+            && self.keeps_up(Seat(0))
+            && self.links[0].fit_for_ticks > RETURN_TICKS
+    }
+
+    /// Does nothing unless that is due. A shard's owner must choose the moment; other groups need not.
+    pub fn hand_back(&mut self) {
+        if self.is_due_to_hand_back() {
+            probe!("the preferred leader gets its group back");
+            self.links[0].fit_for_ticks = 0;
+            self.raft.transfer_leader(Seat(0).raft_id());
+        }
     }
 
     /// A hint, which may be wrong. Unless the other follower has it too, nothing comes of it.
@@ -286,13 +297,8 @@ impl Replica {
         } else if self.links[0].fit_for_ticks == TRIAL_TICKS {
             // It is refused only during a handover.
             let _ = self.raft.propose(Vec::new(), Vec::new());
-        } else if self.keeps_up(Seat(0))
-            && self.links[0].fit_for_ticks > RETURN_TICKS
-            && !self.leadership.is_holding_on
-        {
-            probe!("the preferred leader gets its group back");
-            self.links[0].fit_for_ticks = 0;
-            self.raft.transfer_leader(Seat(0).raft_id());
+        } else if !matches!(self.group.kind, GroupKind::Shard { .. }) {
+            self.hand_back();
         }
     }
 

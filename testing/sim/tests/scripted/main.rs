@@ -14,6 +14,7 @@ mod hollow;
 mod leaders;
 mod losses;
 mod overload;
+mod reach;
 mod takeover;
 
 use std::ops::{Deref, DerefMut};
