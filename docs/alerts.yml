@@ -48,6 +48,12 @@ groups:
         annotations:
           summary: "p99 is {{ $value | humanizeDuration }}. The console shows in which phase."
 
+      - alert: LedgerlineShardHalted
+        expr: max by (group) (ledgerline_halted) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} has found commits lost, and serves nobody. See `ledgerline status`."
+
       - alert: LedgerlineCommitsLost
         expr: increase(ledgerline_lost_total[1h]) > 0
         labels: {severity: page}

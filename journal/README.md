@@ -18,6 +18,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
+- [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [A leader that is partly cut off](partly-cut-off.md)
 
 **Speed**

@@ -4,7 +4,7 @@ use std::{io::Write, time::Duration};
 
 use anyhow::{Result, bail};
 use ledgerline_model::overview::{ClusterStatus, GroupStatus};
-use ledgerline_model::status::{ReplicaStatus, Standing, Work};
+use ledgerline_model::status::{Halt, ReplicaStatus, Standing, Work};
 use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
@@ -82,7 +82,9 @@ impl View<'_> {
     }
 
     fn trouble(&self, group: &Group, node: NodeId) -> Option<String> {
-        let what = match self.replica(group, node).map(|replica| &replica.standing) {
+        let replica = self.replica(group, node);
+        let what = match replica.map(|replica| &replica.standing) {
+            _ if replica.is_some_and(|replica| replica.halt().is_some()) => "has HALTED".into(),
             Some(Standing::Sound) => return None,
             None => "does not answer".into(),
             Some(Standing::Suspect { lost: true, .. }) => "has an empty or incomplete disk".into(),
@@ -101,6 +103,10 @@ impl View<'_> {
     fn why_waiting(&self, group: &Group, status: &GroupStatus) -> Option<String> {
         if status.leader.is_some() {
             return None;
+        }
+        let halt = |node| Some((node, self.replica(group, node)?.halt()?));
+        if let Some((node, halt)) = group.members.into_iter().find_map(halt) {
+            return Some(self.why_halted(node, halt));
         }
         let awaited =
             group.members.iter().find_map(|&node| match &self.replica(group, node)?.work {
@@ -153,6 +159,30 @@ impl View<'_> {
             ),
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         })
+    }
+
+    fn why_halted(&self, node: NodeId, halt: Halt) -> String {
+        let name = |group| &self.topology.group(group).name;
+        let why = match halt {
+            Halt::LogBehind { group, commits } => format!(
+                "its disks lack {commits} commits of {} that they once had. Put back newer disks",
+                name(group)
+            ),
+            Halt::FeedBehind { group, commits } => format!(
+                "{} has forgotten {commits} commits that this shard has. Put back that group's \
+                 newer disks and restart {}",
+                name(group),
+                self.name(node)
+            ),
+            Halt::Invalid { transaction } => format!(
+                "{transaction} has committed, and fails when it is run again. Unless a decision \
+                 group has lost data, that is a bug. Go back to the build that committed it"
+            ),
+        };
+        let name = self.name(node);
+        format!(
+            "it has HALTED, because {why}, or accept the loss with `ledgerline vouch --name {name}`."
+        )
     }
 
     fn groups(&self) -> impl Iterator<Item = (&Group, &GroupStatus)> {

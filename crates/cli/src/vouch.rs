@@ -9,6 +9,7 @@ use crate::cluster::{ClusterArg, node_named};
 ///
 /// Use it only when `status` says that a group waits, and the disk or node that it waits for
 /// cannot be brought back. Commits that only those had are then lost, in this group alone.
+/// It also lets a shard that has halted go on without the commits that it found to be lost.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -40,9 +41,9 @@ pub fn run(args: Args) -> Result<()> {
             let group = &topology.group(replica.group).name;
             match replica.standing {
                 _ if only.as_ref().is_some_and(|only| only != group) => {}
-                Standing::Sound | Standing::Copying => {}
+                Standing::Sound | Standing::Copying if replica.halt().is_none() => {}
                 Standing::CatchingUp { .. } if !even_if_behind => behind = true,
-                Standing::CatchingUp { .. } | Standing::Suspect { .. } => {
+                _ => {
                     node.vouch(replica.group).await?;
                     println!("Vouched for {name}'s replica of {group}.");
                     vouched = true;

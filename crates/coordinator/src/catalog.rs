@@ -57,6 +57,14 @@ impl Catalog {
         shared.send(from, ToCoordinator::Stamped { batch, term, first });
     }
 
+    /// Moves on to a term that can issue only higher timestamps, if its disks have forgotten this one.
+    pub fn hear_of(&mut self, issued: Timestamp) {
+        let is_repeating =
+            |it: &Reign| it.term == issued.term() && Timestamp::new(it.term, it.issued) <= issued;
+        let is_spent = self.reign.as_ref().is_some_and(is_repeating);
+        self.replica.hear_of_term(Term(issued.term().0 + u64::from(is_spent)));
+    }
+
     pub fn handle(&mut self, caller: Caller, request: Request, shared: &mut Shared) {
         let Some(reign) = &mut self.reign else { return };
         if reign.changes.len() + reign.readers.len() >= PENDING_REQUESTS {

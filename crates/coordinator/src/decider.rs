@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_model::{NodeId, Term, Topology};
+use ledgerline_model::{NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{Fence, Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
@@ -75,6 +75,10 @@ impl Decider {
         self.follow_log(shared);
         self.complete_checkpoint();
         Ok(())
+    }
+
+    pub fn newest_commit(&self) -> Timestamp {
+        self.state.newest
     }
 
     pub fn status(&self) -> ReplicaStatus {

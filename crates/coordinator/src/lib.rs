@@ -24,7 +24,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator, Tuning,
+    Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator,
+    Tuning,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
@@ -33,11 +34,14 @@ use self::driver::{Context, Driver};
 use self::stamper::{Purpose, Stamper};
 use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
 
+const REMINDER_PERIOD: Duration = Duration::from_millis(250);
+
 pub struct Coordinator {
     shared: Shared,
     gateway: Gateway,
     deciders: Vec<Decider>,
     catalog: Option<Catalog>,
+    reminding: Every,
 }
 
 /// What every part of the node uses.
@@ -92,6 +96,7 @@ impl Coordinator {
             },
             gateway: Gateway::new(first_number),
             catalog: catalog.into_iter().next().map(Catalog::new),
+            reminding: Every::new(REMINDER_PERIOD),
         }
     }
 
@@ -187,6 +192,9 @@ impl Coordinator {
             (ToCoordinator::Stamped { batch, term, first }, None) => {
                 self.handle_stamped(from, batch, term, first);
             }
+            (ToCoordinator::Issued(issued), None) => {
+                self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
+            }
             // The sender has no business sending that.
             _ => {}
         }
@@ -203,6 +211,7 @@ impl Coordinator {
         self.gateway.turn(shared);
         shared.stamper.turn(&shared.topology, shared.clock.now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
+        self.remind_catalog();
         Ok(())
     }
 
@@ -230,6 +239,16 @@ impl Coordinator {
         match self.deciders.iter().find(|decider| decider.replica.group() == group) {
             Some(decider) => decider.digest(),
             None => Ok(self.catalog.as_ref().map_or(0, Catalog::digest)),
+        }
+    }
+
+    fn remind_catalog(&mut self) {
+        let Shared { topology, clock, stamper, out, .. } = &mut self.shared;
+        if self.reminding.is_due(clock.now) {
+            let commits = self.deciders.iter().map(Decider::newest_commit);
+            let reminder = ToCoordinator::Issued(commits.fold(stamper.issued(), Timestamp::max));
+            let members = topology.group(Topology::CATALOG).members;
+            out.extend(members.map(|member| (member, reminder.clone().into())));
         }
     }
 

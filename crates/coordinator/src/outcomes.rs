@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Outcome, Term, Topology};
+use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{Fence, Place, TxnKey, codec, probe};
 use ledgerline_storage::table::{Retention, Verdict, group_of};
 use ledgerline_storage::{Fault, Table};
@@ -63,16 +63,18 @@ pub enum Applied {
 pub struct State {
     pub horizon: Horizon,
     pub feeds: Feeds,
+    /// The highest timestamp of any commit.
+    pub newest: Timestamp,
 }
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        Self { horizon: Horizon::new(), feeds: Feeds::new(topology) }
+        Self { horizon: Horizon::new(), feeds: Feeds::new(topology), newest: Timestamp::default() }
     }
 
     /// All but the commits in the feeds.
     pub fn outline(&self) -> Self {
-        Self { horizon: self.horizon.clone(), feeds: self.feeds.outline() }
+        Self { horizon: self.horizon.clone(), feeds: self.feeds.outline(), newest: self.newest }
     }
 
     pub fn has_expired(&self, txn: TxnKey) -> bool {
@@ -98,6 +100,7 @@ impl State {
                 table.push(&key(txn), |row| codec::encode_into(&decided, row));
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
+                    self.newest = self.newest.max(at);
                     for (shard, body) in branches {
                         let feed = self.feeds.of_mut(shard);
                         feed.push(term, sequence, txn.id, at, entry.slice_ref(body));

@@ -88,6 +88,11 @@ impl Timestamp {
         assert!(counter < Self::PER_TERM);
         Self(term.0 * Self::PER_TERM + counter)
     }
+
+    /// Of the catalog's leader that issued it.
+    pub fn term(self) -> Term {
+        Term(self.0 / Self::PER_TERM)
+    }
 }
 
 impl fmt::Display for Timestamp {

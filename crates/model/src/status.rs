@@ -45,6 +45,12 @@ pub struct ReplicaStatus {
     pub work: Work,
 }
 
+impl ReplicaStatus {
+    pub fn halt(&self) -> Option<Halt> {
+        if let Work::Shard(stats) = &self.work { stats.halt } else { None }
+    }
+}
+
 /// How far a replica's disk can be believed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -118,6 +124,8 @@ pub struct DecisionStats {
 pub struct ShardStats {
     /// The decision groups that a new leader has yet to hear from before it may serve.
     pub awaited: Vec<GroupId>,
+    /// Why a new leader that has heard from them all serves nobody until an operator vouches.
+    pub halt: Option<Halt>,
     /// Attempts that hold keys now.
     pub holders: u64,
     /// Those of them that have gone so long without a decision that the shard is asking.
@@ -131,7 +139,7 @@ pub struct ShardStats {
     pub undone: u64,
     /// Committed branches that it had to run again, on taking over.
     pub replayed: u64,
-    /// Those that it had to go on without, because data was lost that an operator has vouched for.
+    /// Those that an operator let it go on without, and those that a decision group has forgotten.
     pub lost: u64,
     pub refused: u64,
     /// Branches that had to queue.
@@ -144,6 +152,18 @@ pub struct ShardStats {
     pub waited: Histogram,
     /// Recently busiest partitions and their approximate branches a second, busiest first.
     pub hottest: Vec<(String, u64)>,
+}
+
+/// A sign that commits are lost, which a shard's new leader has found in the feeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Halt {
+    /// The shard once told this decision group that it had logged them, and has them no longer.
+    LogBehind { group: GroupId, commits: u64 },
+    /// The shard has logged commits that this decision group knows nothing of.
+    FeedBehind { group: GroupId, commits: u64 },
+    /// It has committed, and fails when it is run again.
+    Invalid { transaction: TxnId },
 }
 
 /// An attempt that holds keys of a shard, or waits for one.

@@ -28,7 +28,12 @@ impl Node {
         };
         match admin {
             Admin::Bootstrap(_) => replica.bootstrap(),
-            Admin::Vouch(_) => replica.vouch(),
+            Admin::Vouch(_) => {
+                replica.vouch();
+                if let Role::Store(shard) = &mut self.role {
+                    shard.vouch()?;
+                }
+            }
             _ => {
                 let applied_index = replica.applied_index();
                 let digest = match &self.role {

@@ -142,7 +142,8 @@ impl Shard {
             (ToShard::Inquire(inquiry), _) => leader::ask(inquiry, &self.setup, out),
             (ToShard::Fence(fence), _) => leader::ask_for_page(fence, &self.setup, out),
             (ToShard::Superseded(term), _) => self.replica.hear_of_term(term),
-            (ToShard::Survey(group), _) => {
+            // Another replica may not have heard that a vouch has taken the place back.
+            (ToShard::Survey(group), _) if self.replica.is_serving() => {
                 // Only the log counts: what just the leader has may be lost, and be needed again.
                 let logged = self.state.progress.place(group);
                 out.push((from, ToCoordinator::Surveyed { group, logged }.into()));
@@ -167,6 +168,11 @@ impl Shard {
         }
     }
 
+    /// An operator's word that a halted leader may go on.
+    pub fn vouch(&mut self) -> Result<(), Fault> {
+        self.as_leader(&mut Outbox::new(), Leader::vouch)
+    }
+
     pub fn turn(&mut self, out: &mut Outbox) -> Result<(), Fault> {
         self.follow_log(out)?;
         self.as_leader(out, Leader::turn)?;
@@ -187,7 +193,7 @@ impl Shard {
         if let Some(leader) = &self.leader {
             leader.measure(&mut stats, self.now);
         }
-        let serving = self.replica.is_serving() && stats.awaited.is_empty();
+        let serving = self.replica.is_serving() && stats.awaited.is_empty() && stats.halt.is_none();
         ReplicaStatus { serving, ..self.replica.status(Work::Shard(Box::new(stats))) }
     }
 

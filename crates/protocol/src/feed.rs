@@ -18,6 +18,10 @@ impl Place {
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
+
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
 }
 
 /// One shard's part of a committed transaction.

@@ -66,6 +66,8 @@ pub struct Stage {
     pub txn: TxnKey,
     /// Only this term's leader may act on it, because only it remembers what it has closed.
     pub shard_term: Term,
+    /// Where the sender's feed for this shard ends, by which the shard can tell if it has gone back.
+    pub feed_end: Place,
     /// The attempt holds nothing that could close a cycle, so the branch may queue for its keys.
     pub may_wait: bool,
     pub body: Bytes,
@@ -119,6 +121,8 @@ pub enum ToCoordinator {
         term: Term,
         first: Option<Timestamp>,
     },
+    /// To the catalog's replicas now and then, in case all their disks have gone back to before this.
+    Issued(Timestamp),
 }
 
 /// A shard leader's word on one branch. It counts only until that leader is fenced.

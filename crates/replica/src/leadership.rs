@@ -6,7 +6,7 @@ use ledgerline_model::{GroupKind, NodeId, Term};
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Replica, Seat, WINDOW, message::Message};
+use crate::{Event, Replica, Seat, WINDOW, message::Message, rejoin::Standing};
 
 const HEARTBEAT_TICKS: usize = 3;
 /// For this long after hearing from its leader a follower helps nobody to depose it, and a leader
@@ -133,7 +133,9 @@ impl Replica {
 
     /// Somebody outside the group knows that it has had this term. Raft does the same on hearing so.
     pub fn hear_of_term(&mut self, Term(term): Term) {
-        if term > self.raft.raft.term && !self.standing.is_suspect() {
+        if let Standing::Suspect { canvass, .. } = &mut self.standing {
+            canvass.hear_of_term(term);
+        } else if term > self.raft.raft.term {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
         }
     }

@@ -30,7 +30,9 @@ use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
-use ledgerline_storage::{Disk, Fault, Job, Log, Segment, SegmentSpec, Table, directory};
+use ledgerline_storage::{
+    Disk, Fault, Job, Log, Provenance, Segment, SegmentSpec, Table, directory,
+};
 use raft::{RawNode, StateRole};
 use serde::{Deserialize, Serialize};
 
@@ -199,6 +201,10 @@ impl Replica {
             now,
             disk,
         };
+        if found.provenance == Provenance::Behind {
+            // Only the witness knows, and a reboot would silence it.
+            replica.log_vows();
+        }
         replica.introduce();
         Ok(replica)
     }

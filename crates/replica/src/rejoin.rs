@@ -37,6 +37,12 @@ pub struct Canvass {
     floor: Position,
 }
 
+impl Canvass {
+    pub fn hear_of_term(&mut self, term: u64) {
+        self.term = self.term.max(term);
+    }
+}
+
 impl Standing {
     pub fn at_start(found: Provenance, lost: bool, unused: bool, rng: &mut fastrand::Rng) -> Self {
         if found == Provenance::Current {
@@ -126,7 +132,7 @@ impl Replica {
             return;
         }
         canvass.answered[from.0] = true;
-        canvass.term = canvass.term.max(term);
+        canvass.hear_of_term(term);
         canvass.floor = canvass.floor.max(reach);
         if !self.me.others().iter().all(|peer| canvass.answered[peer.0]) {
             return;

@@ -94,6 +94,11 @@ impl Labelled<'_> {
     }
 
     fn shard(&mut self, stats: &ShardStats) {
+        self.gauge(
+            "halted",
+            "Whether it has found commits lost, and waits",
+            stats.halt.is_some().into(),
+        );
         self.gauge("holders", "Attempts that hold keys now", stats.holders);
         self.gauge("in_doubt", "Holders that the shard is asking about", stats.in_doubt);
         self.gauge("waiters", "Branches that wait for keys now", stats.waiters);
@@ -101,7 +106,7 @@ impl Labelled<'_> {
         self.counter("staged", "Branches voted for", stats.staged);
         self.counter("undone", "Staged branches that were undone", stats.undone);
         self.counter("replayed", "Committed branches run again on taking over", stats.replayed);
-        self.counter("lost", "Committed branches lost with a disk", stats.lost);
+        self.counter("lost", "Commits lost here or by a decision group", stats.lost);
         self.counter("refused", "Branches refused", stats.refused);
         self.counter("queued", "Branches that had to wait for keys", stats.queued);
         self.counter("shard_reads", "Reads taken on", stats.reads);

@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Command};
 
 use ledgerline_client::Verdict;
 use ledgerline_model::status::LockState;
-use ledgerline_model::{NodeId, Transaction};
+use ledgerline_model::{Group, NodeId, Transaction};
 use tokio::task::JoinSet;
 
 use crate::harness::*;
@@ -13,6 +13,19 @@ use crate::sales::{self, Load, Record};
 
 /// The catalog has three coordinators of its own, so it outlives the one decision group.
 const SEPARATE_CATALOG: &str = "groups=1,coordinators=6";
+
+fn copy_directory(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+/// Kills the group's nodes, and takes away their witnesses as a reboot would.
+fn cut_power(cluster: &Cluster, group: &Group) {
+    let witnesses = ledgerline_server::witness_directory(&cluster.topology().file().id).unwrap();
+    for node in group.members {
+        cluster.kill(node);
+        fs::remove_file(witnesses.join(format!("{}.{}", cluster.name(node), group.name))).unwrap();
+    }
+}
 
 /// Every shard has voted for 20 checkouts, and their coordinator cannot replicate a decision
 /// because its followers are paused. Then it is killed, and `revive` brings the followers back.
@@ -92,7 +105,7 @@ async fn catches_up_after(spoil: fn(data: &Path, older_copy: &Path)) {
         let [victim, other, _] = cluster.roles(group).await;
         let (data, copy) = (cluster.data_dir(victim), cluster.dir().join(&group.name));
         cluster.kill(victim);
-        assert!(Command::new("cp").arg("-R").args([&data, &copy]).status().unwrap().success());
+        copy_directory(&data, &copy);
         cluster.start_node(victim).unwrap();
         cluster.wait_ready().unwrap();
         load.sell(500).await;
@@ -207,11 +220,7 @@ async fn after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for() {
     let cluster = Cluster::small().await;
     let records = Load::start(&cluster).await.finish(&cluster).await;
     let group = cluster.group("seats-0");
-    let witnesses = ledgerline_server::witness_directory(&cluster.topology().file().id).unwrap();
-    for node in group.members {
-        cluster.kill(node);
-        fs::remove_file(witnesses.join(format!("{}.{}", cluster.name(node), group.name))).unwrap();
-    }
+    cut_power(&cluster, group);
     let [rebooted @ .., lost] = group.members;
     fs::remove_dir_all(cluster.data_dir(lost)).unwrap();
     cluster.start_all().unwrap();
@@ -252,5 +261,40 @@ async fn two_wiped_replicas_wait_until_an_operator_vouches() {
     cluster.run(&["vouch", "--name", cluster.name(wiped[0])]).unwrap();
     cluster.wait_ready().unwrap();
     sales::audit(&cluster, &records).await;
+    cluster.assert_replicas_equal().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches() {
+    let cluster = Cluster::small().await;
+    let group = cluster.group("orders-0");
+    let copy_of = |node| cluster.dir().join(cluster.name(node));
+    for node in group.members {
+        cluster.kill(node);
+        copy_directory(&cluster.data_dir(node), &copy_of(node));
+    }
+    cluster.start_all().unwrap();
+    cluster.wait_ready().unwrap();
+    Load::start(&cluster).await.finish(&cluster).await;
+    cluster.assert_replicas_equal().await;
+
+    cut_power(&cluster, group);
+    for node in group.members {
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        fs::rename(copy_of(node), cluster.data_dir(node)).unwrap();
+    }
+    cluster.start_all().unwrap();
+    let leader = cluster.name(group.members[0]);
+    let advice = format!("accept the loss with `ledgerline vouch --name {leader}`");
+    until("status to say why", async || {
+        let status = cluster.run(&["status"]).unwrap();
+        status.contains("HALTED, because its disks lack") && status.contains(&advice)
+    })
+    .await;
+    let hasty = cluster.client.with_timeout(Duration::from_secs(1));
+    assert!(hasty.read(sales::traces(0).into()).await.is_err(), "it answered from old disks");
+
+    cluster.run(&["vouch", "--name", leader]).unwrap();
+    cluster.commit(vec![orders().put("ann", "1", serde_json::json!({})).into()]).await;
     cluster.assert_replicas_equal().await;
 }

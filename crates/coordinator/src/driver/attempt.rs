@@ -193,6 +193,7 @@ impl Attempt {
                 floor,
                 txn: self.plan.key,
                 shard_term,
+                feed_end: cx.state.feeds.of(branch.shard).end,
                 may_wait: front == Some(at),
                 body: branch.body.clone(),
             };

@@ -58,8 +58,19 @@ impl Batches {
         }
     }
 
+    /// Has the table's place in a feed be this one, as it is already unless commits are lost.
+    pub fn pass_over(&mut self, group: GroupId, to: Place, cx: &mut Context) {
+        let from = self.progress.place(group);
+        if from != to {
+            let group_name = &cx.setup.topology.group(group).name;
+            tracing::error!(group_name, ?from, ?to, "this shard's log and its feed do not meet");
+            cx.stats.lost += to.0.abs_diff(from.0);
+            self.advance(group, to, Timestamp::default(), cx.now);
+        }
+    }
+
     /// The table has the feed up to here, and the next entry will say so.
-    pub fn advance(&mut self, group: GroupId, place: Place, at: Timestamp, now: Moment) {
+    fn advance(&mut self, group: GroupId, place: Place, at: Timestamp, now: Moment) {
         self.open_since.get_or_insert(now);
         self.progress.advance(group, place, at);
     }

@@ -65,6 +65,8 @@ impl Leader {
         match decision {
             Decision::Commit { at, place } => {
                 let place = self.reach(attempt, place);
+                // If the group has forgotten commits, to halt now would only put this one at risk.
+                self.batches.pass_over(attempt.group, place.previous(), cx);
                 let starts = self.locks.commit_additions(&holder.intent, at);
                 let versions = holder.intent.versions(at, &starts);
                 self.batches.commit(attempt.group, place, at, versions, cx);

@@ -147,7 +147,7 @@ impl Leader {
             ToShard::Stage(stage) => self.handle_stage(from, stage, cx)?,
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx)?,
             ToShard::Read(read) => self.handle_read(from, read, cx),
-            // Any replica deals with these.
+            // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)
             | ToShard::Survey(_)

@@ -17,6 +17,7 @@ impl Leader {
         stats.in_doubt = in_doubt.count() as u64;
         stats.holders = self.holders.len() as u64;
         stats.awaited = self.awaited().collect();
+        stats.halt = self.halt();
         stats.waiters = self.waiters.len() as u64;
         stats.hottest = self.heat.hottest(now);
     }

@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::{AttemptId, Place, probe};
+use ledgerline_protocol::{AttemptId, Place, Stage, probe};
 
-use super::Leader;
+use super::{Context, Leader};
 
 /// What is known of the latest leader of one decision group.
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub struct Session {
     closed: BTreeSet<u64>,
     /// Of its commits that have been taken here.
     furthest: Place,
+    /// Its feed has been seen to go as far as this shard's log.
+    is_checked: bool,
 }
 
 pub enum AttemptState {
@@ -61,6 +63,24 @@ impl Leader {
         } else {
             AttemptState::Open
         }
+    }
+
+    /// Whether to vote for this decision leader. On old disks it would give out places again, and
+    /// this shard's log would seem to have those commits already. A takeover can tell for sure.
+    pub(super) fn trusts(&mut self, stage: &Stage, cx: &mut Context) -> bool {
+        let Stage { attempt, feed_end, .. } = *stage;
+        let logged = cx.state.progress.place(attempt.group);
+        let Some(session) = self.session_of(attempt) else { return false };
+        session.is_checked |= feed_end >= logged;
+        if session.is_checked {
+            return true;
+        }
+        // Otherwise an operator has vouched, and the log is about to say so.
+        if feed_end < self.batches.progress.place(attempt.group) {
+            tracing::warn!(?feed_end, ?logged, "a feed seems to have gone back, so handing over");
+            cx.replica.hand_over();
+        }
+        false
     }
 
     pub(super) fn close(&mut self, attempt: AttemptId) {

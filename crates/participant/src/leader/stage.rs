@@ -51,6 +51,7 @@ impl Leader {
                 probe!("a stage request comes after its finish or refusal");
                 Some(Reply::Blocked)
             }
+            AttemptState::Open if !self.trusts(&stage, cx) => return Ok(()),
             AttemptState::Open if self.tickets.contains_key(&attempt) => return Ok(()),
             AttemptState::Open => self.holders.contains_key(&attempt).then_some(Reply::Voted),
         };

@@ -3,10 +3,14 @@
 //! Its predecessors voted from memory, and may not know that they are deposed. So it has every
 //! decision group log a *fence* against them. After that no old vote can become a commit, and all
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
+//!
+//! If that cannot be done, disks have lost commits or there is a bug, and any answer could be wrong.
+//! So it *halts*: it serves nobody, and the feeds keep the rest. Every later leader will find the
+//! same, until an operator vouches for one.
 
-use std::{collections::BTreeMap, collections::VecDeque, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
+use ledgerline_model::{GroupId, NodeId, Term, TxnId, status::Halt};
 use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
     ToShard, codec, probe,
@@ -15,7 +19,8 @@ use ledgerline_storage::Fault;
 
 use super::{ASK_FOR_HELP_AFTER, Context, Leader};
 use crate::draft::Validation;
-use crate::{Setup, effect::Intent, state::State};
+use crate::state::{Progress, State};
+use crate::{Setup, effect::Intent};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -23,6 +28,7 @@ pub struct Takeover {
     feeds: BTreeMap<GroupId, Feed>,
     asking: Every,
     since: Moment,
+    halt: Option<Halt>,
 }
 
 struct Feed {
@@ -33,6 +39,11 @@ struct Feed {
 }
 
 impl Feed {
+    /// The place before its commits.
+    fn start(&self) -> Place {
+        Place(self.after.0.saturating_sub(self.commits.len() as u64))
+    }
+
     fn fence(&self, group: GroupId, term: Term, cx: &Context) -> Fence {
         let (shard, leader) = (cx.replica.group(), protocol::Leader { node: cx.setup.me, term });
         Fence { group, shard, leader, asker: cx.setup.me, after: self.after }
@@ -46,7 +57,20 @@ impl Takeover {
             (group, Feed { commits: VecDeque::new(), after, is_complete: false })
         };
         let feeds = setup.topology.decision_groups().iter().map(|group| feed(group.id)).collect();
-        Self { feeds, asking: Every::new(ASK_AGAIN_AFTER), since: now }
+        Self { feeds, asking: Every::new(ASK_AGAIN_AFTER), since: now, halt: None }
+    }
+
+    /// The first feed that does not go on from where the log ends.
+    fn gap(&self, log: &Progress) -> Option<Halt> {
+        self.feeds.iter().find_map(|(&group, feed)| {
+            let (logged, start) = (log.place(group).0, feed.start().0);
+            let commits = logged.abs_diff(start);
+            match logged.cmp(&start) {
+                Ordering::Less => Some(Halt::LogBehind { group, commits }),
+                Ordering::Equal => None,
+                Ordering::Greater => Some(Halt::FeedBehind { group, commits }),
+            }
+        })
     }
 
     /// The lowest timestamp among the feeds' next commits.
@@ -114,53 +138,75 @@ impl Leader {
         done.map_or(Ok(()), |takeover| self.take_over(takeover, cx))
     }
 
-    fn take_over(&mut self, mut takeover: Takeover, cx: &mut Context) -> Result<(), Fault> {
-        while let Some((group, commit)) = takeover.next_commit() {
-            self.pass_over(group, Place(commit.place.0.saturating_sub(1)), cx);
-            self.run_again(group, &commit, cx)?;
-        }
-        for (&group, feed) in &takeover.feeds {
-            self.pass_over(group, feed.after, cx);
+    pub fn halt(&self) -> Option<Halt> {
+        self.takeover.as_ref()?.halt
+    }
+
+    /// An operator's word that a halted leader may go on without what is lost.
+    pub fn vouch(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        let Some(mut takeover) = self.takeover.take_if(|it| it.halt.is_some()) else {
+            return Ok(());
+        };
+        loop {
+            for (&group, feed) in &takeover.feeds {
+                self.batches.pass_over(group, feed.start(), cx);
+            }
+            let Some(txn) = self.replay(&mut takeover, cx)? else { break };
+            tracing::error!(%txn, "going on without this shard's part of a commit");
         }
         self.issued = self.batches.progress.newest;
         Ok(())
     }
 
+    fn take_over(&mut self, mut takeover: Takeover, cx: &mut Context) -> Result<(), Fault> {
+        takeover.halt = match takeover.gap(&self.batches.progress) {
+            None => {
+                self.replay(&mut takeover, cx)?.map(|transaction| Halt::Invalid { transaction })
+            }
+            gap => gap,
+        };
+        if let Some(why) = takeover.halt {
+            tracing::error!(?why, "commits are lost: serving nobody until an operator vouches");
+            self.takeover = Some(takeover);
+        }
+        self.issued = self.batches.progress.newest;
+        Ok(())
+    }
+
+    /// Runs the feeds' commits again, up to the first that fails. It returns that one's id.
+    fn replay(
+        &mut self,
+        takeover: &mut Takeover,
+        cx: &mut Context,
+    ) -> Result<Option<TxnId>, Fault> {
+        while let Some((group, commit)) = takeover.next_commit() {
+            if !self.run_again(group, &commit, cx)? {
+                return Ok(Some(commit.txn));
+            }
+        }
+        Ok(None)
+    }
+
     /// The branch finds what it found when it was voted for, or else counters that are within its
-    /// bounds, so it has the same effects.
+    /// bounds, so it has the same effects. Returns false if it is not valid after all.
     fn run_again(
         &mut self,
         group: GroupId,
         commit: &Commit,
         cx: &mut Context,
-    ) -> Result<(), Fault> {
+    ) -> Result<bool, Fault> {
         probe!("a new shard leader runs a committed branch again");
         // Its reads were confirmed then, and their snapshot may have expired since.
         let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
         let validation = body.ok().map(|body| self.validate(commit.txn, &body, 0, cx));
-        if let Some(Validation::Valid(effects, starts)) = validation.transpose()? {
-            let intent = Intent { txn: commit.txn, effects };
-            let versions = intent.versions(commit.at, &starts);
-            self.batches.commit(group, commit.place, commit.at, versions, cx);
-            cx.stats.replayed += 1;
-        } else {
-            tracing::error!(txn = %commit.txn, "a commit is lost, with one that it depended on");
-            self.pass_over(group, commit.place, cx);
-        }
-        Ok(())
-    }
-
-    /// Has the table's place in a feed be this one, as it is already unless an operator has vouched
-    /// for disks that lost commits, here or in the decision group. Stopping would not bring them
-    /// back, and every later leader would stop too.
-    fn pass_over(&mut self, group: GroupId, to: Place, cx: &mut Context) {
-        let from = self.batches.progress.place(group);
-        if from != to {
-            let group_name = &cx.setup.topology.group(group).name;
-            tracing::error!(group_name, ?from, ?to, "this shard's log and its feed do not meet");
-            cx.stats.lost += to.0.saturating_sub(from.0);
-            self.batches.advance(group, to, Timestamp::default(), cx.now);
-        }
+        let Some(Validation::Valid(effects, starts)) = validation.transpose()? else {
+            return Ok(false);
+        };
+        let intent = Intent { txn: commit.txn, effects };
+        let versions = intent.versions(commit.at, &starts);
+        self.batches.commit(group, commit.place, commit.at, versions, cx);
+        cx.stats.replayed += 1;
+        Ok(true)
     }
 }
 

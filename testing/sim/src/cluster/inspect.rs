@@ -111,6 +111,7 @@ impl Cluster {
         }
         if let Work::Shard(stats) = &replica.work {
             assert!(stats.lost == 0 || self.has_lost_data, "node {node} has lost commits");
+            assert!(stats.halt.is_none() || self.has_lost_data, "node {node}: {:?}", stats.halt);
         }
         let (host, group) = (self.host(node), replica.group);
         host.led.remove(&group);

@@ -38,7 +38,7 @@ pub struct Cluster {
     pub beheaded: BTreeMap<GroupId, Time>,
     /// Groups in which a disk has been harmed since all three replicas were last sound.
     pub harmed_groups: BTreeSet<GroupId>,
-    /// Otherwise no shard may ever go on without a commit.
+    /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,

@@ -1,15 +1,29 @@
-//! A whole group is put back on old disks, and an operator vouches for them. Commits are lost, so no
-//! history holds. But the cluster must come back, and from then on lose nothing more.
+//! A whole group is put back on old disks. Whoever can tell must wait for newer disks, or for an
+//! operator. If that one vouches, commits are lost and no history holds. But the cluster must come
+//! back, and from then on lose nothing more.
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Answer, Condition, GroupId, ReadRequest, kv};
+use ledgerline_model::status::{Halt, Standing};
+use ledgerline_model::{
+    Answer, Condition, GroupId, NodeId, Outcome, ReadRequest, Topology, TxnId, doc, kv,
+};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::cluster::{Cluster, platter::Directory};
 use ledgerline_sim::{ms, recovery};
 
 use crate::{C0, C2, LOST_TRACK, SEATS, Script};
+
+type Stop = fn(&mut Cluster, NodeId);
+/// The witnesses remain, and know that the disks are old.
+const IN_THE_SAME_BOOT: Stop = Cluster::crash;
+const WITH_A_REBOOT: Stop = Cluster::cut_power;
+
+fn read(keys: &[&str]) -> Ask {
+    let reads = keys.iter().map(|key| ops::get("block", key)).collect();
+    Ask::Read(ReadRequest { snapshot: None, reads })
+}
 
 impl Script {
     fn back_up(&mut self, group: GroupId) -> [Directory; 3] {
@@ -18,16 +32,83 @@ impl Script {
         members.map(|node| self.cluster.host(node).drive.state().directory(group).copy())
     }
 
-    fn restore(&mut self, group: GroupId, backup: [Directory; 3]) {
+    /// Returns the disks that it took out.
+    fn swap(&mut self, group: GroupId, mut disks: [Directory; 3], stop: Stop) -> [Directory; 3] {
         let members = self.setup.topology.group(group).members;
         self.cluster.has_lost_data = true;
-        members.iter().for_each(|&node| self.cluster.crash(node));
-        for (node, files) in members.into_iter().zip(backup) {
-            self.cluster.swap_files(node, group, files);
+        members.iter().for_each(|&node| stop(&mut self.cluster, node));
+        for (node, files) in members.into_iter().zip(&mut disks) {
+            *files = self.cluster.swap_files(node, group, std::mem::take(files));
             self.cluster.start(node);
         }
-        self.run_for(ms(100));
+        disks
+    }
+
+    fn vouch(&mut self, group: GroupId) {
+        let members = self.setup.topology.group(group).members;
         members.iter().for_each(|&node| drop(self.cluster.admin(node, Admin::Vouch(group))));
+    }
+
+    fn restore(&mut self, group: GroupId, backup: [Directory; 3]) {
+        self.swap(group, backup, IN_THE_SAME_BOOT);
+        self.run_for(ms(100));
+        self.vouch(group);
+    }
+
+    fn restart(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.cluster.crash(node));
+        nodes.iter().for_each(|&node| self.cluster.start(node));
+    }
+
+    /// Returns the id.
+    fn sell_seat(&mut self, seat: &str) -> Result<TxnId> {
+        self.commit(C0, vec![ops::take("block", seat, "ann")])?;
+        self.history.contents.keys().next_back().copied().context(LOST_TRACK)
+    }
+
+    fn finds_sold(&mut self, seats: &[&str]) -> Result<()> {
+        let Some(Response::Read(read)) = self.call(C0, read(seats), ms(1_000)) else {
+            bail!("no read")
+        };
+        ensure!(read.results.iter().all(|it| matches!(it, Answer::Value(Some(_)))), "{read:?}");
+        Ok(())
+    }
+
+    /// Seat 1 can be neither read nor bought.
+    fn serves_no_seats(&mut self) -> Result<()> {
+        let sale = self.transaction(vec![ops::take("block", "1", "eve")]);
+        for ask in [sale, read(&["1"])] {
+            let response = self.call(C0, ask, ms(1_000));
+            let is_served = matches!(
+                response,
+                Some(Response::Read(_) | Response::Decided(Outcome::Committed(_)))
+            );
+            ensure!(!is_served, "it was told {response:?}");
+        }
+        Ok(())
+    }
+
+    /// The leader of seats, once it has halted, and why.
+    fn await_halt(&mut self) -> Result<(NodeId, Halt)> {
+        let seats = self.group_of(SEATS[0]);
+        self.serves_no_seats()?;
+        self.serves_no_seats()?;
+        let halted = self.wait(ms(3_000), |sim| {
+            let halt = |node| Some((node, sim.cluster.replica(node, seats)?.halt()?));
+            SEATS.into_iter().find_map(halt).context("it has not halted")
+        })?;
+        ensure!(self.cluster.leader(seats).is_none(), "it says that it serves");
+        Ok(halted)
+    }
+
+    /// Vouches for the halted leader of seats, and returns how many commits it then reports lost.
+    fn accept_the_loss(&mut self) -> Result<u64> {
+        let (leader, _) = self.await_halt()?;
+        let seats = self.group_of(leader);
+        self.cluster.admin(leader, Admin::Vouch(seats));
+        ensure!(self.cluster.leader(seats) == Some(leader), "it does not go on");
+        self.until(self.now() + ms(1_000), "the feeds are empty", |it| it.kept() == Some(0))?;
+        Ok(self.shard_stats(leader).context("it is down")?.lost)
     }
 
     /// Sells seats, with a failover after each, and expects to find them and those already `sold`.
@@ -40,11 +121,7 @@ impl Script {
             self.cluster.start(leader);
         }
         recovery::converges(self)?;
-        let reads = keys.iter().chain(sold).map(|key| ops::get("block", key)).collect();
-        let read = Ask::Read(ReadRequest { snapshot: None, reads });
-        let Some(Response::Read(read)) = self.call(C0, read, ms(1_000)) else { bail!("no read") };
-        ensure!(read.results.iter().all(|it| matches!(it, Answer::Value(Some(_)))), "{read:?}");
-        Ok(())
+        self.finds_sold(&[&keys, sold].concat())
     }
 }
 
@@ -64,15 +141,15 @@ fn a_shard_on_old_disks_gets_past_its_fence_and_the_gap_in_its_feed() -> Result<
     script.commit_unlogged(C0, vec![refund])?;
     script.restore(seats, backup);
 
-    let leader = script.wait(ms(5_000), |sim| sim.cluster.leader(seats).context("nobody leads"))?;
-    let lost = script.shard_stats(leader).map(|stats| stats.lost);
-    ensure!(lost == Some(5), "it reports {lost:?} commits lost");
+    let lost = script.accept_the_loss()?;
+    ensure!(lost == 5, "it reports {lost} commits lost");
     script.loses_nothing_more(&[])
 }
 
 /// The shard can see no gap: it never logged the sale that the refund in the other feed depends on.
+/// A bug in running a branch again would look just the same.
 #[test]
-fn a_commit_that_depends_on_a_lost_one_does_not_stop_every_leader() -> Result<()> {
+fn a_commit_that_fails_when_run_again_halts_every_leader_until_one_is_vouched_for() -> Result<()> {
     let mut script = Script::with_two_decision_groups();
     let first = script.setup.topology.decision_groups()[0].id;
     let backup = script.back_up(first);
@@ -85,10 +162,14 @@ fn a_commit_that_depends_on_a_lost_one_does_not_stop_every_leader() -> Result<()
     script.restore(first, backup);
     script.cluster.start(SEATS[0]);
 
-    let seats = script.group_of(SEATS[0]);
-    let leader = script.await_leader(seats)?;
-    let lost = script.shard_stats(leader).map(|stats| stats.lost);
-    ensure!(lost == Some(1), "it reports {lost:?} commits lost");
+    for _ in 0..3 {
+        let (leader, halt) = script.await_halt()?;
+        ensure!(matches!(halt, Halt::Invalid { .. }), "it has halted for {halt:?}");
+        ensure!(script.kept() == Some(1), "the refund has left its feed");
+        script.restart(&[leader]);
+    }
+    let lost = script.accept_the_loss()?;
+    ensure!(lost == 1, "it reports {lost} commits lost");
     script.loses_nothing_more(&[])
 }
 
@@ -98,11 +179,17 @@ fn a_shard_follows_a_feed_that_has_gone_back() -> Result<()> {
     let (seats, decision) =
         (script.group_of(SEATS[0]), script.setup.topology.decision_groups()[0].id);
     let backup = script.back_up(decision);
+    // So that the group will have the same term twice, and the shard does not notice a change.
+    script.restart(&[C2]);
+    script.await_leader(decision)?;
     for seat in ["1", "2", "3"] {
         script.commit(C0, vec![ops::take("block", seat, "ann")])?;
     }
     script.restore(decision, backup);
     script.await_leader(decision)?;
+    for _ in 0..3 {
+        script.commit(C0, vec![ops::doc("ann", "1", doc::Change::Delete, None)])?;
+    }
 
     // The places are given out again, and the first two arrive out of turn.
     script.hold(|_, message| message.contains("Finish(") && message.contains("Place(1)"));
@@ -115,5 +202,96 @@ fn a_shard_follows_a_feed_that_has_gone_back() -> Result<()> {
     ensure!(script.cluster.leader(seats) == Some(SEATS[0]), "{LOST_TRACK}");
     let holders = script.shard_stats(SEATS[0]).map(|stats| stats.holders);
     ensure!(holders == Some(0), "{holders:?} hold keys");
+    let lost = script.shard_stats(SEATS[0]).map(|stats| stats.lost);
+    ensure!(lost == Some(3), "it reports {lost:?} commits lost");
     script.loses_nothing_more(&["4", "5", "6"])
+}
+
+#[test]
+fn any_group_waits_while_its_witnesses_know_that_its_disks_are_old() -> Result<()> {
+    for group in [Topology::CATALOG, GroupId(1), GroupId(2)] {
+        let mut script = Script::new();
+        let backup = script.back_up(group);
+        // So that the catalog too has written something since.
+        script.restart(&[C0]);
+        let id = script.sell_seat("1")?;
+        let newer = script.swap(group, backup, IN_THE_SAME_BOOT);
+        for _ in 0..3 {
+            script.call(C0, Ask::Resolve(id), ms(1_000));
+            script.call(C0, Ask::Commit { id, content: 0 }, ms(1_000));
+            script.call(C0, read(&["1"]), ms(1_000));
+            // The first start has noted the loss on the disk, so even a reboot does not hide it now.
+            for node in script.setup.topology.group(group).members {
+                let standing = script.cluster.replica(node, group).map(|it| it.standing);
+                ensure!(
+                    matches!(standing, Some(Standing::Suspect { lost: true, .. })),
+                    "{standing:?}"
+                );
+                script.cluster.cut_power(node);
+                script.cluster.start(node);
+            }
+        }
+        script.swap(group, newer, WITH_A_REBOOT);
+        script.finish().with_context(|| format!("group {group}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_shard_on_old_disks_halts_though_a_reboot_hides_them() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let seats = script.group_of(SEATS[0]);
+    let backup = script.back_up(seats);
+    script.sell_seat("1")?;
+    let newer = script.swap(seats, backup, WITH_A_REBOOT);
+    let (_, halt) = script.await_halt()?;
+    ensure!(halt == Halt::LogBehind { group, commits: 1 }, "it has halted for {halt:?}");
+    script.swap(seats, newer, WITH_A_REBOOT);
+    script.finish()
+}
+
+/// After a reboot the group itself cannot tell, and gives a wrong answer. But nothing is sold twice.
+#[test]
+fn a_shard_halts_when_a_decision_group_has_forgotten_its_commits() -> Result<()> {
+    for (stop, restarted) in
+        [IN_THE_SAME_BOOT, WITH_A_REBOOT].into_iter().flat_map(|it| [(it, &[][..]), (it, &SEATS)])
+    {
+        let (mut script, group) = (Script::new(), GroupId(1));
+        let backup = script.back_up(group);
+        let id = script.sell_seat("1")?;
+        script.swap(group, backup, stop);
+        script.restart(restarted);
+        script.run_for(ms(100));
+        script.vouch(group);
+        let (_, halt) = script.await_halt()?;
+        ensure!(halt == Halt::FeedBehind { group, commits: 1 }, "it has halted for {halt:?}");
+        let response = script.call(C0, Ask::Lookup(id), ms(1_000));
+        ensure!(matches!(response, Some(Response::Undecided)), "{LOST_TRACK}");
+        ensure!(script.accept_the_loss()? == 1, "it reports another loss");
+        script.loses_nothing_more(&["1"])?;
+    }
+    Ok(())
+}
+
+/// Its term has gone back, or is used a second time. A read would miss every sale since the backup.
+#[test]
+fn a_catalog_on_old_disks_gets_past_the_timestamps_that_it_has_forgotten() -> Result<()> {
+    for (elections, stop) in (0..4).flat_map(|n| [(n, IN_THE_SAME_BOOT), (n, WITH_A_REBOOT)]) {
+        let mut script = Script::new();
+        let backup = script.back_up(Topology::CATALOG);
+        for _ in 0..elections {
+            let leader = script.await_leader(Topology::CATALOG)?;
+            script.restart(&[leader]);
+        }
+        for seat in ["1", "2", "3"] {
+            script.sell_seat(seat)?;
+        }
+        script.swap(Topology::CATALOG, backup, stop);
+        script.run_for(ms(100));
+        script.vouch(Topology::CATALOG);
+        script.finds_sold(&["1", "2", "3"]).with_context(|| format!("{elections} elections"))?;
+        script.sell_seat("4")?;
+        script.finish()?;
+    }
+    Ok(())
 }

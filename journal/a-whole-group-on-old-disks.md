@@ -1,0 +1,33 @@
+# A whole group on old disks
+
+**Problem.** Safety is promised for one bad disk in a group. But restoring all three from a backup is what
+people do, and only a shard had been tried. Scripts for each kind of group, with and without a reboot, found:
+
+- **A known loss could be forgotten.** The witness's verdict was kept in memory, so a replica that had started on an
+  old disk and then rebooted came back sound. It now goes into the log at the start.
+- **A shard served without its lost commits**, with an alert, though nobody had vouched. So did one whose
+  replay of a commit failed, and the feed then let that commit go: a bug in replay would have lost a sale.
+- **The catalog issued its timestamps again**, even after a `vouch`. A read then missed two sales of three.
+- **A decision group gave out its places again.** The shard's log seemed to have the new commit, the feed
+  dropped it, and the next failover lost it with no sign.
+
+**Options for a shard that finds a gap or a failed replay.** Go on if there is a gap, since somebody has
+presumably vouched, and halt only if the log and the feeds meet. Or halt in every case. The first is wrong
+after a reboot, when nobody has been asked. The second costs the operator one more `vouch`, given with the
+size of the loss in view. It won. A halt needs no record: every later leader finds the same.
+
+**A shard that keeps its leader** makes no takeover. So a stage request says where the feed ends, and the
+first of each decision term is held against the shard's log. A late request can look the same, so the leader
+only hands over, and the takeover judges. Halting at the first repeated *place* was too late: that commit had
+been acknowledged.
+
+**The catalog** could leap some terms after every reboot of all three, but two restores of one backup would
+leap to the same term. It could take its term from the clock, but a clock a few decades ahead would use up all
+24 bits. Shards know the newest timestamp best, but a store node that lied could use the terms up too. So
+coordinators remind it.
+
+**Not done.** A decision group still answers for ids that it has forgotten. It could only know by hearing from
+every shard before its first answer, and then one shard that is down after a power cut would hold up every outcome.
+
+**Wrong guess.** That any replica may say how far its shard has logged. That was true while places only rose.
+After a `vouch` had taken one back, a restarted follower gave the old one, and the feed dropped a new commit.
