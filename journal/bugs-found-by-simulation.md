@@ -161,3 +161,8 @@ code, so these may no longer reach the same states.
   could then empty. Only logged bytes count now.
 - **A new leader waited for a decision group that had no majority** (252178136933 and nine more). That is
   the design's price. It was not fixed: [the demand was narrowed](corrected-checks.md).
+
+## By scripts that put a whole group on old disks
+
+No seed does that. The scripts found four ways to lose a commit or give a stale answer, and a fifth in the first
+cure: see [a whole group on old disks](a-whole-group-on-old-disks.md). Each is now a planted mistake.
