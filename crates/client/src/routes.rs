@@ -60,7 +60,7 @@ impl Routes {
     fn choose(&mut self) {
         let groups = self.topology.groups();
         let leaders: Vec<_> = groups.iter().map(|group| self.most_named(group)).collect();
-        let on_coordinators = &groups[..=self.topology.decision_groups().len()];
+        let on_coordinators = self.topology.coordinator_groups();
         let targets = on_coordinators.iter().zip(&leaders).map(|(group, leader)| {
             let candidates =
                 leader.iter().chain(&group.members).chain(self.topology.coordinators());

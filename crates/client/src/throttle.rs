@@ -27,7 +27,7 @@ pub struct Throttles(Vec<[Mutex<Throttle>; 2]>);
 
 impl Throttles {
     pub fn new(topology: &Topology) -> Self {
-        Self((0..=topology.decision_groups().len()).map(|_| Default::default()).collect())
+        Self(topology.coordinator_groups().iter().map(|_| Default::default()).collect())
     }
 
     pub fn of(&self, Class { group, is_old }: Class) -> MutexGuard<'_, Throttle> {

@@ -1,15 +1,23 @@
 //! One replica of the catalog, which issues timestamps and keeps a small registry.
 //!
 //! Timestamps cost no log write: they begin with the leader's term, which Raft never gives out twice.
+//!
+//! With them goes the term of each shard's latest leader, which logs a *fence* here before it votes.
+//! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
+//! shard's followers.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, Work};
-use ledgerline_model::{Invalid, NodeId, Term, Timestamp, Topology, partition_hash};
-use ledgerline_protocol::{Registry, Request, Response, ToCoordinator, Unavailable, codec};
+use ledgerline_model::{GroupId, Invalid, NodeId, Term, Timestamp, Topology, partition_hash};
+use ledgerline_protocol::{
+    Fence, Place, Registry, Request, Response, Stamps, ToCoordinator, Unavailable, codec,
+};
 use ledgerline_replica::{Event, Replica, Round};
 use ledgerline_storage::table::{Retention, Verdict};
+use serde::{Deserialize, Serialize};
 
 use crate::{Caller, Shared};
 
@@ -19,9 +27,22 @@ const PENDING_REQUESTS: usize = 256;
 
 pub struct Catalog {
     pub replica: Replica,
-    registry: Registry,
+    state: State,
     reign: Option<Reign>,
     timestamps: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct State {
+    registry: Registry,
+    /// Indexed by group.
+    fences: Vec<Term>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    changes: Vec<Change>,
+    fences: Vec<Fence>,
 }
 
 type Change = (String, Option<Bytes>);
@@ -30,21 +51,30 @@ type Change = (String, Option<Bytes>);
 struct Reign {
     term: Term,
     issued: u64,
+    /// With those that are on their way to the log, since a follower may apply one sooner.
+    fences: Arc<[Term]>,
+    new_fences: BTreeMap<GroupId, Fence>,
     /// Changes for the next entry, and those who wait for the entry under way.
     changes: Vec<(Caller, Change)>,
-    proposed: Vec<Caller>,
+    proposed: Option<Vec<Caller>>,
     readers: VecDeque<(Round, Caller)>,
 }
 
 impl Catalog {
-    pub fn new(replica: Replica) -> Self {
-        Self { replica, registry: Registry::new(), reign: None, timestamps: 0 }
+    pub fn new(replica: Replica, topology: &Topology) -> Self {
+        let fences = vec![Term::default(); topology.groups().len()];
+        Self {
+            replica,
+            state: State { registry: Registry::new(), fences },
+            reign: None,
+            timestamps: 0,
+        }
     }
 
     pub fn stamp(&mut self, from: NodeId, batch: u64, count: u32, shared: &mut Shared) {
         let Some(term) = self.replica.term() else { return };
         let reign = self.reign.as_mut().filter(|reign| reign.term == term);
-        let first = reign.and_then(|reign| {
+        let stamps = reign.and_then(|reign| {
             if reign.issued + u64::from(count) >= Timestamp::PER_TERM {
                 self.replica.hand_over();
                 return None;
@@ -52,9 +82,24 @@ impl Catalog {
             let first = Timestamp::new(term, reign.issued);
             reign.issued += u64::from(count);
             self.timestamps += u64::from(count);
-            Some(first)
+            Some(Stamps { first, fences: reign.fences.clone() })
         });
-        shared.send(from, ToCoordinator::Stamped { batch, term, first });
+        shared.send(from, ToCoordinator::Stamped { batch, term, stamps });
+    }
+
+    /// Any replica that has applied the fence can answer it.
+    pub fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
+        let shard = usize::from(fence.shard.0);
+        if fence.leader.term <= self.state.fences[shard] {
+            self.answer_fence(fence, shared);
+        } else if let Some(reign) = &mut self.reign {
+            if reign.fences[shard] < fence.leader.term {
+                Arc::make_mut(&mut reign.fences)[shard] = fence.leader.term;
+                reign.new_fences.insert(fence.shard, fence);
+            }
+        } else if let Some(leader) = self.replica.leader().filter(|_| from == fence.asker) {
+            shared.send(leader, ToCoordinator::Fence(fence));
+        }
     }
 
     /// Moves on to a term that can issue only higher timestamps, if its disks have forgotten this one.
@@ -73,7 +118,7 @@ impl Catalog {
         match request {
             Request::Register { name, value: Some(value) }
                 if name.len() + value.len() > ENTRY_BYTES
-                    || self.registry.len() >= REGISTRY_ENTRIES =>
+                    || self.state.registry.len() >= REGISTRY_ENTRIES =>
             {
                 let problem = "is too large, or the registry is full";
                 shared.respond(caller, Response::Rejected(Invalid::new("name", problem).into()));
@@ -88,12 +133,14 @@ impl Catalog {
         let Some(reign) = &mut self.reign else { return };
         let confirmed = self.replica.confirmed();
         while let Some((_, caller)) = reign.readers.pop_front_if(|next| next.0 <= confirmed) {
-            shared.respond(caller, Response::Registry(self.registry.clone()));
+            shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
-        if !reign.changes.is_empty() && reign.proposed.is_empty() && self.replica.can_propose() {
-            let changes: Vec<Change>;
-            (reign.proposed, changes) = mem::take(&mut reign.changes).into_iter().unzip();
-            self.replica.propose(codec::encode(&changes));
+        let has_news = !reign.changes.is_empty() || !reign.new_fences.is_empty();
+        if has_news && reign.proposed.is_none() && self.replica.can_propose() {
+            let (callers, changes) = mem::take(&mut reign.changes).into_iter().unzip();
+            let fences = mem::take(&mut reign.new_fences).into_values().collect();
+            reign.proposed = Some(callers);
+            self.replica.propose(codec::encode(&Entry { changes, fences }));
             self.follow_log(shared);
         }
     }
@@ -103,38 +150,47 @@ impl Catalog {
     }
 
     pub fn digest(&self) -> u64 {
-        partition_hash(&format!("{:?}", self.registry))
+        partition_hash(&format!("{:?}", self.state))
     }
 
     fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
-        for (name, value) in codec::decode::<Vec<Change>>(entry).expect("checksummed") {
+        let Entry { changes, fences } = codec::decode(entry).expect("checksummed");
+        for (name, value) in changes {
             match value {
-                Some(value) => self.registry.insert(name, value),
-                None => self.registry.remove(&name),
+                Some(value) => self.state.registry.insert(name, value),
+                None => self.state.registry.remove(&name),
             };
         }
-        for caller in self.reign.iter_mut().flat_map(|reign| reign.proposed.drain(..)) {
-            shared.respond(caller, Response::Done);
+        for fence in &fences {
+            self.state.fences[usize::from(fence.shard.0)] = fence.leader.term;
         }
+        if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
+            callers.into_iter().for_each(|caller| shared.respond(caller, Response::Done));
+            fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
+        }
+    }
+
+    fn answer_fence(&self, fence: Fence, shared: &mut Shared) {
+        let in_force = self.state.fences[usize::from(fence.shard.0)];
+        shared.send(fence.asker, fence.answer(in_force, Vec::new(), Place::default()));
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {
         while let Some(event) = self.replica.poll() {
             match event {
-                Event::Restore(state) => {
-                    self.registry = codec::decode(&state).expect("checksummed");
-                }
+                Event::Restore(state) => self.state = codec::decode(&state).expect("checksummed"),
                 Event::Apply(_, entry) => self.apply(&entry, shared),
                 Event::Lead(term) => {
-                    self.reign = Some(Reign { term, ..Reign::default() });
+                    let fences = self.state.fences[..].into();
+                    self.reign = Some(Reign { term, fences, ..Reign::default() });
                     shared.announce(Topology::CATALOG, term);
                 }
                 Event::Yield => self.reign = None,
                 Event::CheckpointDue => {
-                    // The table stays empty: the registry is small enough to save whole.
+                    // The table stays empty: the state is small enough to save whole.
                     let sieve = Arc::new(|_: &[u8], _: &[u8]| Verdict::Keep);
                     let retention = Retention { sieve, lowest_group: 0, filtered: false };
-                    self.replica.checkpoint(codec::encode(&self.registry), retention);
+                    self.replica.checkpoint(codec::encode(&self.state), retention);
                 }
             }
         }

@@ -106,8 +106,7 @@ impl Decider {
 
     fn send_page(&self, fence: Fence, shared: &mut Shared) {
         let feed = self.state.feeds.of(fence.shard);
-        let page = feed.page(fence, shared.tuning.chunk_bytes);
-        shared.send(fence.asker, page.map_or(ToShard::Superseded(feed.fence), ToShard::Page));
+        shared.send(fence.asker, feed.answer(fence, shared.tuning.chunk_bytes));
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Branch, Commit, Fence, Page, Place};
+use ledgerline_protocol::{Branch, Commit, Fence, Place, ToShard};
 use serde::{Deserialize, Serialize};
 
 /// At least what a commit takes besides its body.
@@ -142,20 +142,15 @@ impl Feed {
         self.commits.front().map(|kept| kept.commit.place)
     }
 
-    /// `None` unless this is the fence in force. An earlier leader must learn nothing more: the
-    /// feeds could show it some of its successor's commits, and not others.
-    pub fn page(&self, fence: Fence, most_bytes: usize) -> Option<Page> {
-        let Fence { group, leader, after, .. } = fence;
-        if leader.term != self.fence {
-            return None;
-        }
-        let first = self.commits.partition_point(|kept| kept.commit.place <= after);
+    /// With the commits after the fence's place, or as many as fit.
+    pub fn answer(&self, fence: Fence, most_bytes: usize) -> ToShard {
+        let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
         let mut room = most_bytes;
         let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
             let fits = room > 0;
             room = room.saturating_sub(size(&commit.body));
             fits.then(|| commit.clone())
         });
-        Some(Page { group, term: leader.term, after, commits: commits.collect(), end: self.end })
+        fence.answer(self.fence, commits.collect(), self.end)
     }
 }

@@ -333,7 +333,9 @@ impl Call {
                 for part in &plan.parts {
                     let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
                     let (check_stale, queries) = (plan.snapshot.is_some(), part.queries.clone());
-                    let read = ShardRead { number, snapshot: *snapshot, check_stale, queries };
+                    let fence = shared.stamper.fence_of(part.shard);
+                    let read =
+                        ShardRead { number, snapshot: *snapshot, fence, check_stale, queries };
                     shared.send(leader.node, ToShard::Read(read));
                 }
             }

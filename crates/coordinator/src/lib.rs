@@ -24,8 +24,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator,
-    Tuning,
+    Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, Stamps,
+    ToCoordinator, Tuning,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
@@ -86,6 +86,7 @@ impl Coordinator {
             replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
         Self {
             deciders: deciders.into_iter().map(|it| Decider::new(it, &topology)).collect(),
+            catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             shared: Shared {
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
@@ -95,7 +96,6 @@ impl Coordinator {
                 tuning,
             },
             gateway: Gateway::new(first_number),
-            catalog: catalog.into_iter().next().map(Catalog::new),
             reminding: Every::new(REMINDER_PERIOD),
         }
     }
@@ -171,6 +171,9 @@ impl Coordinator {
             (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
                 if let Some(decider) = find(&mut self.deciders, fence.group) {
                     decider.handle_fence(from, fence, &mut self.shared);
+                } else if let (Some(catalog), Topology::CATALOG) = (&mut self.catalog, fence.group)
+                {
+                    catalog.handle_fence(from, fence, &mut self.shared);
                 }
             }
             (ToCoordinator::Relay { to, finishes }, None) => {
@@ -189,8 +192,8 @@ impl Coordinator {
                     catalog.stamp(from, batch, count, &mut self.shared);
                 }
             }
-            (ToCoordinator::Stamped { batch, term, first }, None) => {
-                self.handle_stamped(from, batch, term, first);
+            (ToCoordinator::Stamped { batch, term, stamps }, None) => {
+                self.handle_stamped(from, batch, term, stamps);
             }
             (ToCoordinator::Issued(issued), None) => {
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
@@ -259,9 +262,9 @@ impl Coordinator {
             && topology.shards().iter().any(|it| it.id == shard && it.members.contains(&node))
     }
 
-    fn handle_stamped(&mut self, from: NodeId, batch: u64, term: Term, first: Option<Timestamp>) {
+    fn handle_stamped(&mut self, from: NodeId, batch: u64, term: Term, stamps: Option<Stamps>) {
         let Shared { stamper, topology, .. } = &mut self.shared;
-        for (purpose, timestamp) in stamper.handle_answer(topology, from, batch, term, first) {
+        for (purpose, timestamp) in stamper.handle_answer(topology, from, batch, term, stamps) {
             match purpose {
                 Purpose::Read(read) => self.gateway.handle_stamp(read, timestamp, &mut self.shared),
                 Purpose::Commit(attempt) => {

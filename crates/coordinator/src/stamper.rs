@@ -4,10 +4,10 @@
 //! is still in the leader's term. Then no later leader existed when they were asked for, so each
 //! is above every timestamp that anyone had been given by then. No clock or lease is involved.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use ledgerline_model::{NodeId, Term, Timestamp, Topology};
-use ledgerline_protocol::{AttemptId, Moment, Outbox, ToCoordinator};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 const RESEND_AFTER: Duration = Duration::from_millis(20);
@@ -28,8 +28,9 @@ pub struct Stamper {
     /// Under way, oldest first.
     batches: Vec<Batch>,
     next_batch: u64,
-    /// The highest valid timestamp seen.
+    /// The highest valid timestamp seen, and the fences that came with it.
     issued: Timestamp,
+    fences: Arc<[Term]>,
     /// The replica that the last batch did without. The next tries without it too.
     spared: Option<usize>,
 }
@@ -43,17 +44,16 @@ struct Batch {
     answers: [Option<Answer>; 3],
 }
 
-#[derive(Clone, Copy)]
 struct Answer {
     term: Term,
-    /// Of the batch's timestamps. Only a leader gives any.
-    first: Option<Timestamp>,
+    /// Only a leader gives any.
+    stamps: Option<Stamps>,
 }
 
 impl Stamper {
     pub fn new(first_batch: u64) -> Self {
-        let (waiting, issued) = Default::default();
-        Self { waiting, batches: Vec::new(), next_batch: first_batch, issued, spared: None }
+        let (waiting, issued, fences) = Default::default();
+        Self { waiting, batches: Vec::new(), next_batch: first_batch, issued, fences, spared: None }
     }
 
     pub fn request(&mut self, purpose: Purpose, now: Moment) {
@@ -64,13 +64,18 @@ impl Stamper {
         self.issued
     }
 
+    /// No later leader of the shard has voted for a commit up to [`issued`](Self::issued).
+    pub fn fence_of(&self, shard: GroupId) -> Term {
+        self.fences.get(usize::from(shard.0)).copied().unwrap_or_default()
+    }
+
     pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
         while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
         let is_time = self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP);
         if is_time && self.batches.len() < BATCHES && !self.waiting.is_empty() {
             self.next_batch += 1;
             let purposes = self.waiting.drain(..).map(|(_, purpose)| purpose).collect();
-            let (number, answers) = (self.next_batch, [None; 3]);
+            let (number, answers) = (self.next_batch, Default::default());
             self.batches.push(Batch { number, purposes, closed: now, resend_at: now, answers });
         }
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
@@ -91,22 +96,25 @@ impl Stamper {
         from: NodeId,
         number: u64,
         term: Term,
-        first: Option<Timestamp>,
+        stamps: Option<Stamps>,
     ) -> Vec<(Purpose, Timestamp)> {
         let seat = topology.group(Topology::CATALOG).members.iter().position(|&node| node == from);
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(seat), Some(at)) = (seat, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
-        batch.answers[seat] = Some(Answer { term, first });
+        batch.answers[seat] = Some(Answer { term, stamps });
         let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.term == term);
-        let (Some(first), 2..) = (agreeing().find_map(|answer| answer.first), agreeing().count())
-        else {
+        let stamps = agreeing().find_map(|answer| answer.stamps.clone());
+        let (Some(Stamps { first, fences }), 2..) = (stamps, agreeing().count()) else {
             return Vec::new();
         };
-        self.spared =
-            batch.answers.iter().position(|it| it.is_none_or(|answer| answer.term != term));
+        let is_spared = |it: &Option<Answer>| it.as_ref().is_none_or(|answer| answer.term != term);
+        self.spared = batch.answers.iter().position(is_spared);
         let purposes = self.batches.remove(at).purposes;
-        self.issued = self.issued.max(Timestamp(first.0 + purposes.len() as u64 - 1));
+        let last = Timestamp(first.0 + purposes.len() as u64 - 1);
+        if last >= self.issued {
+            (self.issued, self.fences) = (last, fences);
+        }
         purposes.into_iter().zip((first.0..).map(Timestamp)).collect()
     }
 }

@@ -135,6 +135,11 @@ impl Topology {
         self.groups.iter().filter(move |group| group.members.contains(&node))
     }
 
+    /// The catalog, and then the decision groups.
+    pub fn coordinator_groups(&self) -> &[Group] {
+        &self.groups[..=self.decision_groups().len()]
+    }
+
     pub fn decision_groups(&self) -> &[Group] {
         &self.groups[1..=self.file.decision_groups.len()]
     }

@@ -1,7 +1,7 @@
 //! Lets a shard go back to its preferred leader only when that one could serve.
 //!
-//! A shard's new leader needs every decision group, and the present one does not. So a hand-back
-//! that met a group's outage would stop a healthy shard for as long as that lasted. The shard's leader
+//! A shard's new leader needs every group of coordinators, and the present one does not. So a
+//! hand-back that met a group's outage would stop a healthy shard for as long as that lasted. The shard's leader
 //! therefore has each group's leader *check* that it still has a majority, and hands back on the last
 //! answer. Only a majority that is lost between its answer and the heir's fence can stop the shard.
 
@@ -11,7 +11,7 @@ use ledgerline_model::{GroupId, NodeId};
 use ledgerline_replica::Round;
 
 use crate::Node;
-use crate::reach::{Signal, needed_by};
+use crate::reach::Signal;
 
 #[derive(Default)]
 pub struct Checks {
@@ -25,8 +25,10 @@ impl Node {
     /// Earlier answers are too old by now, so every group is asked again.
     pub(crate) fn ask_for_checks(&mut self) {
         self.checks.awaited.clear();
-        let Some(shard) = self.role.shard().filter(|it| it.is_due_to_hand_back()) else { return };
-        for group in needed_by(self.topology.group(shard.group()), &self.topology) {
+        if !self.role.shard().is_some_and(|it| it.is_due_to_hand_back()) {
+            return;
+        }
+        for group in self.topology.coordinator_groups() {
             self.checks.awaited.insert(group.id);
             self.reach.signal_all(group, Signal::Check);
         }

@@ -231,7 +231,9 @@ impl Node {
                     ToShard::Inquire(_) | ToShard::Fence(_) => is_peer,
                     ToShard::Read(_) | ToShard::Superseded(_) => sender_shard.is_none(),
                     ToShard::Survey(group) => is_decider(*group),
-                    ToShard::Page(page) => is_decider(page.group) || is_peer,
+                    ToShard::Page(page) => {
+                        sender_shard.is_none() && sender_is_in(page.group) || is_peer
+                    }
                 };
                 if authorised {
                     shard.handle(from, message, &mut self.outbox)?;

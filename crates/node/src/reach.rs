@@ -71,10 +71,7 @@ fn is_decision(group: &Group) -> bool {
 }
 
 /// Decision groups work with all the others, and those with them.
-pub fn needed_by<'a>(
-    own: &Group,
-    topology: &'a Topology,
-) -> impl Iterator<Item = &'a Group> + use<'a> {
+fn needed_by<'a>(own: &Group, topology: &'a Topology) -> impl Iterator<Item = &'a Group> + use<'a> {
     let is_deciding = is_decision(own);
     topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
 }

@@ -31,7 +31,7 @@ pub struct Progress {
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        let places = vec![Place::default(); topology.groups().len() - topology.shards().len()];
+        let places = vec![Place::default(); topology.coordinator_groups().len()];
         let (newest, horizon) = Default::default();
         Self { progress: Progress { places, newest }, horizon }
     }

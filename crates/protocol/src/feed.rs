@@ -3,12 +3,13 @@
 //! A vote costs no write. The branches travel in the commit record instead, and each decision group
 //! keeps a numbered *feed* of them for each shard, until that shard has them in its own log. A new
 //! leader of the shard *fences* its predecessors in every decision group, and reads the feeds.
+//! It fences them in the catalog too, whose feed is always empty, so that they answer no more reads.
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 
-use crate::Leader;
+use crate::{Leader, ToShard};
 
 /// A commit's number in one feed. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +45,18 @@ pub struct Fence {
     pub asker: NodeId,
     /// The leader has the feed up to here.
     pub after: Place,
+}
+
+impl Fence {
+    /// The answer of a group whose log has the fence `in_force`. An earlier leader must learn nothing
+    /// more: the feeds could show it some of its successor's commits, and not others.
+    pub fn answer(&self, in_force: Term, commits: Vec<Commit>, end: Place) -> ToShard {
+        let Self { group, leader, after, .. } = *self;
+        if leader.term != in_force {
+            return ToShard::Superseded(in_force);
+        }
+        ToShard::Page(Page { group, term: leader.term, after, commits, end })
+    }
 }
 
 /// The next part of a feed, from a group whose log has the fence of this term.

@@ -15,7 +15,7 @@ mod tuning;
 pub use feed::{Commit, Fence, Page, Place};
 pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
-    ShardRead, Stage, ToCoordinator, ToShard,
+    ShardRead, Stage, Stamps, ToCoordinator, ToShard,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};

@@ -1,6 +1,6 @@
 //! Two-phase commit on the wire. Any message may be lost, repeated or overtaken.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp};
@@ -119,10 +119,18 @@ pub enum ToCoordinator {
     Stamped {
         batch: u64,
         term: Term,
-        first: Option<Timestamp>,
+        stamps: Option<Stamps>,
     },
     /// To the catalog's replicas now and then, in case all their disks have gone back to before this.
     Issued(Timestamp),
+}
+
+/// A batch's timestamps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stamps {
+    pub first: Timestamp,
+    /// Indexed by group. No commit with a timestamp up to these was voted for in a later term.
+    pub fences: Arc<[Term]>,
 }
 
 /// A shard leader's word on one branch. It counts only until that leader is fenced.
@@ -164,6 +172,8 @@ pub struct ShardRead {
     /// The gateway's number for it.
     pub number: u64,
     pub snapshot: Timestamp,
+    /// The shard's fence, as of the snapshot or later. A leader of an earlier term may lack commits.
+    pub fence: Term,
     /// Asks whether any answer has changed since the snapshot.
     pub check_stale: bool,
     /// An encoded `Vec<Query>`.

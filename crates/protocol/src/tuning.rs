@@ -26,7 +26,7 @@ pub struct Tuning {
     pub backlog_bytes: usize,
     /// Branches that may wait for keys in one shard.
     pub waiters: usize,
-    /// Reads that may be under way in one shard.
+    /// Reads that may wait for decisions in one shard.
     pub shard_reads: usize,
     /// Attempts that one decision group has out at the shards at once.
     pub attempts: usize,

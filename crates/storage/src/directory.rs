@@ -12,7 +12,7 @@ use crate::{Access, Disk, Fault, seal, unseal};
 
 const IDENTITY: &str = "identity";
 const SET_ASIDE: &str = "damaged-";
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {

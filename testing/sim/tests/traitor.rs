@@ -51,8 +51,8 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             .into(),
         ],
         Coordinator(ToCoordinator::Stamp { batch, .. }) => {
-            let (batch, term, first) = (*batch, Term(1), Some(Timestamp(1)));
-            vec![ToCoordinator::Stamped { batch, term, first }.into()]
+            let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: [].into() });
+            vec![ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps }.into()]
         }
         Request(id, _, timeout) => {
             let drain = protocol::Request::Admin(own.members[0], Admin::Drain);

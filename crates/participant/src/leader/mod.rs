@@ -10,14 +10,14 @@ mod session;
 mod stage;
 mod takeover;
 
-use std::{collections::BTreeMap, collections::VecDeque, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::{
     AttemptId, Decision, Every, HashMap, Moment, Outbox, Place, Reply, ToCoordinator, ToShard,
 };
-use ledgerline_replica::{Replica, Round};
+use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
 
 pub use self::{inquiry::ask, takeover::ask_for_page};
@@ -41,9 +41,8 @@ pub struct Leader {
     /// Commits that have overtaken others of their feed.
     early: BTreeMap<(GroupId, Place), (AttemptId, Decision)>,
     batches: batch::Batches,
+    /// Those that wait for a decision.
     reads: BTreeMap<Ticket, reads::Read>,
-    /// Reads that wait for a round to confirm that this is still the leader.
-    unconfirmed: VecDeque<(Round, Ticket)>,
     /// The highest timestamp known to have been issued.
     issued: Timestamp,
     chores: Every,
@@ -95,7 +94,6 @@ impl Leader {
             early: BTreeMap::new(),
             batches: batch::Batches::new(state.progress.clone()),
             reads: BTreeMap::new(),
-            unconfirmed: VecDeque::new(),
             issued: Timestamp::default(),
             chores: Every::new(Duration::from_millis(50)),
             heat: observe::Heat::default(),
@@ -133,10 +131,6 @@ impl Leader {
             self.inquire(cx);
         }
         self.retry_waiters(cx)?;
-        let confirmed = cx.replica.confirmed();
-        while let Some((_, read)) = self.unconfirmed.pop_front_if(|next| next.0 <= confirmed) {
-            self.unblock_read(read, cx)?;
-        }
         self.batches.propose(cx);
         Ok(())
     }
@@ -146,7 +140,7 @@ impl Leader {
             ToShard::Page(page) => self.handle_page(from, page, cx)?,
             ToShard::Stage(stage) => self.handle_stage(from, stage, cx)?,
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx)?,
-            ToShard::Read(read) => self.handle_read(from, read, cx),
+            ToShard::Read(read) => self.handle_read(from, read, cx)?,
             // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)

@@ -2,7 +2,8 @@
 //!
 //! A commit gets its timestamp only after its last vote. So every commit that belongs in a snapshot
 //! had been voted for before the read arrived: the read waits for the decisions on those intents,
-//! and for word that this is still the leader, and then the versions are all there.
+//! and then the versions are all there. This leader may have been deposed, but unless the read brings
+//! a later fence, no successor had voted for anything when the snapshot was issued.
 
 use std::time::Duration;
 
@@ -28,32 +29,44 @@ pub struct Read {
 }
 
 impl Leader {
-    pub(super) fn handle_read(&mut self, from: NodeId, read: ShardRead, cx: &mut Context) {
-        let ShardRead { number, snapshot, check_stale, queries } = read;
-        if self.reads.len() >= cx.setup.tuning.shard_reads {
-            probe!("a shard has too many reads");
-            let result = Err(ReadFailure::Overloaded);
-            return cx.out.push((from, ToCoordinator::Readings { read: number, result }.into()));
-        }
-        let Ok(queries) = codec::decode::<Vec<Query>>(&queries) else { return };
-        cx.stats.reads += 1;
-        let ticket = self.take_ticket();
-        self.issued = self.issued.max(snapshot);
-        let read = Read { from, number, snapshot, check_stale, queries, since: cx.now };
-        self.reads.insert(ticket, read);
-        self.unconfirmed.push_back((cx.replica.confirm(), ticket));
-    }
-
-    /// The read has been confirmed. It is answered, or waits for one more decision.
-    pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
-        let Some(read) = self.reads.get(&ticket) else { return Ok(()) };
-        if let Some(blocker) = self.blocker(read, cx) {
-            probe!("a read waits for a decision");
-            self.holders.get_mut(&blocker).expect("a lock has its holder").readers.push(ticket);
+    pub(super) fn handle_read(
+        &mut self,
+        from: NodeId,
+        read: ShardRead,
+        cx: &mut Context,
+    ) -> Result<(), Fault> {
+        let ShardRead { number, snapshot, fence, check_stale, queries } = read;
+        if self.term < fence {
+            probe!("a fenced leader is asked to read");
             return Ok(());
         }
-        let read = self.reads.remove(&ticket).expect("it was just here");
-        let result = if read.snapshot < cx.state.horizon {
+        let Ok(queries) = codec::decode::<Vec<Query>>(&queries) else { return Ok(()) };
+        cx.stats.reads += 1;
+        self.issued = self.issued.max(snapshot);
+        let ticket = self.take_ticket();
+        self.try_read(
+            ticket,
+            Read { from, number, snapshot, check_stale, queries, since: cx.now },
+            cx,
+        )
+    }
+
+    pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
+        self.reads.remove(&ticket).map_or(Ok(()), |read| self.try_read(ticket, read, cx))
+    }
+
+    /// The read is answered, or waits for one more decision.
+    fn try_read(&mut self, ticket: Ticket, read: Read, cx: &mut Context) -> Result<(), Fault> {
+        let result = if let Some(blocker) = self.blocker(&read, cx) {
+            if self.reads.len() < cx.setup.tuning.shard_reads {
+                probe!("a read waits for a decision");
+                self.holders.get_mut(&blocker).expect("a lock has its holder").readers.push(ticket);
+                self.reads.insert(ticket, read);
+                return Ok(());
+            }
+            probe!("a shard has too many reads");
+            Err(ReadFailure::Overloaded)
+        } else if read.snapshot < cx.state.horizon {
             probe!("a snapshot has expired");
             Err(ReadFailure::SnapshotExpired)
         } else {

@@ -3,6 +3,7 @@
 //! Its predecessors voted from memory, and may not know that they are deposed. So it has every
 //! decision group log a *fence* against them. After that no old vote can become a commit, and all
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
+//! The catalog logs a fence too, which keeps the predecessors from answering reads.
 //!
 //! If that cannot be done, disks have lost commits or there is a bug, and any answer could be wrong.
 //! So it *halts*: it serves nobody, and the feeds keep the rest. Every later leader will find the
@@ -56,7 +57,8 @@ impl Takeover {
             let after = state.progress.place(group);
             (group, Feed { commits: VecDeque::new(), after, is_complete: false })
         };
-        let feeds = setup.topology.decision_groups().iter().map(|group| feed(group.id)).collect();
+        let feeds =
+            setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
         Self { feeds, asking: Every::new(ASK_AGAIN_AFTER), since: now, halt: None }
     }
 
@@ -85,7 +87,7 @@ impl Takeover {
 }
 
 impl Leader {
-    /// The decision groups whose feeds it lacks.
+    /// The groups that have yet to answer its fence in full.
     pub fn awaited(&self) -> impl Iterator<Item = GroupId> {
         let feeds = self.takeover.iter().flat_map(|takeover| &takeover.feeds);
         feeds.filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)

@@ -1,12 +1,13 @@
 //! A leader sleeps through the election of another, wakes up, and is asked a question.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, Read, ReadRequest, Topology, kv};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::ms;
+use ledgerline_storage::Lane;
 
-use crate::{C0, C2, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 /// Runs `meanwhile` under a new leader, and then wakes the old one, which knows of nothing.
 fn behind_its_back<T>(
@@ -36,6 +37,56 @@ fn a_shard_leader_answers_no_read() -> Result<()> {
     let seats = (SEATS[0], script.group_of(SEATS[0]));
     behind_its_back(&mut script, seats, |it| it.commit(C2, vec![ops::take("block", "1", "ann")]))?;
     script.call(C0, read(vec![ops::get("block", "1")]), ms(100));
+    script.finish()
+}
+
+#[test]
+fn a_shard_leader_answers_no_read_under_the_next_catalog_leader() -> Result<()> {
+    let mut script = Script::new();
+    script.cut(&[C1], &SEATS[1..]);
+    let seats = (SEATS[0], script.group_of(SEATS[0]));
+    behind_its_back(&mut script, seats, |script| {
+        script.commit(C2, vec![ops::take("block", "1", "ann")])?;
+        script.cluster.crash(C0);
+        script.await_leader(Topology::CATALOG)
+    })?;
+    script.call(C1, read(vec![ops::get("block", "1")]), ms(100));
+    script.finish()
+}
+
+/// Leaves the old leader paused, and a new one that lacks only the catalog's answer to its fence.
+fn depose_but_for_the_catalog(script: &mut Script) {
+    script.cut(&[C1], &SEATS[1..]);
+    let its_fence = format!("Fence {{ group: {:?}", Topology::CATALOG);
+    script.hold(move |_, message| message.contains(&its_fence));
+    script.cut(&[SEATS[0]], &SEATS);
+    script.cluster.pause(SEATS[0]);
+    script.run_for(ms(1_500));
+}
+
+#[test]
+fn a_shard_leader_has_no_successor_until_the_catalog_knows() -> Result<()> {
+    let mut script = Script::new();
+    depose_but_for_the_catalog(&mut script);
+    let sale = script.led_by(C2, vec![ops::take("block", "1", "ann")]);
+    script.call(C2, sale, ms(500));
+    script.cluster.resume(SEATS[0], ms(60_000));
+    script.call(C1, read(vec![ops::get("block", "1")]), ms(100));
+    script.lose_held();
+    script.finish()
+}
+
+/// A follower can then answer a fence that the leader, which issues the timestamps, has not applied.
+#[test]
+fn a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followers() -> Result<()> {
+    let mut script = Script::new();
+    depose_but_for_the_catalog(&mut script);
+    script.cluster.stall(C0, &[Lane::Log]);
+    script.release();
+    script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
+    ensure!(script.cluster.leader(Topology::CATALOG) == Some(C0), "{LOST_TRACK}");
+    script.cluster.resume(SEATS[0], ms(60_000));
+    script.call(C1, read(vec![ops::get("block", "1")]), ms(100));
     script.finish()
 }
 
