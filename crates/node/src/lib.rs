@@ -197,7 +197,8 @@ impl Node {
             self.outbox.append(coordinator.outbox());
         }
         let mut any_own = false;
-        for (to, message) in mem::take(&mut self.outbox) {
+        let mut outbox = mem::take(&mut self.outbox);
+        for (to, message) in outbox.drain(..) {
             if to == self.me {
                 any_own = true;
                 self.route(to, message)?;
@@ -205,6 +206,9 @@ impl Node {
                 output.messages.push((to, Message::Protocol(message)));
             }
         }
+        // Its room is kept for the next turn.
+        outbox.append(&mut self.outbox);
+        self.outbox = outbox;
         if let Role::Coordinator(coordinator) = &mut self.role {
             self.responses.append(coordinator.responses());
         }

@@ -27,6 +27,9 @@ use crate::{Disk, Fault, Job, Lane, directory};
 /// Merging mostly serves lookups, so a table that has few, as on any follower, lets this many
 /// times more runs pile up, and so rewrites its data that much less often.
 const UNREAD_PATIENCE: usize = 6;
+/// Lookups are few if there is less than one for this much that is written. A table of large values
+/// has so few runs for their size that asking every run's filter is cheaper than rewriting them.
+const BYTES_PER_LOOKUP: usize = 512;
 
 pub struct Table {
     disk: Arc<dyn Disk>,
@@ -203,7 +206,7 @@ impl Table {
     /// hold exactly that.
     pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
         assert!(self.frozen.is_none(), "one flush at a time");
-        self.is_read_often = self.lookups.take() * 16 >= self.active.len();
+        self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.active.logged_bytes();
         let successor = self.active.successor();
         let frozen = Arc::new(mem::replace(&mut self.active, successor));
         self.frozen = Some(frozen.clone());
