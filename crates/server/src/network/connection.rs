@@ -1,4 +1,4 @@
-//! One connection: how far it has got, and the frames that arrive on it.
+//! One connection: frames in, bytes out, and what is left over in either direction.
 
 use std::{io, mem, net::SocketAddr};
 
@@ -7,13 +7,15 @@ use ledgerline_protocol::Moment;
 use mio::event::Event;
 
 use super::frame::{self, BadFrame};
-use super::{hello::HELLO_BYTES, stream::Stream, trimmed};
+use super::{hello::HELLO_BYTES, stream::Stream};
 
 /// How often one connection is read in a turn. A snapshot in transit must not starve the others.
 const READS_PER_TURN: usize = 8;
+/// A buffer that a rare large message grew beyond this is given back once it is empty.
+const KEPT_BYTES: usize = 1 << 20;
 
 pub struct Connection {
-    pub stream: Stream,
+    stream: Stream,
     pub remote: SocketAddr,
     /// Known from the start if we dialled, and otherwise from its hello.
     pub peer: Option<NodeId>,
@@ -24,6 +26,8 @@ pub struct Connection {
     ending: bool,
     /// The start of a frame whose rest has not arrived.
     partial: Vec<u8>,
+    outgoing: Vec<u8>,
+    written: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,7 +63,14 @@ impl Closed {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, remote: SocketAddr, dialled: Option<NodeId>, now: Moment) -> Self {
+    /// `hello` is the first thing to be written.
+    pub fn new(
+        stream: Stream,
+        remote: SocketAddr,
+        dialled: Option<NodeId>,
+        hello: Vec<u8>,
+        now: Moment,
+    ) -> Self {
         Self {
             stream,
             remote,
@@ -69,6 +80,8 @@ impl Connection {
             readable: false,
             ending: false,
             partial: Vec::new(),
+            outgoing: hello,
+            written: 0,
         }
     }
 
@@ -76,7 +89,7 @@ impl Connection {
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
         if event.is_writable() {
-            self.stream.outlet.handle_writable();
+            self.stream.handle_writable();
         }
     }
 
@@ -134,12 +147,34 @@ impl Connection {
         }
     }
 
-    /// Writes as much of what is queued as the socket will take.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.outgoing.len() - self.written
+    }
+
+    /// Takes all of `frames`, to be written after what it already has.
+    pub fn queue(&mut self, frames: &mut Vec<u8>) {
+        if self.outgoing.is_empty() {
+            mem::swap(&mut self.outgoing, frames);
+        } else {
+            self.outgoing.append(frames);
+            *frames = trimmed(mem::take(frames));
+        }
+    }
+
+    /// Writes as much as the stream will take.
     pub fn write(&mut self) -> io::Result<()> {
         if self.state == State::Dialling {
             return Ok(());
         }
-        self.stream.queue(&mut Vec::new())?;
-        self.stream.outlet.write()
+        self.written += self.stream.write(&self.outgoing[self.written..])?;
+        if self.written >= self.unwritten_bytes() {
+            self.outgoing.drain(..mem::take(&mut self.written));
+            self.outgoing = trimmed(mem::take(&mut self.outgoing));
+        }
+        Ok(())
     }
+}
+
+fn trimmed(buffer: Vec<u8>) -> Vec<u8> {
+    if buffer.is_empty() && buffer.capacity() > KEPT_BYTES { Vec::new() } else { buffer }
 }

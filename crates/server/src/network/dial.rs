@@ -31,7 +31,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn handle_hello(&mut self, key: usize, node: NodeId) {
         let peer = &mut self.peers[usize::from(node.0)];
         peer.reset_backoff();
-        self.to_flush.push(node);
         let was_dialled = self.connections[key].peer.replace(node).is_some();
         if was_dialled {
             return;
@@ -42,6 +41,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         {
             self.connections.remove(dead);
         }
+        self.to_flush.push(node);
     }
 
     pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {

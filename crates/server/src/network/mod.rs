@@ -11,7 +11,6 @@ mod connection;
 mod dial;
 mod frame;
 mod hello;
-mod outlet;
 mod peer;
 mod stream;
 #[cfg(test)]
@@ -29,7 +28,6 @@ use slab::Slab;
 use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, State};
-use self::outlet::{Courier, Outlet};
 pub use self::waves::Urgency;
 use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
 
@@ -37,8 +35,6 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Messages for a peer are dropped while this much waits for it.
 const QUEUED_BYTES: usize = 32 << 20;
-/// A buffer that a rare large message grew beyond this is given back once it is empty.
-const KEPT_BYTES: usize = 1 << 20;
 /// A refused peer dials again and again. The log says so this often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -68,7 +64,6 @@ pub struct Network<M> {
     /// Peers whose queue may be able to move.
     to_flush: Vec<NodeId>,
     waves: Waves,
-    courier: Courier,
     arrivals: Vec<Arrival<M>>,
     scratch: Vec<u8>,
     now: Moment,
@@ -96,7 +91,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         Ok(Self {
             peers: topology.nodes().map(peer).collect(),
             waves: Waves::new(topology.nodes().len()),
-            courier: Courier::default(),
             fingerprint: topology.fingerprint(),
             topology,
             me,
@@ -157,8 +151,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     fn enqueue(&mut self, to: NodeId, message: &M) {
-        let outlet = self.link(to).map(|key| &self.connections[key].stream.outlet);
-        let unwritten = outlet.map_or(0, |outlet| outlet.unwritten_bytes());
+        let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
         let queue = &mut self.peers[usize::from(to.0)].queue;
         if queue.len() + unwritten < QUEUED_BYTES
             && let Err(error) = frame::append(message, queue)
@@ -170,10 +163,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Writes what was sent, and returns when the network needs another turn.
     pub fn flush(&mut self, now: Moment) -> Moment {
         self.now = now;
-        self.take_outlets().iter().for_each(|outlet| drop(outlet.write()));
+        // A wave takes a while, so it goes last.
+        self.write_queues();
         self.waves.take(now, &mut self.to_flush);
-        let wave = self.take_outlets();
-        self.courier.deliver(wave);
+        self.write_queues();
         if self.timers_due <= now {
             self.run_timers();
         }
@@ -183,24 +176,18 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 
-    /// Moves the queues that are due to their outlets, which are then to be written.
-    fn take_outlets(&mut self) -> Vec<Arc<Outlet>> {
-        let mut outlets = Vec::with_capacity(self.to_flush.len());
+    fn write_queues(&mut self) {
         while let Some(node) = self.to_flush.pop() {
-            let Some(key) = self.link(node) else {
+            if let Some(key) = self.link(node) {
+                let connection = &mut self.connections[key];
+                connection.queue(&mut self.peers[usize::from(node.0)].queue);
+                if let Err(error) = connection.write() {
+                    self.close(key, &error.into());
+                }
+            } else {
                 self.dial_if_due(node);
-                continue;
-            };
-            let stream = &mut self.connections[key].stream;
-            if stream.is_handshaking() {
-                continue;
-            }
-            match stream.queue(&mut self.peers[usize::from(node.0)].queue) {
-                Ok(()) => outlets.push(stream.outlet.clone()),
-                Err(error) => self.close(key, &error.into()),
             }
         }
-        outlets
     }
 
     /// The connection to send on. Given two, both ends pick the one that the lower node dialled:
@@ -276,9 +263,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         stream.register(&self.registry, Token(self.connections.vacant_key()))?;
         let mut hello = Vec::new();
         frame::append(&self.hello(to), &mut hello).expect("a hello is small");
-        stream.queue(&mut hello)?;
         self.timers_due = self.timers_due.min(self.now + DIAL_TIMEOUT);
-        Ok(self.connections.insert(Connection::new(stream, remote, to, self.now)))
+        Ok(self.connections.insert(Connection::new(stream, remote, to, hello, self.now)))
     }
 
     fn close(&mut self, key: usize, why: &Closed) {
@@ -314,8 +300,4 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
 fn identity(topology: &Topology, node: NodeId) -> String {
     tls::identity(&topology.file().id, &topology.node(node).name)
-}
-
-fn trimmed(buffer: Vec<u8>) -> Vec<u8> {
-    if buffer.is_empty() && buffer.capacity() > KEPT_BYTES { Vec::new() } else { buffer }
 }

@@ -2,13 +2,11 @@
 //! and whether it is in TLS shows only in whom the other end can be believed to be.
 
 use std::io::{self, Read, Write};
-use std::os::fd::AsRawFd;
-use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use ledgerline_security::tls;
-use mio::{Interest, Registry, Token, net::TcpStream, unix::SourceFd};
+use mio::{Interest, Registry, Token, net::TcpStream};
 
-use super::{outlet::Outlet, trimmed};
 use crate::os;
 
 /// TCP's retransmissions back off for minutes, so a link that has healed could stay silent that
@@ -19,8 +17,14 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 const RECORD_BYTES: usize = 32 << 10;
 
 pub struct Stream {
-    pub outlet: Arc<Outlet>,
+    socket: Socket,
     tls: Option<Box<rustls::Connection>>,
+}
+
+struct Socket {
+    tcp: TcpStream,
+    /// It takes nothing until an event says that there is room.
+    blocked: bool,
 }
 
 impl Stream {
@@ -31,25 +35,21 @@ impl Stream {
     pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         os::limit_unacknowledged((&tcp).into(), UNACKNOWLEDGED_TIMEOUT)?;
-        let mut tls = tls.map(Box::new);
-        // Nothing but a hello stays in it: the rest goes straight on to the outlet.
-        tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
-        Ok(Self { outlet: Outlet::new(tcp), tls })
+        Ok(Self { socket: Socket { tcp, blocked: true }, tls: tls.map(Box::new) })
     }
 
     /// Events are edge-triggered, and end when the stream is dropped.
-    pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
-        let socket = &mut SourceFd(&self.outlet.tcp.as_raw_fd());
-        registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn handle_writable(&mut self) {
+        self.socket.blocked = false;
     }
 
     /// Whether a dial has succeeded yet.
     pub fn is_open(&self) -> io::Result<bool> {
-        self.outlet.tcp.take_error()?.map_or(Ok(self.outlet.tcp.peer_addr().is_ok()), Err)
-    }
-
-    pub fn is_handshaking(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.is_handshaking())
+        self.socket.tcp.take_error()?.map_or(Ok(self.socket.tcp.peer_addr().is_ok()), Err)
     }
 
     /// Whether the other end may go by this identity. Without TLS, anyone may.
@@ -61,11 +61,10 @@ impl Stream {
     /// Returns the bytes put at the start of `buffer`, and whether more may have arrived. That
     /// spares the caller a second read just to hear that nothing has. The end is an error.
     pub fn read(&mut self, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
-        let mut tcp = &self.outlet.tcp;
-        let Some(tls) = &mut self.tls else { return read(tcp, buffer, is_ending) };
+        let Some(tls) = &mut self.tls else { return self.socket.read(buffer, is_ending) };
         // Left to itself, rustls would make a system call for every 4 KiB.
         let (plain, sealed) = buffer.split_at_mut((buffer.len() + RECORD_BYTES) / 2);
-        let (count, more) = read(tcp, sealed, is_ending)?;
+        let (count, more) = self.socket.read(sealed, is_ending)?;
         let (mut sealed, mut opened) = (&sealed[..count], 0);
         while !sealed.is_empty() {
             if tls.read_tls(&mut sealed)? == 0 {
@@ -73,7 +72,7 @@ impl Stream {
             }
             let state = tls.process_new_packets().map_err(|error| {
                 // The alert lets the other end tell its operator why.
-                let _ = tls.write_tls(&mut tcp);
+                let _ = tls.write_tls(&mut self.socket.tcp);
                 io::Error::new(io::ErrorKind::InvalidData, error)
             })?;
             let ready = state.plaintext_bytes_to_read();
@@ -83,31 +82,47 @@ impl Stream {
         Ok((opened, more))
     }
 
-    /// Moves all of `bytes` to the outlet. Call it after every read, even with no bytes, because TLS
-    /// may have some of its own to send.
-    pub fn queue(&mut self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        if let Some(tls) = &mut self.tls {
-            tls.writer().write_all(bytes)?;
-            while tls.wants_write() {
-                self.outlet.queue(|queued| tls.write_tls(queued))?;
+    /// Takes less than everything only if an event will come. Call it after every event, even with
+    /// no bytes, because TLS may have some of its own to send.
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Self { socket, tls } = self;
+        let mut taken = 0;
+        while !socket.blocked {
+            match tls {
+                Some(tls) if tls.wants_write() => drop(socket.write(|tcp| tls.write_tls(tcp))?),
+                _ if taken == bytes.len() => break,
+                Some(tls) if tls.is_handshaking() => break,
+                Some(tls) => taken += tls.writer().write(&bytes[taken..])?,
+                None => taken += socket.write(|tcp| tcp.write(&bytes[taken..]))?,
             }
-        } else if !bytes.is_empty() {
-            self.outlet.queue(|queued| {
-                if queued.is_empty() { mem::swap(queued, bytes) } else { queued.append(bytes) }
-            });
         }
-        bytes.clear();
-        *bytes = trimmed(mem::take(bytes));
-        Ok(())
+        Ok(taken)
     }
 }
 
-/// An end that has arrived behind the data raises no event of its own.
-fn read(mut tcp: &TcpStream, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
-    let count = match tcp.read(buffer) {
-        Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-        result => result?,
-    };
-    Ok((count, count == buffer.len() || (is_ending && count > 0)))
+impl Socket {
+    /// An end that has arrived behind the data raises no event of its own.
+    fn read(&mut self, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
+        let count = match self.tcp.read(buffer) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            result => or_nothing_yet(result)?,
+        };
+        Ok((count, count == buffer.len() || (is_ending && count > 0)))
+    }
+
+    fn write(
+        &mut self,
+        write: impl FnOnce(&mut TcpStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        let count = or_nothing_yet(write(&mut self.tcp))?;
+        self.blocked = count == 0;
+        Ok(count)
+    }
+}
+
+fn or_nothing_yet(result: io::Result<usize>) -> io::Result<usize> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
 }
