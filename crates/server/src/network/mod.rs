@@ -138,14 +138,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// Nothing is written before [`Self::flush`].
     pub fn send(&mut self, to: NodeId, message: &M, urgency: Urgency) {
-        if let Urgency::In(wave) = urgency {
-            self.waves.assign(to, wave);
-        }
-        let is_first = self.peers[usize::from(to.0)].queue.is_empty();
-        match urgency {
-            Urgency::Now if self.to_flush.last() != Some(&to) => self.to_flush.push(to),
-            Urgency::In(_) | Urgency::Whenever if is_first => self.waves.add(to),
-            _ => {}
+        if self.waves.schedule(to, urgency, self.now) && self.to_flush.last() != Some(&to) {
+            self.to_flush.push(to);
         }
         self.enqueue(to, message);
     }

@@ -6,9 +6,9 @@
 //!
 //! Two kinds of wave take turns. One carries attempts' first branches. Their votes come back during
 //! its rest, and release the later branches just in time for the other. So an attempt waits for a
-//! wave once, and not twice.
+//! wave once, and not twice. Reads are few as a rule, and then need not wait at all.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use ledgerline_model::NodeId;
 use ledgerline_node::Message;
@@ -16,11 +16,15 @@ use ledgerline_protocol::{self as protocol, Decision, Moment, ToShard};
 
 const REST_PER_PEER: Duration = Duration::from_micros(70);
 const LONGEST_REST: Duration = Duration::from_millis(4);
+/// Writes that may be made between two waves for messages that are wanted soon.
+const EARLY_WRITES: usize = 12;
 
 #[derive(Clone, Copy)]
 pub enum Urgency {
     /// At the end of this turn.
     Now,
+    /// Likewise if there are few such, and otherwise in the next first wave.
+    Soon,
     In(Wave),
     /// In the kind of wave that the peer was last written to in.
     Whenever,
@@ -39,7 +43,8 @@ impl Urgency {
         };
         match message {
             ToShard::Stage(stage) if !stage.may_wait => Self::In(Wave::Later),
-            ToShard::Stage(_) | ToShard::Read(_) => Self::In(Wave::First),
+            ToShard::Stage(_) => Self::In(Wave::First),
+            ToShard::Read(_) => Self::Soon,
             // It frees keys that someone else could be buying.
             ToShard::Finish(finish) if finish.decision == Decision::Abort => Self::Now,
             _ => Self::Whenever,
@@ -49,25 +54,45 @@ impl Urgency {
 
 pub struct Waves {
     /// By node.
-    kinds: Vec<Wave>,
+    slots: Vec<Slot>,
     waiting: Vec<NodeId>,
     last: Wave,
     rested_at: Moment,
+    /// Those that have been written to early since the last wave, and when.
+    early: Vec<(NodeId, Moment)>,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    kind: Wave,
+    is_waiting: bool,
 }
 
 impl Waves {
     pub fn new(nodes: usize) -> Self {
-        let (waiting, rested_at) = Default::default();
-        Self { kinds: vec![Wave::Later; nodes], waiting, last: Wave::Later, rested_at }
+        let (waiting, rested_at, early) = Default::default();
+        let slots = vec![Slot { kind: Wave::Later, is_waiting: false }; nodes];
+        Self { slots, waiting, last: Wave::Later, rested_at, early }
     }
 
-    pub fn assign(&mut self, peer: NodeId, wave: Wave) {
-        self.kinds[usize::from(peer.0)] = wave;
-    }
-
-    /// The peer's queue was empty, and no longer is.
-    pub fn add(&mut self, peer: NodeId) {
-        self.waiting.push(peer);
+    /// Returns true if the peer is to be written to at the end of this turn. Otherwise a wave will.
+    pub fn schedule(&mut self, peer: NodeId, urgency: Urgency, now: Moment) -> bool {
+        let Slot { kind, is_waiting } = &mut self.slots[usize::from(peer.0)];
+        match urgency {
+            Urgency::Now => return true,
+            Urgency::Soon if self.early.contains(&(peer, now)) => return true,
+            Urgency::Soon if self.early.len() < EARLY_WRITES => {
+                self.early.push((peer, now));
+                return true;
+            }
+            Urgency::Soon => *kind = Wave::First,
+            Urgency::In(wave) => *kind = wave,
+            Urgency::Whenever => {}
+        }
+        if !mem::replace(is_waiting, true) {
+            self.waiting.push(peer);
+        }
+        false
     }
 
     pub fn due(&self) -> Option<Moment> {
@@ -79,10 +104,12 @@ impl Waves {
         if self.due().is_none_or(|due| now < due) {
             return;
         }
-        let kind = |peer: &NodeId| self.kinds[usize::from(peer.0)];
+        let kind = |peer: &NodeId| self.slots[usize::from(peer.0)].kind;
         self.last = self.waiting.iter().map(kind).find(|&it| it != self.last).unwrap_or(self.last);
+        self.early.clear();
         let before = peers.len();
         peers.extend(self.waiting.extract_if(.., |peer| kind(peer) == self.last));
+        peers[before..].iter().for_each(|peer| self.slots[usize::from(peer.0)].is_waiting = false);
         self.rested_at = now + LONGEST_REST.min(REST_PER_PEER * (peers.len() - before) as u32);
     }
 }
@@ -96,8 +123,7 @@ mod tests {
 
     fn add(waves: &mut Waves, wave: Wave, peers: impl IntoIterator<Item = u16>) {
         for peer in peers.into_iter().map(NodeId) {
-            waves.assign(peer, wave);
-            waves.add(peer);
+            assert!(!waves.schedule(peer, Urgency::In(wave), Moment(0)));
         }
     }
 
@@ -133,10 +159,22 @@ mod tests {
         add(&mut waves, Wave::First, [1]);
         assert_eq!(next(&mut waves), [2, 3]);
         // With no wave named, it goes in the kind that it went in before.
-        waves.add(NodeId(3));
+        waves.schedule(NodeId(3), Urgency::Whenever, Moment(0));
         assert_eq!(next(&mut waves), [1]);
         assert_eq!(next(&mut waves), [3]);
         assert_eq!(waves.due(), None);
+    }
+
+    #[test]
+    fn only_so_many_reads_go_ahead_of_each_wave() {
+        let mut waves = Waves::new(2);
+        for turn in (0..EARLY_WRITES as u64).map(Moment) {
+            // Two in one turn share a write.
+            assert!((0..2).all(|_| waves.schedule(NodeId(0), Urgency::Soon, turn)));
+        }
+        assert!(!waves.schedule(NodeId(1), Urgency::Soon, Moment(99)));
+        assert_eq!(take(&mut waves, Moment(99)), [1]);
+        assert!(waves.schedule(NodeId(1), Urgency::Soon, Moment(100)));
     }
 
     #[test]
