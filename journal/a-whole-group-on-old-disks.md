@@ -17,8 +17,9 @@ after a reboot, when nobody has been asked. The second costs the operator one mo
 size of the loss in view. It won. A halt needs no record: every later leader finds the same.
 
 **A shard that keeps its leader** makes no takeover. So a stage request says where the feed ends, and the
-first of each decision term is held against the shard's log. A late request can look the same, so the leader
-only hands over, and the takeover judges. Halting at the first repeated *place* was too late: that commit had
+first of each decision term is held against the shard's log. The leader only hands over, and the takeover
+judges. At first a late request looked the same, as did one from a deposed decision leader, and a healthy shard
+changed leader for nothing. So each page now says in which term it was read, and only a later one is suspected. Halting at the first repeated *place* was too late: that commit had
 been acknowledged.
 
 **The catalog** could leap some terms after every reboot of all three, but two restores of one backup would

@@ -172,7 +172,8 @@ impl Catalog {
 
     fn answer_fence(&self, fence: Fence, shared: &mut Shared) {
         let in_force = self.state.fences[usize::from(fence.shard.0)];
-        shared.send(fence.asker, fence.answer(in_force, Vec::new(), Place::default()));
+        let as_of = self.replica.applied_term();
+        shared.send(fence.asker, fence.answer(in_force, as_of, Vec::new(), Place::default()));
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {

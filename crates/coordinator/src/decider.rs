@@ -105,8 +105,8 @@ impl Decider {
     }
 
     fn send_page(&self, fence: Fence, shared: &mut Shared) {
-        let feed = self.state.feeds.of(fence.shard);
-        shared.send(fence.asker, feed.answer(fence, shared.tuning.chunk_bytes));
+        let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
+        shared.send(fence.asker, feed.answer(fence, as_of, shared.tuning.chunk_bytes));
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {

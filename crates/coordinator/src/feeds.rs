@@ -143,7 +143,7 @@ impl Feed {
     }
 
     /// With the commits after the fence's place, or as many as fit.
-    pub fn answer(&self, fence: Fence, most_bytes: usize) -> ToShard {
+    pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
         let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
         let mut room = most_bytes;
         let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
@@ -151,6 +151,6 @@ impl Feed {
             room = room.saturating_sub(size(&commit.body));
             fits.then(|| commit.clone())
         });
-        fence.answer(self.fence, commits.collect(), self.end)
+        fence.answer(self.fence, as_of, commits.collect(), self.end)
     }
 }

@@ -50,12 +50,12 @@ pub struct Fence {
 impl Fence {
     /// The answer of a group whose log has the fence `in_force`. An earlier leader must learn nothing
     /// more: the feeds could show it some of its successor's commits, and not others.
-    pub fn answer(&self, in_force: Term, commits: Vec<Commit>, end: Place) -> ToShard {
+    pub fn answer(&self, in_force: Term, as_of: Term, commits: Vec<Commit>, end: Place) -> ToShard {
         let Self { group, leader, after, .. } = *self;
         if leader.term != in_force {
             return ToShard::Superseded(in_force);
         }
-        ToShard::Page(Page { group, term: leader.term, after, commits, end })
+        ToShard::Page(Page { group, term: leader.term, as_of, after, commits, end })
     }
 }
 
@@ -64,6 +64,8 @@ impl Fence {
 pub struct Page {
     pub group: GroupId,
     pub term: Term,
+    /// The group's own term, in the last entry that the sender had applied.
+    pub as_of: Term,
     /// As in the [`Fence`] that this answers.
     pub after: Place,
     pub commits: Vec<Commit>,

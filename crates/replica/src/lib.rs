@@ -328,6 +328,10 @@ impl Replica {
         self.applied.index
     }
 
+    pub fn applied_term(&self) -> Term {
+        Term(self.applied.term)
+    }
+
     /// This replica has voted in no later term. `None` while it cannot be sure of that.
     pub fn term(&self) -> Option<Term> {
         (!self.standing.is_suspect()).then_some(Term(self.raft.raft.term))

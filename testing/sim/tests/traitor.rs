@@ -24,7 +24,8 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
         Coordinator(ToCoordinator::Fence(fence)) if fence.shard != own.id => {
             let Fence { group, leader, after, .. } = *fence;
             let last = Fence { leader: Leader { term: Term(u64::MAX), ..leader }, ..*fence };
-            let empty = Page { group, term: leader.term, after, commits: Vec::new(), end: after };
+            let (term, as_of) = (leader.term, Term(u64::MAX));
+            let empty = Page { group, term, as_of, after, commits: Vec::new(), end: after };
             vec![
                 ToCoordinator::Fence(last).into(),
                 ToCoordinator::Fence(Fence { asker: traitor, ..last }).into(),
@@ -52,7 +53,10 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
         ],
         Coordinator(ToCoordinator::Stamp { batch, .. }) => {
             let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: [].into() });
-            vec![ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps }.into()]
+            vec![
+                ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps }.into(),
+                ToCoordinator::Issued(Timestamp::MAX).into(),
+            ]
         }
         Request(id, _, timeout) => {
             let drain = protocol::Request::Admin(own.members[0], Admin::Drain);

@@ -22,6 +22,8 @@ pub struct Session {
     furthest: Place,
     /// Its feed has been seen to go as far as this shard's log.
     is_checked: bool,
+    /// The takeover read its feed, perhaps after it had sent requests that are still on their way.
+    is_inherited: bool,
 }
 
 pub enum AttemptState {
@@ -48,6 +50,13 @@ impl Leader {
         self.ask_soon(is_orphan);
     }
 
+    /// The feed may have commits of this term, which the group's earlier leaders know nothing of.
+    pub(super) fn note_page(&mut self, group: GroupId, term: Term) {
+        self.note_term(group, term);
+        let session = self.sessions.entry(group).or_default();
+        session.is_inherited |= session.term == term;
+    }
+
     /// Takes in what a message says of its sender's term and floor.
     pub(super) fn track(&mut self, attempt: AttemptId, floor: u64) -> AttemptState {
         self.note_term(attempt.group, attempt.term);
@@ -72,8 +81,8 @@ impl Leader {
         let logged = cx.state.progress.place(attempt.group);
         let Some(session) = self.session_of(attempt) else { return false };
         session.is_checked |= feed_end >= logged;
-        if session.is_checked {
-            return true;
+        if session.is_checked || session.is_inherited {
+            return session.is_checked;
         }
         // Otherwise an operator has vouched, and the log is about to say so.
         if feed_end < self.batches.progress.place(attempt.group) {

@@ -114,7 +114,7 @@ impl Leader {
         page: Page,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        let Page { group, term, after, commits, end } = page;
+        let Page { group, term, as_of, after, commits, end } = page;
         let Some(takeover) = self.takeover.as_mut().filter(|_| term == self.term) else {
             return Ok(());
         };
@@ -137,6 +137,7 @@ impl Leader {
             cx.out.push((from, next));
         }
         let done = self.takeover.take_if(|it| it.feeds.values().all(|feed| feed.is_complete));
+        self.note_page(group, as_of);
         done.map_or(Ok(()), |takeover| self.take_over(takeover, cx))
     }
 

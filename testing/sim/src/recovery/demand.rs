@@ -295,7 +295,7 @@ impl Demand {
 }
 
 /// Those that wait for an operator, and the shards whose new leader waits for nothing but those.
-/// It needs every decision group before it can serve, and holds no keys until then.
+/// It needs every group of coordinators before it can serve, and holds no keys until then.
 fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
     let mut leaderless = sim.setup.topology.groups().to_vec();
     leaderless.retain(|group| sim.cluster.leader(group.id).is_none());

@@ -2,6 +2,8 @@
 //! operator. If that one vouches, commits are lost and no history holds. But the cluster must come
 //! back, and from then on lose nothing more.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{Halt, Standing};
@@ -74,29 +76,36 @@ impl Script {
         Ok(())
     }
 
-    /// Seat 1 can be neither read nor bought.
+    /// Seat 1 can be neither read nor bought, and nobody is told that it is taken.
     fn serves_no_seats(&mut self) -> Result<()> {
         let sale = self.transaction(vec![ops::take("block", "1", "eve")]);
         for ask in [sale, read(&["1"])] {
             let response = self.call(C0, ask, ms(1_000));
-            let is_served = matches!(
-                response,
-                Some(Response::Read(_) | Response::Decided(Outcome::Committed(_)))
-            );
+            let is_served = match response {
+                Some(Response::Decided(Outcome::Aborted { reason, .. })) => !reason.is_transient(),
+                Some(Response::Read(_) | Response::Decided(_)) => true,
+                _ => false,
+            };
             ensure!(!is_served, "it was told {response:?}");
         }
         Ok(())
     }
 
     /// The leader of seats, once it has halted, and why.
-    fn await_halt(&mut self) -> Result<(NodeId, Halt)> {
+    fn halts_within(&mut self, limit: Duration) -> Result<(NodeId, Halt)> {
         let seats = self.group_of(SEATS[0]);
-        self.serves_no_seats()?;
-        self.serves_no_seats()?;
-        let halted = self.wait(ms(3_000), |sim| {
+        self.wait(limit, |sim| {
             let halt = |node| Some((node, sim.cluster.replica(node, seats)?.halt()?));
             SEATS.into_iter().find_map(halt).context("it has not halted")
-        })?;
+        })
+    }
+
+    /// The same, while buyers try their luck.
+    fn await_halt(&mut self) -> Result<(NodeId, Halt)> {
+        let (seats, deadline) = (self.group_of(SEATS[0]), self.now() + ms(5_000));
+        self.serves_no_seats()?;
+        self.serves_no_seats()?;
+        let halted = self.halts_within(deadline.saturating_sub(self.now()))?;
         ensure!(self.cluster.leader(seats).is_none(), "it says that it serves");
         Ok(halted)
     }
@@ -141,6 +150,7 @@ fn a_shard_on_old_disks_gets_past_its_fence_and_the_gap_in_its_feed() -> Result<
     script.commit_unlogged(C0, vec![refund])?;
     script.restore(seats, backup);
 
+    script.halts_within(ms(5_000))?;
     let lost = script.accept_the_loss()?;
     ensure!(lost == 5, "it reports {lost} commits lost");
     script.loses_nothing_more(&[])
@@ -163,6 +173,7 @@ fn a_commit_that_fails_when_run_again_halts_every_leader_until_one_is_vouched_fo
     script.cluster.start(SEATS[0]);
 
     for _ in 0..3 {
+        script.halts_within(ms(2_000))?;
         let (leader, halt) = script.await_halt()?;
         ensure!(matches!(halt, Halt::Invalid { .. }), "it has halted for {halt:?}");
         ensure!(script.kept() == Some(1), "the refund has left its feed");

@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Basis, Condition, NodeId, Op, ReadRequest, Transaction, doc, kv};
+use ledgerline_model::{
+    Basis, Condition, NodeId, Op, Outcome, ReadRequest, Topology, Transaction, doc, kv,
+};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::ms;
+use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
@@ -195,5 +197,80 @@ fn a_new_leader_serves_nobody_until_it_has_every_feed() -> Result<()> {
 
     script.lose_held();
     script.commit(C1, vec![ops::take("block", "2", "bob")])?;
+    script.finish()
+}
+
+/// The same price for the catalog, without which nothing could commit anyway.
+#[test]
+fn a_new_leader_that_awaits_the_catalog_keeps_nobody_from_an_outcome() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { coordinators: 6, ..Shape::default() }));
+    let topology = script.setup.topology.clone();
+    let (catalog, shard) = (topology.group(Topology::CATALOG), &topology.shards()[0]);
+    // The first is in the catalog too.
+    let via = topology.decision_groups()[0].members[1];
+    script.hold(|_, message| message.contains("Finish("));
+    script.commit_unlogged(via, vec![ops::take("block", "1", "ann")])?;
+    let sale = *script.history.contents.keys().next().context(LOST_TRACK)?;
+    script.lose_held();
+    catalog.members.into_iter().for_each(|node| script.cluster.crash(node));
+    script.cluster.crash(shard.members[0]);
+
+    let again = script.transaction(vec![ops::take("block", "1", "bob")]);
+    let response = script.call(via, again, ms(5_000));
+    ensure!(matches!(response, Some(Response::Decided(_))), "it was told {response:?}");
+    let response = script.call(via, Ask::Lookup(sale), ms(100));
+    ensure!(matches!(response, Some(Response::Decided(Outcome::Committed(_)))), "{response:?}");
+    let mut stats = shard.members.into_iter().filter_map(|node| script.shard_stats(node));
+    let heir = stats.find(|it| it.awaited == [catalog.id]).context(LOST_TRACK)?;
+    ensure!(heir.holders + heir.waiters == 0, "it holds keys");
+
+    catalog.members.into_iter().for_each(|node| script.cluster.start(node));
+    script.commit(via, vec![ops::take("block", "2", "bob")])?;
+    script.finish()
+}
+
+/// The request says that the feed is empty, as it was then. The shard has since logged a commit.
+#[test]
+fn a_new_leader_stays_when_a_stage_request_is_older_than_its_takeover() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    let is_append = |(from, _), message: &str| from == C2 && message.contains("MsgAppend,");
+    script.hold(is_append);
+    script.begin(C0, vec![ops::take("block", "1", "ann")]);
+    script.cluster.drain(SEATS[0]);
+    script.run_for(ms(100));
+    script.hold(move |link, message| is_append(link, message) || message.contains("Stage("));
+    script.begin(C0, vec![ops::take("block", "2", "bob")]);
+    let late = script.lose_held().into_iter().find(|((_, to), _)| SEATS.contains(to));
+    let ((from, heir), bytes) = late.context(LOST_TRACK)?;
+
+    script.hold(|_, message| message.contains("Stage("));
+    ensure!(script.await_leader(seats)? == heir, "{LOST_TRACK}");
+    script.until(script.now() + ms(1_000), "it is logged", |script| script.kept() == Some(0))?;
+    script.cluster.hold = None;
+    script.cluster.release((from, heir), bytes);
+    script.run_for(ms(200));
+    ensure!(script.cluster.leader(seats) == Some(heir), "it has handed over");
+    script.finish()
+}
+
+/// The decision leader has slept through a commit, and the shard's has not heard from its successor.
+#[test]
+fn a_new_leader_stays_when_a_deposed_decision_leader_wakes() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    script.cut(&[C2], &[C0, C1]);
+    script.cluster.pause(C2);
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.cluster.crash(SEATS[0]);
+    let heir = script.await_leader(seats)?;
+
+    script.cluster.resume(C2, ms(60_000));
+    let staged = |script: &mut Script| script.shard_stats(heir).map(|stats| stats.messages);
+    let before = staged(&mut script);
+    script.begin(C2, vec![ops::take("block", "2", "bob")]);
+    script.run_for(ms(200));
+    ensure!(staged(&mut script) > before, "{LOST_TRACK}");
+    ensure!(script.cluster.leader(seats) == Some(heir), "it has handed over");
     script.finish()
 }
