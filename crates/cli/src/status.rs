@@ -115,7 +115,7 @@ impl View<'_> {
             });
         if let Some(&awaited) = awaited {
             let name = &self.topology.group(awaited).name;
-            return Some(format!("its new leader needs {name}, which may keep commits for it."));
+            return Some(format!("its new leader needs {name}, to fence the leaders before it."));
         }
         let those = |wanted: fn(Option<&Standing>) -> bool| {
             let is_wanted = |node: &NodeId| wanted(self.replica(group, *node).map(|r| &r.standing));

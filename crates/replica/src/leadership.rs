@@ -245,7 +245,8 @@ impl Replica {
         } else if self.raft.raft.term == 0 && self.me == Seat(0) {
             self.leadership.haste_ticks = HASTE_TICKS;
         }
-        if in_haste != (self.leadership.haste_ticks > 0) {
+        // Afresh for each silence. Otherwise a long draw would never be used, and so be kept for ever.
+        if in_haste != (self.leadership.haste_ticks > 0) || self.raft.raft.election_elapsed == 0 {
             self.draw_patience();
         }
         if !self.standing.is_suspect() {
