@@ -1,16 +1,24 @@
 //! One replica of a decision group: it applies the log, answers what any replica can, and keeps a
 //! `driver` while it leads.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
 use ledgerline_model::{NodeId, Term, Timestamp, Topology};
-use ledgerline_protocol::{Fence, Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe};
+use ledgerline_protocol::{
+    Every, Fence, Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe,
+};
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
 use crate::Shared;
 use crate::driver::{Context, Driver};
 use crate::outcomes::{Applied, State};
+
+/// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
+/// requests of its own to forward, would never find out.
+const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Decider {
     pub replica: Replica,
@@ -19,6 +27,7 @@ pub struct Decider {
     outline: Option<State>,
     /// Only on the leader, and only for one term.
     driver: Option<Driver>,
+    announcing: Every,
     stats: DecisionStats,
 }
 
@@ -29,6 +38,7 @@ impl Decider {
             state: State::new(topology),
             outline: None,
             driver: None,
+            announcing: Every::new(ANNOUNCE_PERIOD),
             stats: Default::default(),
         }
     }
@@ -74,6 +84,11 @@ impl Decider {
         }
         self.follow_log(shared);
         self.complete_checkpoint();
+        if let Some(term) = self.replica.term().filter(|_| self.replica.is_serving())
+            && self.announcing.is_due(shared.clock.now)
+        {
+            shared.announce(self.replica.group(), term);
+        }
         Ok(())
     }
 

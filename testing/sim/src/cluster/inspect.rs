@@ -37,11 +37,16 @@ impl Inspector {
 impl Cluster {
     /// Asks on the host itself, taking no time. A node that is down or paused does not answer.
     pub fn admin(&mut self, node: NodeId, admin: Admin) -> Option<Response> {
+        self.ask(node, Request::Admin(node, admin))
+    }
+
+    /// For a request that the node answers within one turn.
+    pub fn ask(&mut self, node: NodeId, request: Request) -> Option<Response> {
         self.inspector.asked += 1;
         let id = RequestId(!self.inspector.asked);
         let host = self.host(node);
         let process = host.process.as_mut().filter(|_| !host.paused)?;
-        process.inbox.push(Input::Request(id, Request::Admin(node, admin), ms(1_000)));
+        process.inbox.push(Input::Request(id, request, ms(1_000)));
         let life = host.life;
         self.inspector.answer = None;
         self.turn(node);

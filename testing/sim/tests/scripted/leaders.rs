@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology};
-use ledgerline_protocol::Admin;
+use ledgerline_protocol::{Admin, Request, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Cluster;
 use ledgerline_sim::cluster::network::{Weather, both_ways};
@@ -80,6 +80,26 @@ fn a_replica_can_stand_for_election_straight_after_a_snapshot() -> Result<()> {
     ensure!(replica.storage.snapshots_installed == 1, "{LOST_TRACK}");
     script.cut(&[behind], &SEATS);
     script.run_for(ms(2_000));
+    script.finish()
+}
+
+/// Clients would otherwise go on sending through the last leader, and be stuck if that is cut off.
+#[test]
+fn an_idle_coordinator_learns_of_a_decision_leader_whose_announcement_it_missed() -> Result<()> {
+    let mut script = Script::new();
+    let group = script.setup.topology.decision_groups()[0].id;
+    script.hold(|_, message| message.contains("Leads("));
+    script.cluster.crash(C2);
+    let leader = script.await_leader(group)?;
+    script.run_for(ms(100));
+    script.lose_held();
+    script.run_for(ms(1_000));
+    for node in [C0, C1] {
+        let Some(Response::Leaders(view)) = script.cluster.ask(node, Request::Leaders) else {
+            anyhow::bail!("{node} does not say who leads");
+        };
+        ensure!(view[usize::from(group.0)] == Some(leader), "{node} believes {view:?}");
+    }
     script.finish()
 }
 
