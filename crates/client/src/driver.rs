@@ -40,6 +40,12 @@ const MARGIN: Duration = Duration::from_millis(100);
 const ANSWERS_PER_RESEND: u32 = 10;
 const RESENDS_SAVED: u32 = 1_000;
 
+/// An outage leaves a *backlog*: commits that are old, or must go again. Sent all at once, they would
+/// bury a cluster that is just getting up. So they wait here, and leave as fast as answers come.
+const BACKLOG_PER_ANSWER: u32 = 2;
+const BACKLOG_PER_SWEEP: u32 = 16;
+const BACKLOG_SAVED: u32 = 1_000;
+
 pub struct Call {
     pub request: Encoded,
     pub route: Route,
@@ -78,6 +84,8 @@ struct Driver {
     serial: u64,
     /// Counted in answers.
     resend_credit: u32,
+    /// Counted in commits.
+    backlog_credit: u32,
     /// The last sweep found a slow call.
     worried: bool,
     now: Instant,
@@ -112,6 +120,7 @@ impl Driver {
             bytes: 0,
             serial: 0,
             resend_credit: RESENDS_SAVED * ANSWERS_PER_RESEND,
+            backlog_credit: BACKLOG_SAVED,
             worried: false,
             now: Instant::now(),
             next_sweep: Instant::now(),
@@ -160,7 +169,7 @@ impl Driver {
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
         let mut flight = Flight { call, tag, sends: 0, state: State::Waiting { until: self.now } };
-        flight.send(&self.links, &self.routes, self.now);
+        flight.send(&self.links, &self.routes, &mut self.backlog_credit, self.now);
         self.flights.insert(flight);
     }
 
@@ -185,7 +194,7 @@ impl Driver {
             if let Some(class) = flight.call.class {
                 self.throttles.of(class).note_answer();
             }
-            self.earn_credit(1);
+            self.earn_credit(1, BACKLOG_PER_ANSWER);
             return self.end(place, response);
         };
         if let Some(class) = flight.call.class.filter(|_| is_overload(refusal)) {
@@ -207,7 +216,7 @@ impl Driver {
 
     fn sweep(&mut self) {
         self.next_sweep = self.now + SWEEP;
-        self.earn_credit(ANSWERS_PER_RESEND);
+        self.earn_credit(ANSWERS_PER_RESEND, BACKLOG_PER_SWEEP);
         self.throttles.sweep();
         for (index, link) in self.links.iter_mut().enumerate() {
             link.sweep(self.worried);
@@ -235,7 +244,7 @@ impl Driver {
             if flight.call.deadline <= self.now || due && flight.call.caller.is_closed() {
                 overdue.push((place, None));
             } else if due {
-                flight.send(&self.links, &self.routes, self.now);
+                flight.send(&self.links, &self.routes, &mut self.backlog_credit, self.now);
             }
         }
         overdue.into_iter().for_each(|(place, response)| self.end(place, response));
@@ -245,7 +254,8 @@ impl Driver {
         }
     }
 
-    fn earn_credit(&mut self, answers: u32) {
+    fn earn_credit(&mut self, answers: u32, backlog: u32) {
+        self.backlog_credit = (self.backlog_credit + backlog).min(BACKLOG_SAVED);
         self.resend_credit = (self.resend_credit + answers).min(RESENDS_SAVED * ANSWERS_PER_RESEND);
     }
 
@@ -258,7 +268,11 @@ impl Driver {
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, now: Instant) {
+    fn send(&mut self, links: &[Link], routes: &Routes, credit: &mut u32, now: Instant) {
+        let is_backlog = self.call.class.is_some_and(|class| class.is_old || self.sends > 0);
+        if is_backlog && *credit == 0 {
+            return;
+        }
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -270,6 +284,7 @@ impl Flight {
         self.state = match links[link].send(call) {
             Some(stream) => {
                 self.sends += 1;
+                *credit -= u32::from(is_backlog);
                 State::Sent { link, stream, at: now }
             }
             None => State::Waiting { until: now },
@@ -305,20 +320,15 @@ mod tests {
             watch::channel(Vec::new()).0,
         );
         driver.sweep();
-        let start = |_| {
-            let (caller, ending) = oneshot::channel();
-            let (request, route) = (Encoded::Commit("".into()), Route::Leader(GroupId(1)));
-            driver.start(Call {
-                request,
-                route,
-                class: None,
-                deadline: driver.now + 10 * SLOW,
-                caller,
-            });
-            ending
-        };
-        let endings = (0..calls).map(start).collect();
+        let endings = (0..calls).map(|_| start(&mut driver, None)).collect();
         (driver, endings)
+    }
+
+    fn start(driver: &mut Driver, class: Option<Class>) -> oneshot::Receiver<Ending> {
+        let (caller, ending) = oneshot::channel();
+        let (request, route) = (Encoded::Commit("".into()), Route::Leader(GroupId(1)));
+        driver.start(Call { request, route, class, deadline: driver.now + 10 * SLOW, caller });
+        ending
     }
 
     #[test]
@@ -335,6 +345,27 @@ mod tests {
         }
         let resends: u32 = endings.iter_mut().map(|it| it.try_recv().unwrap().sends - 1).sum();
         assert!((RESENDS_SAVED..RESENDS_SAVED + 50).contains(&resends), "{resends}");
+    }
+
+    #[test]
+    fn a_backlog_waits_in_the_client_and_leaves_as_answers_come() {
+        let (mut driver, _) = driver_with(0);
+        let old = Some(Class { group: GroupId(1), is_old: true });
+        let _endings: Vec<_> = (0..10 * BACKLOG_SAVED).map(|_| start(&mut driver, old)).collect();
+        let sent = |driver: &Driver| -> Vec<_> {
+            driver.flights.iter().filter(|(_, it)| it.sends > 0).map(|(_, it)| it.tag).collect()
+        };
+        driver.sweep();
+        assert_eq!(sent(&driver).len() as u32, BACKLOG_SAVED + BACKLOG_PER_SWEEP);
+
+        for tag in sent(&driver) {
+            let response = Some(Response::Outcome(Default::default()));
+            driver.take_reply(0, pb::Reply { tag, response });
+        }
+        driver.sweep();
+        assert_eq!(sent(&driver).len() as u32, BACKLOG_SAVED);
+        let _fresh = start(&mut driver, Some(Class { group: GroupId(1), is_old: false }));
+        assert_eq!(sent(&driver).len() as u32, BACKLOG_SAVED + 1, "a fresh one does not wait");
     }
 
     #[test]
