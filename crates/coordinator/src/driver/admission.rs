@@ -14,7 +14,7 @@ use std::{collections::VecDeque, time::Duration};
 use ledgerline_model::{GroupId, Outcome, Reason};
 use ledgerline_protocol::{Moment, probe};
 
-use super::{Context, Driver, attempt::Attempt};
+use super::{Context, Driver, aftermath::Allowance, attempt::Attempt};
 use crate::Shared;
 
 /// The window is what gets decided in this time, but at least an eighth of the most allowed.
@@ -24,8 +24,6 @@ const BURST_WAIT: Duration = Duration::from_millis(1_500);
 const BURST_WINDOWS: usize = 8;
 /// An overload lasts for this long after the queue last turned somebody away.
 const AFTERMATH: Duration = Duration::from_secs(10);
-/// The part of the window that old ids may take meanwhile.
-const OLD_PART: usize = 64;
 /// A shard that owes a reply and has said nothing for this long is not busy but away.
 const SILENT_AFTER: Duration = Duration::from_millis(150);
 
@@ -33,16 +31,15 @@ pub struct Admission {
     queue: VecDeque<(Moment, Box<Attempt>)>,
     /// When somebody was last turned away from the queue.
     overloaded: Option<Moment>,
-    /// Ids that were old when they were taken on, and have no outcome yet.
-    old: usize,
+    old: Allowance,
     /// Indexed by group: when the shard last replied, and to how recent an attempt.
     heard: Vec<(Moment, u64)>,
     /// Attempts that are waiting for something other than capacity, and so take none.
     parked: usize,
     /// How many attempts may be out.
     window: usize,
-    /// Since when, and how many.
-    decided: (Moment, usize),
+    /// Since when, how many, and how long they took in all.
+    decided: (Moment, u32, Duration),
 }
 
 impl Admission {
@@ -51,18 +48,22 @@ impl Admission {
         Self {
             queue: VecDeque::new(),
             overloaded: None,
-            old: 0,
+            old: Allowance::default(),
             heard,
             parked: 0,
             window: shared.tuning.attempts.div_ceil(2),
-            decided: (shared.clock.now, 0),
+            decided: (shared.clock.now, 0, Duration::ZERO),
         }
     }
 
     /// Whether a new id is taken on. `is_full` says that the driver has room for none.
     pub fn takes(&mut self, is_old: bool, is_full: bool, now: Moment) -> bool {
         let is_overloaded = self.overloaded.is_some_and(|at| now - at < AFTERMATH);
-        if is_overloaded && is_old && self.old >= self.window.div_ceil(OLD_PART) {
+        if is_overloaded
+            && is_old
+            && (!self.queue.is_empty() && self.old.taken >= self.window.div_ceil(64)
+                || !self.old.has_room(self.window))
+        {
             probe!("an old id gives way to fresh ones");
             return false;
         }
@@ -71,22 +72,25 @@ impl Admission {
             || self.queue.front().is_some_and(|(since, _)| now - *since > BURST_WAIT)
         {
             self.overloaded = Some(now);
+            self.old.reset();
             return false;
         }
-        self.old += usize::from(is_old && !is_full);
+        self.old.taken += usize::from(is_old && !is_full);
         !is_full
     }
 
-    pub fn note_decided(&mut self, was_old: bool, now: Moment, most: usize) {
-        self.old -= usize::from(was_old);
-        let (since, count) = &mut self.decided;
+    pub fn note_decided(&mut self, was_old: bool, arrived: Moment, now: Moment, most: usize) {
+        self.old.taken -= usize::from(was_old);
+        let (since, count, took) = &mut self.decided;
         *count += 1;
+        *took += now - arrived;
         if now - *since >= WINDOW_TIME {
             let lately = *count as f64 * WINDOW_TIME.div_duration_f64(now - *since);
             // It shrinks slowly, so that a stall does not make its own backlog look like overload.
             let aim = (lately as usize).max(self.window / 2);
             self.window = self.window.midpoint(aim).clamp(most.div_ceil(8), most);
-            self.decided = (now, 0);
+            self.old.adjust(*took / *count, self.window);
+            self.decided = (now, 0, Duration::ZERO);
         }
     }
 

@@ -7,6 +7,7 @@
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
 
 mod admission;
+mod aftermath;
 mod attempt;
 mod collect;
 
@@ -141,7 +142,12 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.note_decided(pending.was_old, cx.now, cx.shared.tuning.attempts);
+        self.admission.note_decided(
+            pending.was_old,
+            pending.arrived,
+            cx.now,
+            cx.shared.tuning.attempts,
+        );
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),
