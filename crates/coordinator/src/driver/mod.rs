@@ -7,7 +7,6 @@
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
 
 mod admission;
-mod aftermath;
 mod attempt;
 mod collect;
 
@@ -100,7 +99,7 @@ impl Driver {
             batch: Vec::new(),
             lookups: VecDeque::new(),
             timed_undo: None,
-            admission: admission::Admission::new(shared),
+            admission: admission::Admission::new(term, shared),
             collector: collect::Collector::new(shared),
             chores: Every::new(Duration::from_millis(20)),
         }
@@ -142,12 +141,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.note_decided(
-            pending.was_old,
-            pending.arrived,
-            cx.now,
-            cx.shared.tuning.attempts,
-        );
+        self.admission.note_decided(pending.was_old, cx.now, cx.shared.tuning.attempts);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),
@@ -213,6 +207,7 @@ impl Driver {
         if self.chores.is_due(cx.now) {
             self.check_timeouts(cx);
             self.count_parked(cx.now);
+            self.notice_outage(cx.now);
             self.move_horizon(cx);
             self.survey(cx);
         }

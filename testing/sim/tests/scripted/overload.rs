@@ -6,7 +6,13 @@ use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C2, Script};
+use crate::{C2, SEATS, Script};
+
+fn narrow() -> Script {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.attempts = 8;
+    Script::with(setup)
+}
 
 /// Sends so many old ids and then so many fresh ones, all at once. Returns how many of each commit.
 fn offer(script: &mut Script, old: usize, fresh: usize) -> [usize; 2] {
@@ -27,9 +33,7 @@ fn offer(script: &mut Script, old: usize, fresh: usize) -> [usize; 2] {
 
 #[test]
 fn a_burst_waits_its_turn_but_after_an_overload_old_ids_give_way_for_a_time() -> Result<()> {
-    let mut setup = Setup::steady(Shape::default());
-    setup.tuning.attempts = 8;
-    let mut script = Script::with(setup);
+    let mut script = narrow();
     let burst = offer(&mut script, 10, 10);
     ensure!(burst == [10, 10], "of a burst, {burst:?} committed");
     let flood = offer(&mut script, 0, 200);
@@ -40,4 +44,33 @@ fn a_burst_waits_its_turn_but_after_an_overload_old_ids_give_way_for_a_time() ->
     let later = offer(&mut script, 10, 10);
     ensure!(later == [10, 10], "of a later burst, {later:?} committed");
     script.finish()
+}
+
+/// More come back than the queue holds. After an overload, the next lot would get one place.
+fn old_ids_get_the_spare_room(mut script: Script) -> Result<()> {
+    let crowd = offer(&mut script, 200, 0);
+    ensure!((1..100).contains(&crowd[0]), "of the crowd, {crowd:?} committed");
+    let [old, fresh] = offer(&mut script, 20, 1);
+    ensure!(old > 1 && fresh == 1, "{old} old ids committed, and {fresh} fresh");
+    script.finish()
+}
+
+#[test]
+fn those_who_waited_through_a_power_cut_are_not_held_back() -> Result<()> {
+    let mut script = narrow();
+    let topology = script.setup.topology.clone();
+    topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    topology.nodes().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(2_000));
+    old_ids_get_the_spare_room(script)
+}
+
+#[test]
+fn nor_are_those_who_waited_for_a_shard() -> Result<()> {
+    let mut script = narrow();
+    SEATS.iter().for_each(|&node| script.cluster.pause(node));
+    ensure!(offer(&mut script, 0, 10) == [0, 0], "the shard is away");
+    SEATS.iter().for_each(|&node| script.cluster.resume(node, ms(0)));
+    script.run_for(ms(2_000));
+    old_ids_get_the_spare_room(script)
 }
