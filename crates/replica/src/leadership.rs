@@ -131,6 +131,18 @@ impl Replica {
         }
     }
 
+    /// A replica that finds its disk up to date without a leader's help has probably lost power
+    /// together with the others. It stands early, and the preferred leader first.
+    pub(crate) fn expect_no_leader(&mut self) {
+        if self.leader().is_some() || self.raft.raft.term == 0 {
+            return;
+        }
+        self.raft.raft.election_elapsed = LEASE_TICKS * 3 / 4;
+        if self.me == Seat(0) {
+            self.leadership.haste_ticks = HASTE_TICKS;
+        }
+    }
+
     /// Somebody outside the group knows that it has had this term. Raft does the same on hearing so.
     pub fn hear_of_term(&mut self, Term(term): Term) {
         if let Standing::Suspect { canvass, .. } = &mut self.standing {

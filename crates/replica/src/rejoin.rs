@@ -167,6 +167,7 @@ impl Replica {
     fn become_sound(&mut self) {
         tracing::info!(group = self.group.name, "the disk is up to date");
         self.standing = Standing::Sound;
+        self.expect_no_leader();
         // The frame that carries this also brings the witness back.
         self.log_vows();
         let disk = self.disk.clone();

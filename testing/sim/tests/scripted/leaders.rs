@@ -36,6 +36,19 @@ fn a_bootstrap_that_was_interrupted_can_be_repeated() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn after_a_power_cut_the_preferred_leaders_are_back_at_once() -> Result<()> {
+    let mut script = Script::new();
+    let topology = script.setup.topology.clone();
+    script.run_for(ms(200));
+    topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    topology.nodes().for_each(|node| script.cluster.start(node));
+    script.until(script.now() + ms(400), "each group has its preferred leader", |script| {
+        topology.groups().iter().all(|it| script.cluster.leader(it.id) == Some(it.members[0]))
+    })?;
+    script.finish()
+}
+
 /// By the third time, both followers have been found slow not long before.
 #[test]
 fn a_leader_whose_disk_stalls_hands_over_every_time() -> Result<()> {
