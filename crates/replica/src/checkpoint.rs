@@ -4,15 +4,18 @@
 //! to exactly one position. Once the frozen part is a synced run, one record in the log names the
 //! position, the runs and the state together. There is no second place that could disagree.
 
-use std::{collections::VecDeque, io, mem, sync::Arc};
+use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_protocol::probe;
+use ledgerline_protocol::{Moment, probe};
 use ledgerline_storage::table::{Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::{Finished, Position, Replica, persist::Record};
+
+/// Checkpoints that have fallen behind stay urgent for as long as they come this close together.
+const URGENT_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -43,6 +46,8 @@ pub struct Checkpoints {
     /// The share of the limits at which the next is due. It is random so that replicas, which all
     /// fill at the same rate, do not all turn to the disk at once.
     due_percent: u64,
+    /// When the last one began, if it was urgent.
+    hurried: Option<Moment>,
 }
 
 struct Taking {
@@ -76,6 +81,7 @@ impl Checkpoints {
             wanted_index: 0,
             logged_bytes: 0,
             due_percent: rng.u64(10..=100),
+            hurried: None,
         }
     }
 }
@@ -90,7 +96,13 @@ impl Replica {
     /// Fixes the position, for an owner whose state will take less room in a moment. An
     /// [`Event::Restore`](crate::Event::Restore) cancels it.
     pub fn begin_checkpoint(&mut self, retention: Retention) {
-        let step = Step::Frozen(self.table.flush(&retention));
+        // On cores that are never idle it would starve, and the table would grow overfull.
+        let is_urgent = self.table.unflushed_bytes() > 2 * self.tuning.checkpoint_table_bytes
+            || self.checkpoints.hurried.is_some_and(|at| self.now - at < URGENT_GAP);
+        self.checkpoints.hurried = is_urgent.then_some(self.now);
+        let mut flush = self.table.flush(&retention);
+        flush.is_urgent = is_urgent;
+        let step = Step::Frozen(flush);
         self.checkpoints.taking = Some(Taking { position: self.applied, retention, step });
         self.checkpoints.logged_bytes = 0;
         self.checkpoints.due_percent = self.rng.u64(60..=100);

@@ -38,7 +38,7 @@ impl<T: Send + 'static> Lanes<T> {
                 let (report, bell) = (self.report.clone(), self.bell.clone());
                 let thread =
                     thread::Builder::new().name(format!("{lane:?}-{group}").to_lowercase());
-                thread.spawn(move || work(group, lane, jobs, report, &bell))?;
+                thread.spawn(move || work(group, jobs, report, &bell))?;
                 entry.insert(queue)
             }
         };
@@ -52,23 +52,27 @@ impl<T: Send + 'static> Lanes<T> {
     }
 }
 
-fn work<T: 'static>(
+fn work<T: Send + 'static>(
     group: GroupId,
-    lane: Lane,
     jobs: Receiver<Submitted<T>>,
     report: Sender<(GroupId, T, Duration)>,
     bell: &Bell,
 ) {
-    if lane != Lane::Log {
-        os::lower_thread_priority();
-    }
-    if lane == Lane::Merge {
-        disk::write_gently();
-    }
     for (job, submitted) in jobs {
-        if report.send((group, job.run(), submitted.elapsed())).is_err() {
+        let done = if job.is_urgent { job.run() } else { run_in_the_background(job) };
+        if report.send((group, done, submitted.elapsed())).is_err() {
             return;
         }
         bell.ring();
     }
+}
+
+/// On a thread of its own, because one that has lowered its priority may not raise it again.
+fn run_in_the_background<T: Send + 'static>(job: Job<T>) -> T {
+    let thread = thread::spawn(|| {
+        os::lower_thread_priority();
+        disk::stand_back_as(job.lane);
+        job.run()
+    });
+    thread.join().expect("a disk job has panicked")
 }

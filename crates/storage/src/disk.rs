@@ -72,6 +72,8 @@ impl From<io::Error> for Fault {
 /// Blocking disk work that a state machine hands out instead of doing it.
 pub struct Job<T> {
     pub lane: Lane,
+    /// It must not stand back for other work, as jobs outside the log's lane otherwise do.
+    pub is_urgent: bool,
     work: Box<dyn FnOnce() -> T + Send>,
 }
 
@@ -88,7 +90,7 @@ pub enum Lane {
 
 impl<T: 'static> Job<T> {
     pub fn new(lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { lane, work: Box::new(work) }
+        Self { lane, is_urgent: lane == Lane::Log, work: Box::new(work) }
     }
 
     pub fn run(self) -> T {
@@ -96,6 +98,6 @@ impl<T: 'static> Job<T> {
     }
 
     pub fn map<U: 'static>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Job<U> {
-        Job::new(self.lane, move || wrap(self.run()))
+        Job { lane: self.lane, is_urgent: self.is_urgent, work: Box::new(move || wrap(self.run())) }
     }
 }

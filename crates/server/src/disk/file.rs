@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 use std::{cell::Cell, cell::RefCell, fs, io, sync::Arc, thread};
 
-use ledgerline_storage::{Access, File, PAGE_BYTES};
+use ledgerline_storage::{Access, File, Lane, PAGE_BYTES};
 
 use crate::os;
 
@@ -17,22 +17,23 @@ const UNQUEUED: Duration = Duration::from_millis(2);
 const YIELD_FACTOR: u32 = 10;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
-/// A gentle writer stands back for this many times as long as it wrote, queue or no queue.
+/// A merge stands back for this many times as long as it wrote, queue or no queue.
 const GENTLE_FACTOR: u32 = 8;
 
 thread_local! {
-    static IS_GENTLE: Cell<bool> = const { Cell::new(false) };
+    static STANDS_BACK_AS: Cell<Option<Lane>> = const { Cell::new(None) };
 }
 
-/// From now on this thread leaves the disk to others for most of the time.
-pub fn write_gently() {
-    IS_GENTLE.set(true);
+/// From now on this thread leaves the disk to the logs, as much as befits that lane.
+pub fn stand_back_as(lane: Lane) {
+    STANDS_BACK_AS.set(Some(lane));
 }
 
 /// After a piece of a bulk file that took this long.
 fn rest_after(took: Duration) -> Duration {
+    let Some(lane) = STANDS_BACK_AS.get() else { return Duration::ZERO };
     let for_queue = took.saturating_sub(UNQUEUED) * YIELD_FACTOR;
-    let for_gentleness = if IS_GENTLE.get() { took * GENTLE_FACTOR } else { Duration::ZERO };
+    let for_gentleness = if lane == Lane::Merge { took * GENTLE_FACTOR } else { Duration::ZERO };
     LONGEST_REST.min(for_queue.max(for_gentleness))
 }
 

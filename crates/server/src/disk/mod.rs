@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_storage::{Access, Disk, File};
 
-pub use file::write_gently;
+pub use file::stand_back_as;
 pub use witness::witness_directory;
 
 use self::{file::RealFile, witness::Witness};
