@@ -300,6 +300,10 @@ hold no keys. What goes is a read at an earlier snapshot during that wait, and t
 reaches the decision groups but, even through its followers, no replica of the catalog. Refusals are allowed while
 machines are cut off. A script now shows from outside that outcomes can be had meanwhile.
 
+**One test had gone slack untouched.** `stage-in-any-term` was no longer caught: the repeated request in its story
+is now turned away for a second reason, its feed's end. That story stays, and another brings the copy
+before the commit is logged, when only the term can tell.
+
 **The protocol.** No wrong read was found. Two scripts showed a healthy shard
 [changing leader for nothing](a-whole-group-on-old-disks.md), which is fixed. Two things were found only on paper, and remain:
 

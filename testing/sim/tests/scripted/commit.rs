@@ -151,6 +151,32 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     script.finish()
 }
 
+/// Once the commit is in the log, the copy also gives itself away by the end of its feed.
+#[test]
+fn nor_does_one_that_comes_before_its_commit_is_logged() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("Stage("));
+    script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
+    let (link, copy) = script.cluster.held[0].clone();
+    script.release();
+    script.hold(|_, message| message.contains("Finish("));
+    script.run_for(ms(15));
+
+    // Nobody else finishes a takeover, so the same node is the first to run the commit again.
+    script.cluster.crash(SEATS[0]);
+    script.hold(|(_, to), it| it.contains("Surveyed") || it.contains("Page(") && to != SEATS[0]);
+    script.cluster.start(SEATS[0]);
+    let has_replayed =
+        |script: &mut Script| script.shard_stats(SEATS[0]).is_some_and(|it| it.replayed == 1);
+    script.until(script.now() + ms(5_000), "it has run the commit again", has_replayed)?;
+    script.cluster.release(link, copy);
+    script.run_for(ms(15));
+    ensure!(locks(&mut script, SEATS[0]) == 0, "the copy holds the counter");
+    script.run_for(ms(1_000));
+    script.lose_held();
+    script.finish()
+}
+
 #[test]
 fn a_patient_client_does_not_keep_keys_held_through_a_fault() -> Result<()> {
     let mut script = Script::new();
