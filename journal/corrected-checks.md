@@ -310,3 +310,8 @@ before the commit is logged, when only the term can tell.
 - A deposed leader that wakes in the middle of its takeover can halt, and raise the alarm until it steps down. It must
   ask a replica that has just restored a checkpoint from before its successor's fence. The shard is not affected.
 - A partly cut-off leader may give way to a follower without knowing whether that one reaches the catalog.
+
+**`leaders_return`**, a new check in `testing/independent`, was read before it was final. It first gave a preferred leader
+10 s, and failed when one that had given way as the whole cluster started stayed away for 30. The brief promises no time, but
+the operations page said two seconds after a restart, so the check was right and the page has since been narrowed. The needless
+handover remains. Two seconds after a single restart is stricter than before. Sixty otherwise is **looser than the page's 30 and 2**.
