@@ -16,62 +16,76 @@ import sys
 import tempfile
 from pathlib import Path
 
+import firewall
 import probes
 import report
 import selftest
+from ambushes import Ambushes
+from beside import Bench
 from checkers import judge
 from client import Client
 from cluster import Cluster, Stuck
 from harder import HarderWorkload
 from history import History
-from strikes import Strikes
 
 
 async def exercise(cluster, options):
     if options.versions_s:
         await cluster.keep_versions_for(options.versions_s)
-    await cluster.install_proxies()
+    await (cluster.install_firewall() if options.firewall else cluster.install_proxies())
     groups = await cluster.sound_groups()
     workload = HarderWorkload(cluster, random.Random(f"load {options.seed}"), groups)
     await workload.set_up()
     forbidden = await probes.forbidden_requests(cluster) if options.secure else []
+    bench = options.bench and Bench(cluster, options.binary, options.bench.split())
+    if bench:
+        await bench.start()
     load = asyncio.gather(
         workload.run(options.rate),
         workload.write_everywhere(),
         workload.read_everywhere(),
+        workload.insist(),
         workload.watch_locks(),
         probes.send_bad_input(workload),
         probes.send_forbidden(workload, forbidden),
     )
     try:
         await asyncio.sleep(1)
-        faults = Strikes(cluster, random.Random(f"faults {options.seed}"), workload)
+        faults = Ambushes(cluster, random.Random(f"faults {options.seed}"), workload)
         await faults.run(options.rounds, options.only)
     finally:
         cluster.client.mark("load_ends", load=os.getloadavg()[0])
         workload.stopping = True
         await load
     await workload.settle_the_rest()
+    if bench:
+        await bench.finish()
     await cluster.kill(cluster.all)
     await cluster.start(cluster.all)
     await cluster.sound_groups()
     await workload.look_up_a_sample(5000)
     await workload.read_everything()
+    # A secure store node takes the root token only from the commands, and none gives a digest.
+    readable = [group for group in groups if group["kind"] != "shard" or not options.secure]
+    await asyncio.gather(*map(cluster.note_digests, readable))
 
 
 def make_record(options, directory):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.set_threshold(50_000, 50, 1000)  # A full collection would stall every client.
+    if options.firewall:
+        firewall.enter_own_network()
     cluster = Cluster(options.binary, directory / "cluster", options.shape, options.secure)
     with (directory / "record.jsonl").open("w") as record:
         cluster.client = Client(record, cluster.ca_file, cluster.token)
         try:
             asyncio.run(exercise(cluster, options))
-        except Stuck as trouble:
-            cluster.client.mark("trouble", detail=str(trouble))
+        except* Stuck as trouble:
+            cluster.client.mark("trouble", detail=repr(trouble.exceptions))
         finally:
             cluster.close()
+            cluster.note_halts()
 
 
 def parse_options():
@@ -85,7 +99,8 @@ def parse_options():
     add("--rate", type=int, default=1500, help="visits a second")
     add("--versions-s", type=int, help="keep versions so briefly that snapshots expire")
     add("--secure", action="store_true", help="with TLS and tokens")
-    add("--commit", help="what the binary was built from; given this, README.md is updated")
+    add("--firewall", action="store_true", help="cut links with nftables, on any shape; needs root")
+    add("--bench", metavar="ARGUMENTS", help="run `ledgerline bench` beside the usual clients")
     add("--keep", action="store_true", help="keep the record even if all is well")
     add("--record", type=Path, help="check this record instead of making one")
     options = parser.parse_args()
@@ -104,13 +119,7 @@ def main():
     with path.open() as record:
         history = History(map(json.loads, record))
     verdicts = judge(history)
-    description = report.describe(history, verdicts)
-    print(description)
-    if options.commit:
-        title = f"`--shape {options.shape} --rounds {options.rounds} --seed {options.seed}"
-        title += f" --rate {options.rate}{' --secure' * options.secure}"
-        title += f" --versions-s {options.versions_s}`" if options.versions_s else "`"
-        report.update_readme(title, options.commit, description)
+    print(report.describe(history, verdicts))
     violated = any(violations for _, violations in verdicts.values())
     if violated or options.keep:
         print(f"The record is {path}")

@@ -1,14 +1,13 @@
 """Each checker yields one item for each case that it examines: None, or what is wrong."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
 
+import deadlines
 from client import final_outcome, hash_of
+from history import unless
 from model import addresses
-from workload import CANARY, LOCKS_LISTED, POOR, POOR_FUNDS, SCRATCH
+from workload import CANARY, POOR, POOR_FUNDS, SCRATCH
 
-BOUND_S = 5.0
-EXIT_BOUND_S = 1.5
 TRUE_OF_DATA = {
     "condition_failed",
     "insufficient_funds",
@@ -18,10 +17,6 @@ TRUE_OF_DATA = {
 }
 WORTH_A_NEW_TRY = {"conflict", "busy", "unavailable", "cancelled"}
 NO_ANSWER = (0, 503, 504)
-
-
-def unless(is_right, complaint):
-    return None if is_right else complaint
 
 
 def one_outcome(history):
@@ -152,26 +147,39 @@ def true_conflicts(history):
             yield unless(is_true, f"{txn.id} met a conflict, but nothing had changed")
 
 
-def true_staleness(history):
-    """A read at an earlier snapshot says whether it would now answer differently."""
-    model = history.model
+def hints(history):
+    """The reads whose `stale` can be judged."""
     for call in history.reads:
-        reads = call["request"]["reads"]
-        if "snapshot" not in call["request"] or any("limit" in read for read in reads):
-            continue
-        then, floor = history.position_of(call), history.floor(call["sent"])
-        ceiling = history.ceiling(call["done"])
-        if call["answer"]["stale"]:
-            is_true = any(model.changes_under(read, then, ceiling) for read in reads)
-        else:
-            is_true = all(
-                any(
-                    model.answer(read, then) == model.answer(read, moment)
-                    for moment in (floor, *model.changes_under(read, floor, ceiling))
-                )
-                for read in reads
-            )
-        yield unless(is_true, f"{reads} at {call['sent']:.3f}: stale is {call['answer']['stale']}")
+        if "snapshot" in call["request"] and not any(
+            "limit" in r for r in call["request"]["reads"]
+        ):
+            yield call
+
+
+def is_hint_right(history, call, since):
+    model, reads = history.model, call["request"]["reads"]
+    then, floor = history.position_of(call), history.floor(since)
+    ceiling = history.ceiling(call["done"])
+    if call["answer"]["stale"]:
+        return any(model.changes_under(read, then, ceiling) for read in reads)
+    floor = max(floor, then)
+    return all(
+        any(
+            model.answer(read, then) == model.answer(read, moment)
+            for moment in (floor, *model.changes_under(read, floor, ceiling))
+        )
+        for read in reads
+    )
+
+
+def true_staleness(history):
+    """`stale` is said only if something that was read has changed. It "may miss a recent commit",
+    as a deposed leader would: that is taken to mean one made since the latest fault began."""
+    faults = [mark["at"] for mark in history.lines["fault"]]
+    for call in hints(history):
+        since = max((at for at in faults if at < call["sent"]), default=call["sent"])
+        complaint = f"at {call['sent']:.3f} stale is {call['answer']['stale']}: {call['request']}"
+        yield unless(is_hint_right(history, call, since), complaint)
 
 
 def expired_commits(history):
@@ -274,166 +282,77 @@ def no_false_acknowledgment(history):
                 yield unless(not is_false, f"{txn.id} was acknowledged without a majority")
 
 
-def takeover_waits(history):
-    """While a decision group lacks a majority, a shard that has lost its leader serves nobody,
-    outcomes can be had from the other groups, and each other shard goes on for as long as it
-    keeps its leader and term. All of those serve within five seconds of the healing."""
-    for mark in history.lines["takeover_blocked"]:
-        since, end = mark["since"], mark["at"]
-        probes = [txn for txn in history.transactions if txn.role and since < txn.sent < end]
-        for txn in (txn for txn in probes if txn.role == "blocked"):
-            is_served = txn.outcome == "committed" and txn.known < end
-            yield unless(not is_served, f"{txn.id} committed in a shard that could not take over")
-            yield unless(min(txn.known, end) - txn.sent <= BOUND_S, f"{txn.id} had no outcome")
-        for call in history.reads:
-            if call.get("role") == "blocked" and since < call["sent"] < call["done"] < end:
-                yield f"a shard that could not take over answered at {call['sent']:.3f}"
-        changed = leader_changes(history, mark)
-        if not changed:
-            together = (txn for txn in probes if txn.role == "bystander")
-            yield from goes_on("other shards", together, since, end)
-        for shard in mark["spared"]:
-            own = [txn for txn in history.commits if txn.first.get("shard") == shard]
-            yield from goes_on(shard, own, since, changed.get(shard, end))
-            resumed = any(txn.sent > end and txn.known <= end + BOUND_S for txn in own)
-            yield unless(resumed, f"{shard} did not serve after the healing at {end:.3f}")
+def misled_reads(history):
+    """The reads that only a deposed leader could have answered."""
+    for mark in history.lines["deposed"]:
+        for call in history.lines["read"]:
+            is_within = mark["since"] < call["done"] < mark["at"]
+            if is_within and call.get("role") == "deposed" and call["url"] in mark["urls"]:
+                yield call
 
 
-def leader_changes(history, mark):
-    """The spared shards that were seen to change leader or term during the fault, and when each
-    was last seen unchanged. A missing answer or a missing leader proves no change."""
-    seen = [line for line in history.lines["leaders"] if line["at"] < mark["at"]]
-    start = max(n for n, line in enumerate(seen) if line["at"] < mark["begun"])
-    changed = {}
-    for shard in mark["spared"]:
-        leader, term = seen[start]["leaders"][shard]
-        for before, line in pairwise(seen[start:]):
-            new_leader, new_term = line["leaders"][shard]
-            if new_term > term or new_leader not in (None, leader):
-                changed.setdefault(shard, before["sent"])
-    return changed
-
-
-def goes_on(name, probes, since, end):
-    served = (txn.known for txn in probes if txn.outcome == "committed")
-    for before, after in pairwise([since, *sorted(at for at in served if since < at < end), end]):
-        yield unless(after - before <= BOUND_S, f"{name} stopped at {before:.3f}")
-
-
-def longest_connected(spans, start, end):
-    return max(0, *(min(end, until) - max(start, since) for since, until in spans))
-
-
-def outcome_waits(history):
-    spans = history.connected_spans()
-    for txn in history.transactions:
-        if txn.pursued and not final_outcome(txn.first):
-            yield txn.id, longest_connected(spans, txn.sent, txn.known)
-
-
-def last_seen_holding_nothing(history, txn, shard):
-    """When the id was first sent, unless it was stranded in a cut-off or paused coordinator.
-
-    That needs two proofs: the coordinator served nobody, and a complete list of locks lacked the
-    id, as did all before it. Then the last such list counts instead.
-    """
-    sends = (call for call in txn.calls if call["kind"] == "commit")
-    stranded_until = min(history.next_served(call["url"], call["sent"]) for call in sends)
-    since = txn.sent
-    for call in history.lines["locks"]:
-        locks = call["answer"].get("locks", [])
-        if call["done"] >= stranded_until or any(lock["transaction"] == txn.id for lock in locks):
-            break
-        if call["status"] == 200 and len(locks) < LOCKS_LISTED:
-            since = since if shard in call["answer"]["silent"] else max(since, call["sent"])
-    return since
-
-
-def lock_waits(history):
-    spans = history.connected_spans()
-    for call in history.lines["locks"]:
-        for lock in call["answer"].get("locks", []):
-            # A new leader may count the age afresh, so a vote goes by when its id was first sent.
-            txn, now = history.by_id.get(lock["transaction"]), call["sent"]
-            since = aged_since = now - lock["age_ms"] / 1000
-            if txn and lock["state"] in ("voted", "in_doubt"):
-                since = txn.sent
-                if now - since > 1:  # Only to save time: the search is slow.
-                    since = min(aged_since, last_seen_holding_nothing(history, txn, lock["shard"]))
-            yield lock["transaction"], longest_connected(spans, since, now)
-
-
-def is_sale(txn):
-    takes_a_seat = any(op["op"] == "kv.put" and op.get("if") == "absent" for op in txn.ops)
-    return takes_a_seat and len({op["store"] for op in txn.ops}) == 3
-
-
-def commit_gaps(history):
-    """The stretches in which no newly sent checkout committed in all three stores."""
-    return gaps(history, filter(is_sale, history.commits))
-
-
-def wide_gaps(history):
-    return gaps(history, (txn for txn in history.commits if txn.role == "wide"))
-
-
-def gaps(history, commits):
-    spans = history.connected_spans()
-    for mark in history.lines["load_ends"]:
-        end = mark["at"]
-        for txn in sorted(commits, key=lambda txn: txn.sent, reverse=True):
-            yield f"the gap from {txn.sent:.3f}", longest_connected(spans, txn.sent, end)
-            end = min(end, txn.known)
-
-
-def silences(history):
-    """How long each shard has been missing from the list of locks, or the list itself has."""
-    spans, since = history.connected_spans(), {}
-    for call in history.lines["locks"]:
+def deposed_leaders(history):
+    """Without the model: a read that only a deposed leader could answer misses no commit that is
+    in its snapshot, or that was acknowledged before it, if it is fresh."""
+    writes = defaultdict(list)
+    for txn in (txn for txn in history.commits if txn.role == "deposed"):
+        for op in txn.ops:
+            writes[addresses(op)[0]].append(txn)
+    for call in misled_reads(history):
+        missed = []
         if call["status"] == 200:
-            since = {name: since.get(name, call["sent"]) for name in call["answer"]["silent"]}
-        else:
-            since.setdefault("the list", call["sent"])
-        for name, start in since.items():
-            yield f"the silence of {name}", longest_connected(spans, start, call["sent"])
+            (read,), (result,) = call["request"]["reads"], call["answer"]["results"]
+            is_fresh = "snapshot" not in call["request"]
+            missed = [
+                txn.id
+                for txn in writes[addresses(read)[0]]
+                if txn.timestamp > (result["version"] or "")
+                if txn.timestamp <= call["answer"]["snapshot"]
+                or is_fresh
+                and txn.known < call["sent"]
+            ]
+        yield unless(not missed, f"the read at {call['sent']:.3f} misses {missed}")
 
 
-def within_bound(waits):
-    for name, seconds in waits:
-        yield unless(seconds <= BOUND_S, f"{name} took {seconds:.2f} s while connected")
+def old_disks_serve_nobody(history):
+    """A shard whose disks have all gone back answers nothing. After a reboot, it says that it has
+    halted, which also shows that `never_halts` can see a halt."""
+    for mark in history.lines["old_disks"]:
+        since, end = mark["since"], mark["at"]
+        for txn in history.transactions:
+            if txn.role == "old_disks" and since < txn.sent < end:
+                is_served = txn.outcome == "committed" and txn.known < end
+                yield unless(not is_served, f"{txn.id} committed on old disks")
+        for call in history.lines["read"]:
+            if call.get("role") == "old_disks" and since < call["sent"] < call["done"] < end:
+                yield unless(call["status"] != 200, f"old disks answered at {call['sent']:.3f}")
+        halted = {halt["shard"] for halt in history.lines["halt"] if since < halt["at"] <= end}
+        for shard in mark["shards"] if mark["rebooted"] else []:
+            yield unless(shard in halted, f"{shard} did not halt on its old disks")
 
 
-def outcomes_in_time(history):
-    """A client that asks has its outcome within five connected seconds of first sending."""
-    return within_bound(outcome_waits(history))
-
-
-def locks_in_time(history):
-    """Nothing holds or awaits keys after five connected seconds, even if its client has gone."""
-    return within_bound(lock_waits(history))
-
-
-def locks_are_listed(history):
-    """No shard hides its locks by staying silent for five connected seconds."""
-    return within_bound(silences(history))
-
-
-def sales_resume(history):
-    """Five connected seconds never pass without a sale."""
-    return within_bound(commit_gaps(history))
-
-
-def every_shard_resumes(history):
-    """Five connected seconds never pass without a commit to the same keys in every shard."""
-    return within_bound(wide_gaps(history))
-
-
-def exits_in_time(history):
-    """After SIGTERM a node exits within a second and a half."""
-    for mark in history.lines["terminated"]:
-        yield unless(
-            mark["seconds"] <= EXIT_BOUND_S, f"a node took {mark['seconds']:.2f} s to exit"
+def never_halts(history):
+    """No node logs a halt or a panic, unless all the disks of its shard had been made old."""
+    yield from (None for _ in history.lines["fault"])
+    for halt in history.lines["halt"]:
+        is_due = any(
+            halt["shard"] in mark["shards"] and mark["since"] < halt["at"] <= mark["at"]
+            for mark in history.lines["old_disks"]
         )
+        yield unless(is_due, halt["line"])
+
+
+def replicas_agree(history):
+    """In the end the three replicas of each group reach one position, with the same data."""
+    for mark in history.lines["digests"]:
+        states = {(answer.get("applied_index"), answer.get("digest")) for answer in mark["answers"]}
+        yield unless(len(states) == 1 and (None, None) not in states, f"{mark['group']}: {states}")
+
+
+def bench_is_clean(history):
+    """The benchmark that ran beside these clients, if one did, passed its own audit."""
+    for mark in history.lines["bench"]:
+        yield unless(mark["code"] == 0, f"the benchmark failed: {mark['output'][-250:]}")
 
 
 def turned_away(history):
@@ -476,13 +395,22 @@ CHECKERS = [
     exact_sums,
     commits_survive,
     no_false_acknowledgment,
-    takeover_waits,
-    outcomes_in_time,
-    locks_in_time,
-    locks_are_listed,
-    sales_resume,
-    every_shard_resumes,
-    exits_in_time,
+    deposed_leaders,
+    old_disks_serve_nobody,
+    never_halts,
+    replicas_agree,
+    bench_is_clean,
+    deadlines.takeover_waits,
+    deadlines.hand_backs_wait,
+    deadlines.leaders_return,
+    deadlines.catalog_is_needed,
+    deadlines.outcomes_in_time,
+    deadlines.resends_in_time,
+    deadlines.locks_in_time,
+    deadlines.locks_are_listed,
+    deadlines.sales_resume,
+    deadlines.every_shard_resumes,
+    deadlines.exits_in_time,
     turned_away,
     nothing_skipped,
     nodes_recover,

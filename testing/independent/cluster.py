@@ -15,6 +15,7 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
+from firewall import Firewall
 from links import Links
 
 MOST_NODES_WITH_PROXIES = 12  # The number of links grows with the square.
@@ -22,6 +23,7 @@ PATIENCE_S = 60
 DEAD_ADDRESS = "127.0.0.1:1"
 ESTABLISHED = "01"  # In /proc/net/tcp.
 COUNTER = re.compile(r"^ledgerline_(\w+)_total(?:\{.*\})? (\d+)$", re.MULTILINE)
+HALT = re.compile(r"^.*(?:serving nobody|halt|panick).*$", re.IGNORECASE | re.MULTILINE)
 
 
 class Stuck(Exception):
@@ -29,12 +31,12 @@ class Stuck(Exception):
 
 
 class Node:
-    def __init__(self, entry, log):
+    def __init__(self, entry, log, witnesses):
         self.name, self.role, self.url = entry["name"], entry["role"], entry["http"]
         self.store = entry.get("store")
         self.command, self.data_dir = entry["command"], Path(entry["data_dir"])
         self.old_disk = self.data_dir.with_name(self.name + ".old")
-        self.log = log
+        self.log, self.witnesses, self.group_id = log, witnesses, None
         self.pidfd = os.pidfd_open(entry["pid"])  # Unlike a pid, it never names another process.
         self.child = None
         self.killed = self.harmed = False
@@ -53,7 +55,7 @@ class Node:
             self.child.wait()
         os.close(self.pidfd)
         with self.log.open("a") as log:
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, group=self.group_id)
         self.pidfd = os.pidfd_open(self.child.pid)
         self.killed = False
 
@@ -87,11 +89,27 @@ class Node:
         self.wipe_disk()
         shutil.copytree(self.old_disk, self.data_dir)
 
+    def swap_disks(self):
+        aside = self.data_dir.rename(self.data_dir.with_name(self.name + ".aside"))
+        self.old_disk.rename(self.data_dir)
+        aside.rename(self.old_disk)
+
+    def forget_witnesses(self):
+        files = list(self.witnesses.rglob(f"{self.name}.*"))
+        if not files:
+            raise Stuck(f"{self.name} has no witness to forget")
+        for path in files:
+            path.unlink()
+
+    def restore_disk_and_reboot(self):
+        self.restore_disk()
+        self.forget_witnesses()
+
 
 class Cluster:
     def __init__(self, binary, directory, shape, secure):
         self.directory, self.nodes, self.links, self.client = directory, {}, None, None
-        self.peer_ports = set()
+        self.peer_ports, self.logs_read = set(), Counter()
         self.witnesses = Path(tempfile.mkdtemp(prefix="ledgerline-independent-", dir="/dev/shm"))
         os.environ["LEDGERLINE_RUNTIME_DIR"] = str(self.witnesses)
         command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
@@ -102,7 +120,7 @@ class Cluster:
             raise Stuck("`ledgerline dev` ended before it was ready")
         for entry in json.loads((directory / "nodes.json").read_text()):
             log = directory / "logs" / f"{entry['name']}.restarted.log"
-            self.nodes[entry["name"]] = Node(entry, log)
+            self.nodes[entry["name"]] = Node(entry, log, self.witnesses)
         self.all = list(self.nodes.values())
         self.coordinators = [node for node in self.all if node.role == "coordinator"]
         self.ca_file = directory / "keys/ca.crt" if secure else None
@@ -149,6 +167,30 @@ class Cluster:
                 counts = {"replayed": totals["replayed"], "copies": totals["snapshots_installed"]}
                 self.client.mark("counters", life=life, lost=totals["lost"], **counts)
 
+    def note_halts(self):
+        """Records each halt or panic that has been logged since the last call."""
+        for path in (self.directory / "logs").iterdir():
+            with path.open("rb") as log:
+                log.seek(self.logs_read[path])
+                text = log.read().rpartition(b"\n")[0]
+            self.logs_read[path] += len(text)
+            for line in HALT.findall(text.decode(errors="replace")):
+                node = path.name.split(".")[0]
+                self.client.mark("halt", shard=node.rstrip("abc"), line=f"{node}: {line}")
+
+    async def note_digests(self, group):
+        """Asks until the replicas have applied as much as each other, or patience runs out."""
+        path, deadline = f"/v1/node/groups/{group['name']}/digest", time.monotonic() + PATIENCE_S
+        urls = [self.nodes[name].url for name in group["members"]]
+        while time.monotonic() < deadline:
+            replies = await asyncio.gather(
+                *(self.client.http(u, "GET", path, None, 20) for u in urls)
+            )
+            if len({(status, answer.get("applied_index")) for status, answer in replies}) == 1:
+                break
+            await asyncio.sleep(0.3)
+        self.client.mark("digests", group=group["name"], answers=[answer for _, answer in replies])
+
     def unharmed_urls(self):
         unharmed = [node for node in self.coordinators if not node.harmed]
         return [node.url for node in unharmed or self.coordinators]
@@ -184,9 +226,23 @@ class Cluster:
             node.command += ["--listen-peer", peers[node.name]]
         await self.start(self.all)
 
+    async def install_firewall(self):
+        """Restarts each node under the group id by which the firewall knows it."""
+        nodes = tomllib.loads((self.directory / "cluster.toml").read_text())["node"]
+        await self.kill(self.all)
+        self.links = Firewall({node["name"]: node["peer"].split(":")[1] for node in nodes})
+        for node in self.all:
+            node.group_id = self.links.group_ids[node.name]
+        await self.start(self.all)
+
     async def heal_links(self):
-        """Ends a cut, and complains if any node had got round it."""
-        dialled = asyncio.to_thread(lambda: {n.name: n.ports_dialled() for n in self.all})
+        """Ends a cut, and complains if it stopped nothing, or if any node had got round it."""
+        if isinstance(self.links, Firewall):
+            if not await self.links.packets_stopped():
+                self.client.mark("trouble", detail="the cut was none: it stopped no packet")
+            return await self.links.cut([])
+        running = [node for node in self.all if not node.killed]
+        dialled = asyncio.to_thread(lambda: {n.name: n.ports_dialled() for n in running})
         for name, ports in (await dialled).items():
             if ports & self.peer_ports:
                 self.client.mark("trouble", detail=f"the cut was none: {name} avoids the proxies")

@@ -50,6 +50,7 @@ class Faults:
             await episode()
             await asyncio.sleep(0.3)
             await self.cluster.note_counters()
+            self.cluster.note_halts()
         await self.cluster.sound_groups()
 
     def of_kind(self, kind):

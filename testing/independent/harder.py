@@ -6,9 +6,9 @@ import os
 import time
 from collections import Counter, defaultdict
 
-from client import new_id
-from cluster import Stuck
-from workload import POOR, SCRATCH, Workload, doc, kv, ledger, transfer
+from client import final_outcome, new_id
+from cluster import PATIENCE_S, Stuck
+from workload import BUYERS, POOR, SCRATCH, Workload, doc, kv, ledger, transfer
 
 PARTITIONS_FOR_EACH_SHARD = 10  # So that hashing leaves a shard out once in 20,000 times.
 
@@ -32,13 +32,11 @@ class HarderWorkload(Workload):
 
     async def reads_served(self, shards):
         """By shard, from the counters of its replicas."""
-        urls = {self.cluster.nodes[m].url for group in shards for m in group["members"]}
-        answers = await asyncio.gather(*(self.client.http(url, "GET", "/v1/node") for url in urls))
+        replicas = [(group["name"], name) for group in shards for name in group["members"]]
+        counters = (self.cluster.counters(self.cluster.nodes[name]) for _, name in replicas)
         served = Counter()
-        for replica in (replica for _, answer in answers for replica in answer["replicas"]):
-            if "shard" in replica["work"]:
-                name = self.groups[replica["group"]]["name"]
-                served[name] += replica["work"]["shard"]["reads"]
+        for (shard, _), totals in zip(replicas, await asyncio.gather(*counters)):
+            served[shard] += totals["shard_reads"]
         return served
 
     async def find_shards(self, store, op):
@@ -46,6 +44,7 @@ class HarderWorkload(Workload):
         the idle cluster and sees which shard counts the read."""
         shards = [group for group in self.groups if group["name"].startswith(f"{store}-")]
         missing = {group["name"] for group in shards}
+        await self.reads_served(shards)  # The first call may be slow, and so miss a node.
         before = await self.reads_served(shards)
         for name in self.wide:
             request = {"reads": [op("get", name, "x")], "timeout_ms": 5000}
@@ -83,6 +82,31 @@ class HarderWorkload(Workload):
             if call["status"] == 200:
                 self.old_snapshots.append(call["answer"]["snapshot"])
             await asyncio.sleep(self.rng.random() * 0.6)
+
+    async def insist(self):
+        """Clients that never resolve, but send one id until it has an outcome. Some ids are old
+        from the start."""
+
+        async def send():
+            ops = [kv("add", "counters", "insisted", delta=1)]
+            ops.append(transfer(rng.choice(BUYERS), "bank", 1))
+            request = {"id": new_id(rng.choice([0, 0, 2, 3600])), "timeout_ms": 500, "ops": ops}
+            self.note_partitions(ops)
+            self.unsettled.add(request["id"])
+            deadline = time.monotonic() + PATIENCE_S
+            while time.monotonic() < deadline:
+                call = await self.client.commit(
+                    self.somewhere_unharmed(), request, role="insistent"
+                )
+                if final_outcome(call):
+                    return self.unsettled.remove(request["id"])
+                await asyncio.sleep(0.15)
+
+        rng = self.rng
+        async with asyncio.TaskGroup() as clients:
+            while not self.stopping:
+                clients.create_task(send())
+                await asyncio.sleep(0.1)
 
     async def churn(self):
         """Changes that do not commute, on a few hot keys: a replay out of order would show."""

@@ -11,6 +11,10 @@ from model import Model
 SNAPSHOTS_LAST_S = 60
 
 
+def unless(is_right, complaint):
+    return None if is_right else complaint
+
+
 class Transaction:
     """All the calls about one id."""
 
@@ -50,8 +54,10 @@ class History:
         kept = (mark["seconds"] for mark in self.lines["retention"])
         self.snapshots_last_s = next(kept, SNAPSHOTS_LAST_S)
         self.issued = {}  # By snapshot: a time before it was made.
-        for call in self.reads:
+        for call in (call for call in self.reads if "snapshot" not in call["request"]):
             self.issued.setdefault(call["answer"]["snapshot"], call["sent"])
+        for txn in self.commits:
+            self.issued.setdefault(txn.timestamp, txn.sent)
         self.model = Model()
         self.refusable = [self.model.commit(t.id, t.timestamp, t.ops) for t in self.commits]
 

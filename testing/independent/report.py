@@ -1,15 +1,17 @@
-"""Turns verdicts into Markdown, and keeps the verdicts and results in README.md up to date."""
+"""Turns verdicts into Markdown."""
 
-import re
 from bisect import bisect_left
 from collections import Counter
-from pathlib import Path
 
-from checkers import CHECKERS, commit_gaps, leader_changes, lock_waits, outcome_waits, wide_gaps
-
-README = Path(__file__).with_name("README.md")
-RUN = re.compile(r"^### (.+?) at `(.+?)`\n.*?(?=^### |\Z)", re.DOTALL | re.MULTILINE)
-RESULTS_HEADING = "<!-- check.py rewrites everything below, and the verdicts above. -->\n\n"
+from checkers import hints, is_hint_right, misled_reads
+from deadlines import (
+    commit_gaps,
+    leader_changes,
+    lock_waits,
+    outcome_waits,
+    resend_waits,
+    wide_gaps,
+)
 
 
 def tally(names):
@@ -42,10 +44,21 @@ def handovers(history):
         )
 
 
+def deposed(history):
+    reads = list(misled_reads(history))
+    answered = [call for call in reads if call["status"] == 200]
+    fresh = sum("snapshot" not in call["request"] for call in answered)
+    return (
+        f"- {len(reads):,} reads could reach only a deposed leader. {len(answered):,} were "
+        f"answered, {fresh:,} of them at a fresh snapshot"
+    )
+
+
 def describe(history, verdicts):
     kinds = "commit", "read", "lookup", "resolve"
     calls = [call for kind in kinds for call in history.lines[kind]]
     outcomes = (txn.answer.get("reason") or txn.outcome for txn in history.transactions)
+    missed = sum(not is_hint_right(history, call, call["sent"]) for call in hints(history))
     lines = [
         f"- {len(calls):,} calls, by status (0 is no answer): "
         + tally(f"`{call['status']}`" for call in calls),
@@ -55,10 +68,17 @@ def describe(history, verdicts):
             f", load average {m['load']:.0f} at their end" for m in history.lines["load_ends"]
         ),
         f"- Longest while connected: {longest(outcome_waits(history))} for an outcome, "
+        f"{longest(resend_waits(history))} for one by resending alone, "
         f"{longest(lock_waits(history))} for a lock, {longest(commit_gaps(history))} with no sale, "
         f"{longest(wide_gaps(history))} with no commit to every shard",
         aim(history),
         *handovers(history),
+        deposed(history),
+        f"- `stale` missed a commit that was acknowledged before the read {missed} times",
+        *(
+            f"- `bench`: {m['bought_per_s'] or 0:,.0f} bought a second, {m['gave_up']} gave up"
+            for m in history.lines["bench"]
+        ),
         "",
         "| checker | cases | violations |",
         "|---|--:|--:|",
@@ -66,37 +86,3 @@ def describe(history, verdicts):
     lines += [f"| `{name}` | {cases:,} | {len(bad):,} |" for name, (cases, bad) in verdicts.items()]
     examples = [f"- `{name}`: {v[:300]}" for name, (_, bad) in verdicts.items() for v in bad[:3]]
     return "\n".join(lines + ["", *examples]).strip() + "\n"
-
-
-def update_readme(title, commit, description):
-    """Adds a run. Runs of other commits go; a run with a violation stays beside its repeats."""
-    promises, results = README.read_text().split(RESULTS_HEADING)
-    runs = [
-        run[0].strip()
-        for run in RUN.finditer(results)
-        if run[2] == commit and (run[1] != title or violated_in(run[0]))
-    ]
-    runs.append(f"### {title} at `{commit}`\n\n{description}".strip())
-    results = "\n\n".join(runs) + "\n"
-    promises = "".join(with_verdict(row, results) for row in promises.splitlines(keepends=True))
-    README.write_text(promises + RESULTS_HEADING + results)
-
-
-def violated_in(results):
-    return set(re.findall(r"^\| `(\w+)` \| [\d,]+ \| [1-9]", results, re.MULTILINE))
-
-
-def with_verdict(row, results):
-    """Fills in the last cell of a promise's row from the checkers that the row names."""
-    cells = row.split("|")
-    if len(cells) != 5:
-        return row
-    named = {c.__name__ for c in CHECKERS if f"`{c.__name__}`" in cells[2]}
-    if not named:
-        return row
-    examined = set(re.findall(r"^\| `(\w+)` \| [1-9]", results, re.MULTILINE))
-    if "--secure" in cells[2] and "--secure" not in results or not named <= examined:
-        cells[3] = " not run "
-    else:
-        cells[3] = " **violated** " if named & violated_in(results) else " held "
-    return "|".join(cells)

@@ -62,7 +62,8 @@ def correct_record():
         "open": commit("open", 1, "1", *opening),
         "sale": commit("sale", 2, "2", *sale("first")),
         "loser": abort("loser", 3, "condition_failed", 0, *sale("second")),
-        "twins": commit("twins", 4, "3", *twins, snapshot="2", reads=[kv("scan", "block")]),
+        "twins": commit("twins", 4, "3", *twins, snapshot="2", reads=[kv("scan", "block")])
+        | {"role": "deposed"},
         "add": commit("add", 4.2, "4", add, role="wide"),
         "look": read(
             4.5,
@@ -95,6 +96,23 @@ def correct_record():
         "handover": leaders(4.2, kept=["a", 1], moved=["a", 3]),
         "kept": commit("kept", 90, "5", kv("check", "void", "x", "absent")) | {"shard": "kept"},
         "moved": commit("moved", 91, "6", kv("check", "void", "x", "absent")) | {"shard": "moved"},
+        "deposed": {"kind": "deposed", "since": 4.15, "at": 6, "urls": ["a"]},
+        "misled": read(4.5, "4", (twin, {"value": "m", "version": "3"}), role="deposed"),
+        "old_disks": {
+            "kind": "old_disks",
+            "since": 4.15,
+            "at": 6,
+            "shards": ["s"],
+            "rebooted": True,
+        },
+        "halt": {"kind": "halt", "at": 5.9, "shard": "s", "line": "halted"},
+        "digests": {"kind": "digests", "group": "s", "answers": [DIGEST] * 3},
+        "bench": {"kind": "bench", "code": 0, "output": ""},
+        "hand_back": {"kind": "hand_back_blocked", "since": 86, "at": 92, "shards": ["kept"]},
+        "returned": {"kind": "leaders_returned", "at": 99, "seconds": 1, "restarted": True},
+        "no_catalog": {"kind": "no_catalog", "since": 4.9, "at": 15},
+        "insistent": abort("insistent", 7, "busy", None, add, role="insistent"),
+        "fault": {"kind": "fault", "at": 4.6},
         "counters": {"kind": "counters", "life": "seats-0a", "lost": 0},
         "terminated": {"kind": "terminated", "seconds": 0.3},
         "slow": commit("slow", 5, None, add) | {"status": 504, "answer": {"outcome": "unknown"}},
@@ -132,6 +150,12 @@ SOLD_TWICE = commit("loser", 3, "25", *sale("second"))
 STALE_READ = read(4.5, "2", (kv("get", "twins", "a"), {"value": None, "version": None}))
 LATE_LOCK = {"transaction": "stranded", "state": "voted", "age_ms": 9, "shard": "seats-0"}
 OTHER_LOCK = LATE_LOCK | {"transaction": "another"}
+DIGEST = {"applied_index": 7, "digest": "d"}
+UNWRITTEN = {
+    "misled/answer/results/0": {"value": None, "version": None},
+    "misled/answer/stale": True,
+}
+MISSED = {"back/answer/stale": False, "fault/at": 3.9}  # Allowed: the commit came in the fault.
 SPARED = "takeover/spared"
 HANDOVER = {"takeover/at": 88, SPARED: ["moved"]}  # Allowed: it stops until the healing.
 LAST = "last/answer/results"
@@ -157,6 +181,7 @@ DOCTORINGS = [
     ("an operation blamed before a conflict", "conflicts_first", {"blamed/request/snapshot": "2"}),
     ("a conflict with nothing", "true_conflicts", {"beaten/request/snapshot": "4"}),
     ("a stale snapshot called current", "true_staleness", {"back/answer/stale": False}),
+    ("a change before the fault missed", "true_staleness", MISSED | {"fault/at": 4.2}),
     ("a current one called stale", "true_staleness", {"back/request/reads/0/key": "b"}),
     ("a commit's snapshot expired early", "statuses", {"old/sent": 60, "old/done": 60.1}),
     ("a read's snapshot expired early", "statuses", {"back/status": 410}),
@@ -197,6 +222,36 @@ DOCTORINGS = [
     ("only an old sale, heard of late", "sales_resume", {"load_ends/at": 7.2, "sale/done": 4}),
     ("bad input accepted", "turned_away", {"probe/status": 200}),
     ("bad input applied", "turned_away", {f"{LAST}/7": page({"key": "bad", "value": "x"})}),
+    (
+        "a deposed leader's fresh read",
+        "deposed_leaders",
+        UNWRITTEN | {"misled/answer/snapshot": "2"},
+    ),
+    ("its read at a snapshot", "deposed_leaders", UNWRITTEN | {"misled/request/snapshot": "4"}),
+    ("a commit on old disks", "old_disks_serve_nobody", {"add/role": "old_disks"}),
+    ("a read of old disks", "old_disks_serve_nobody", {"look/role": "old_disks"}),
+    ("old disks that do not halt", "old_disks_serve_nobody", {"halt/kind": "nothing"}),
+    ("another shard's halt", "never_halts", {"halt/shard": "t"}),
+    ("a halt on the newer disks", "never_halts", {"halt/at": 6.1}),
+    ("replicas that differ", "replicas_agree", {"digests/answers/1/digest": "e"}),
+    ("a replica that stays behind", "replicas_agree", {"digests/answers/1/applied_index": 6}),
+    ("no digests", "replicas_agree", {"digests/answers": [{}] * 3}),
+    ("a failed audit", "bench_is_clean", {"bench/code": 1}),
+    ("a hand-back that stops a shard", "hand_backs_wait", {"hand_back/at": 95.2}),
+    ("a leader that stays away", "leaders_return", {"returned/seconds": 2.1}),
+    ("one never back", "leaders_return", {"returned/seconds": 33.1, "returned/restarted": False}),
+    (
+        "a commit without the catalog",
+        "catalog_is_needed",
+        {"no_catalog/since": 4.1, "no_catalog/at": 4.4},
+    ),
+    ("a fresh read without it", "catalog_is_needed", {"no_catalog/since": 4.4}),
+    (
+        "no outcome without it",
+        "catalog_is_needed",
+        {"slow/role": "no_catalog", "resolve/done": 10.1},
+    ),
+    ("an old id that starves", "resends_in_time", {"insistent/done": 12.1}),
     ("a node that exits", "nodes_recover", {"exit": {"kind": "trouble", "detail": "stopped"}}),
 ]
 
@@ -217,6 +272,7 @@ def run():
     complaints = [violations for _, violations in judge(doctored({})).values() if violations]
     assert not complaints, f"the correct record is rejected: {complaints}"
     assert not judge(doctored(HANDOVER))["takeover_waits"][1], "a handover is rejected"
+    assert not judge(doctored(MISSED))["true_staleness"][1], "a missed recent commit is rejected"
     for mistake, checker, changes in DOCTORINGS:
         assert judge(doctored(changes))[checker][1], f"{checker} misses {mistake}"
     untested = {c.__name__ for c in CHECKERS} - {checker for _, checker, _ in DOCTORINGS}

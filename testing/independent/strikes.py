@@ -10,9 +10,9 @@ import asyncio
 import signal
 import time
 
-from checkers import BOUND_S
 from client import id_in
 from crowd import ARRIVE_WITHIN_S, Crowd
+from deadlines import BOUND_S
 from faults import OUTAGE_S, OUTLAST_BOUND_S, Faults
 from workload import BUYERS, doc, kv
 
