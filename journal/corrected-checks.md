@@ -302,7 +302,9 @@ machines are cut off. A script now shows from outside that outcomes can be had m
 
 **One test had gone slack untouched.** `stage-in-any-term` was no longer caught: the repeated request in its story
 is now turned away for a second reason, its feed's end. That story stays, and another brings the copy
-before the commit is logged, when only the term can tell.
+before the commit is logged, when only the term can tell. Two more were tightened. `replay-confirms-reads` was caught
+only if a follower won an election, which its story now demands. And `catalog-not-fenced` merely made its script lose track;
+now the stale read catches it.
 
 **The protocol.** No wrong read was found. Two scripts showed a healthy shard
 [changing leader for nothing](a-whole-group-on-old-disks.md), which is fixed. Two things were found only on paper, and remain:

@@ -72,8 +72,11 @@ fn a_shard_leader_has_no_successor_until_the_catalog_knows() -> Result<()> {
     script.call(C2, sale, ms(500));
     script.cluster.resume(SEATS[0], ms(60_000));
     script.call(C1, read(vec![ops::get("block", "1")]), ms(100));
-    script.lose_held();
-    script.finish()
+    // The history is judged first: a leader that never asks the catalog leaves nothing held.
+    script.cluster.hold = None;
+    script.finish()?;
+    ensure!(!script.cluster.held.is_empty(), "{LOST_TRACK}");
+    Ok(())
 }
 
 /// A follower can then answer a fence that the leader, which issues the timestamps, has not applied.

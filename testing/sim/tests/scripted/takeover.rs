@@ -98,6 +98,11 @@ fn a_commit_is_run_again_after_its_snapshot_has_expired() -> Result<()> {
     script.run_for(ms(2_000));
     script.lose_held();
     script.cluster.crash(SEATS[0]);
+    // A follower must do it. The old leader would forget its horizon by restarting.
+    let seats = script.group_of(SEATS[0]);
+    let heir = script.await_leader(seats)?;
+    let replayed = script.shard_stats(heir).map(|stats| stats.replayed);
+    ensure!(replayed == Some(1), "{replayed:?} were run again");
     script.finish()
 }
 
