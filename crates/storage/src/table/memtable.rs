@@ -51,10 +51,6 @@ impl Memtable {
         self.rows.len() - self.ahead
     }
 
-    pub fn len(&self) -> usize {
-        self.count
-    }
-
     pub fn push(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
         let at = self.rows.len();
         self.rows.extend_from_slice(&[0; HEADER_BYTES]);

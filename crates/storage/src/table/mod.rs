@@ -8,6 +8,7 @@
 //! A key's first eight bytes are its *group*. Keys of one group lie together, and a scan stays
 //! within one, which lets it skip every run that does not have the group.
 
+mod block;
 mod cursor;
 mod filter;
 mod memtable;
@@ -21,6 +22,7 @@ use xxhash_rust::xxh3::Xxh3;
 pub use self::cursor::Cursor;
 use self::cursor::Source;
 use self::memtable::Memtable;
+use self::run::Filtering;
 pub use self::run::{Run, RunInfo, Verification};
 use crate::{Disk, Fault, Job, Lane, directory};
 
@@ -300,10 +302,12 @@ impl Table {
         let (disk, name, retention) = (self.disk.clone(), self.new_name(), retention.clone());
         let (generation, block_bytes) = (self.generation, self.block_bytes);
         Job::new(lane, move || {
-            let names = inputs.iter().map(|run| run.names()).sum::<usize>()
-                + memtable.as_deref().map_or(0, |memtable| 2 * memtable.len());
-            let filter = retention.filtered.then(|| filter::Filter::with_room_for(names));
-            let mut writer = run::Writer::create(&*disk, name, block_bytes, filter)?;
+            let filtering = match &memtable {
+                _ if !retention.filtered => Filtering::None,
+                Some(_) => Filtering::Exact,
+                None => Filtering::AtMost { names: inputs.iter().map(|run| run.names()).sum() },
+            };
+            let mut writer = run::Writer::create(&*disk, name, block_bytes, filtering)?;
             let mut cursor = everything(memtable.as_deref().into_iter(), &inputs)?;
             let mut finished_key = Vec::new();
             while let Some((key, value)) = cursor.row() {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::filter::{self, Filter};
-use super::group_of;
+use super::{block, group_of};
 use crate::{Access, Disk, Fault, File, seal, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -219,7 +219,7 @@ impl Rows<'_> {
         run.file.read_at(start, &mut self.bytes).map_err(|error| run.note(error.into()))?;
         let rows =
             unseal(&self.bytes).ok_or_else(|| run.note(bad_checksum(run.info, "a block")))?;
-        self.bytes = codec::decompress(rows);
+        self.bytes = block::decompress(rows);
         self.parse(0);
         Ok(())
     }
@@ -243,7 +243,17 @@ pub struct Writer {
     rows: Vec<u8>,
     last_key: Vec<u8>,
     /// For the filter. Put in together, their cache misses overlap.
-    hashes: Vec<u64>,
+    hashes: Option<Vec<u64>>,
+}
+
+/// Whether a run gets a filter, and how its size is known.
+pub enum Filtering {
+    None,
+    /// By counting. Every name's hash is kept until the end, so there must not be too many.
+    Exact,
+    AtMost {
+        names: usize,
+    },
 }
 
 impl Writer {
@@ -251,8 +261,13 @@ impl Writer {
         disk: &dyn Disk,
         name: u64,
         block_bytes: usize,
-        filter: Option<Filter>,
+        filtering: Filtering,
     ) -> io::Result<Self> {
+        let (hashes, filter) = match filtering {
+            Filtering::None => (None, None),
+            Filtering::Exact => (Some(Vec::new()), None),
+            Filtering::AtMost { names } => (Some(Vec::new()), Some(Filter::with_room_for(names))),
+        };
         Ok(Self {
             name,
             file: disk.create(&Run::file_name(name), Access::Bulk)?,
@@ -263,7 +278,7 @@ impl Writer {
             buffer: Vec::new(),
             rows: Vec::new(),
             last_key: Vec::new(),
-            hashes: Vec::new(),
+            hashes,
         })
     }
 
@@ -297,6 +312,10 @@ impl Writer {
         if !self.rows.is_empty() {
             self.close_block();
         }
+        if self.hashes.is_some() && self.index.filter.is_none() {
+            self.index.filter = Some(Filter::with_room_for(self.index.names));
+            self.fill_filter();
+        }
         let blocks_end = self.buffer.len();
         let index_at = self.written + blocks_end as u64;
         codec::encode_into(&self.index, &mut self.buffer);
@@ -304,22 +323,28 @@ impl Writer {
         self.write_buffer()?;
         self.file.sync()?;
         disk.sync()?;
-        let Self { name, file, index, hash, written: bytes, .. } = self;
+        let Self { name, file, mut index, hash, written: bytes, .. } = self;
+        index.blocks.shrink_to_fit();
+        index.last_keys.shrink_to_fit();
         let info = RunInfo { name, bytes, hash: hash.digest(), index_at };
         Ok(Run { info, file, index, damaged: false.into() })
     }
 
     fn note_name(&mut self, name: &[u8]) {
         self.index.names += 1;
-        self.hashes.extend(self.index.filter.is_some().then(|| filter::hash(name)));
+        self.hashes.iter_mut().for_each(|hashes| hashes.push(filter::hash(name)));
+    }
+
+    fn fill_filter(&mut self) {
+        if let (Some(filter), Some(hashes)) = (&mut self.index.filter, &mut self.hashes) {
+            hashes.drain(..).for_each(|hash| filter.insert(hash));
+        }
     }
 
     fn close_block(&mut self) {
-        if let Some(filter) = &mut self.index.filter {
-            self.hashes.drain(..).for_each(|hash| filter.insert(hash));
-        }
+        self.fill_filter();
         let block_at = self.buffer.len();
-        self.buffer.extend(codec::compress(&self.rows));
+        self.buffer.extend(block::compress(&self.rows));
         self.rows.clear();
         seal(&mut self.buffer, block_at);
         let key_at = self.index.last_keys.len();
