@@ -52,7 +52,8 @@ enum Work {
     /// A commit whose id is dated oddly. A rejection promises that the request changed nothing,
     /// which nobody can know once a copy of it is on its way. So a lookup goes first.
     Vet(CommitPlan),
-    /// Waiting for a timestamp to read at, or to hold the client's snapshot against.
+    /// Waiting for a timestamp to read at, or to hold the client's snapshot against. Its fences are
+    /// needed either way: a deposed leader could not tell whether an old snapshot is stale.
     Stamp(ReadPlan),
     /// The plan has only the parts that are still unanswered.
     Read {
@@ -121,12 +122,7 @@ impl Gateway {
                 let overloaded = Response::Unavailable(Unavailable::Overloaded);
                 return self.responses.push((client, overloaded));
             }
-            Request::Read(plan) => match plan.snapshot {
-                Some(snapshot) if snapshot <= shared.stamper.issued() && !plan.parts.is_empty() => {
-                    Work::read(plan, snapshot)
-                }
-                _ => Work::Stamp(plan),
-            },
+            Request::Read(plan) => Work::Stamp(plan),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
@@ -178,7 +174,8 @@ impl Gateway {
             let response = ReadResponse { snapshot, results: Vec::new(), stale: false };
             self.end(number, Response::Read(response), shared);
         } else {
-            call.work = Work::read(plan.clone(), snapshot);
+            call.work =
+                Work::Read { plan: plan.clone(), snapshot, answers: Vec::new(), stale: false };
             call.send(number, shared);
         }
     }
@@ -274,10 +271,6 @@ impl Gateway {
 }
 
 impl Work {
-    fn read(plan: ReadPlan, snapshot: Timestamp) -> Self {
-        Self::Read { plan, snapshot, answers: Vec::new(), stale: false }
-    }
-
     /// The groups whose leaders it is waiting for.
     fn groups<'a>(&'a self, topology: &Topology) -> impl Iterator<Item = GroupId> + use<'a> {
         let (group, parts) = match self {

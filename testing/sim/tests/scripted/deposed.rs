@@ -1,8 +1,9 @@
 //! A leader sleeps through the election of another, wakes up, and is asked a question.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, Read, ReadRequest, Topology, kv};
+use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::ms;
 use ledgerline_storage::Lane;
@@ -37,6 +38,22 @@ fn a_shard_leader_answers_no_read() -> Result<()> {
     let seats = (SEATS[0], script.group_of(SEATS[0]));
     behind_its_back(&mut script, seats, |it| it.commit(C2, vec![ops::take("block", "1", "ann")]))?;
     script.call(C0, read(vec![ops::get("block", "1")]), ms(100));
+    script.finish()
+}
+
+#[test]
+fn a_shard_leader_calls_no_snapshot_current() -> Result<()> {
+    let mut script = Script::new();
+    script.cut(&[C1], &SEATS[1..]);
+    let reads = vec![ops::get("block", "1")];
+    let Some(Response::Read(first)) = script.call(C1, read(reads.clone()), ms(100)) else {
+        bail!("{LOST_TRACK}");
+    };
+    let seats = (SEATS[0], script.group_of(SEATS[0]));
+    behind_its_back(&mut script, seats, |it| it.commit(C2, vec![ops::take("block", "1", "ann")]))?;
+    let again = Ask::Read(ReadRequest { snapshot: Some(first.snapshot), reads });
+    let response = script.call(C1, again, ms(100));
+    ensure!(!matches!(response, Some(Response::Read(it)) if !it.stale), "it is not called stale");
     script.finish()
 }
 
