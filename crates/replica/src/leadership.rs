@@ -1,6 +1,6 @@
 //! Who leads: when to stand for election, when to hand over, and how to know that one still leads.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use ledgerline_model::{GroupKind, NodeId, Term};
 use ledgerline_protocol::probe;
@@ -301,7 +301,11 @@ impl Replica {
         if *lag > 24 {
             probe!("a leader finds its disk slow");
             tracing::warn!(group = self.group.name, "the disk is slower than the followers'");
-            (*lag, self.leadership.doubtful_ticks) = (0, DOUBTFUL_TICKS);
+            *lag = 0;
+            // The second time, even a follower that was poor a while ago is better: it is ahead now.
+            if mem::replace(&mut self.leadership.doubtful_ticks, DOUBTFUL_TICKS) > 0 {
+                self.hand_over();
+            }
         }
 
         if self.is_hollow() {
