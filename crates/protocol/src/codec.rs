@@ -34,7 +34,7 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
     })
 }
 
-/// For the log's entries. Keys repeat, and the disk's bandwidth is dearer than this.
+/// For what goes to the disk in bulk. Keys repeat, and the disk's bandwidth is dearer than this.
 pub fn compress(bytes: &[u8]) -> Vec<u8> {
     lz4_flex::block::compress_prepend_size(bytes)
 }

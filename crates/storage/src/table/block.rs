@@ -1,11 +1,19 @@
 //! How a run's blocks are compressed.
 //!
-//! The log is overwritten within seconds and somebody waits for it, so it gets only LZ4. A run stays,
-//! and is written in the background, so it is worth Zstandard's entropy coding.
+//! Zstandard makes them a quarter smaller than LZ4 does, and takes several times as long to undo. So
+//! it is for the tables that are seldom read, which is most of them: every follower's, to begin with.
 
 use std::cell::RefCell;
 
+use ledgerline_protocol::codec;
 use zstd::bulk::{Compressor, Decompressor};
+
+/// A block's last byte.
+#[derive(Clone, Copy)]
+pub enum Packing {
+    Quick = 0,
+    Tight = 1,
+}
 
 const LEVEL: i32 = 1;
 
@@ -16,13 +24,21 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub fn compress(rows: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|it| it.compress(rows)).expect("any bytes can be compressed")
+pub fn compress(rows: &[u8], packing: Packing, file: &mut Vec<u8>) {
+    file.extend(match packing {
+        Packing::Quick => codec::compress(rows),
+        Packing::Tight => COMPRESSOR.with_borrow_mut(|it| it.compress(rows)).expect("it has room"),
+    });
+    file.push(packing as u8);
 }
 
 /// The block must have passed its checksum.
 pub fn decompress(block: &[u8]) -> Vec<u8> {
-    let bytes = zstd::zstd_safe::get_frame_content_size(block).ok().flatten();
+    let (&packing, packed) = block.split_last().expect("checksummed");
+    if packing == Packing::Quick as u8 {
+        return codec::decompress(packed);
+    }
+    let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
     let bytes = bytes.expect("checksummed") as usize;
-    DECOMPRESSOR.with_borrow_mut(|it| it.decompress(block, bytes)).expect("checksummed")
+    DECOMPRESSOR.with_borrow_mut(|it| it.decompress(packed, bytes)).expect("checksummed")
 }

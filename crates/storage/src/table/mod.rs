@@ -19,6 +19,7 @@ use std::{cell::Cell, io, mem, ops::ControlFlow, ops::Range, sync::Arc};
 use ledgerline_protocol::{Tuning, probe};
 use xxhash_rust::xxh3::Xxh3;
 
+use self::block::Packing;
 pub use self::cursor::Cursor;
 use self::cursor::Source;
 use self::memtable::Memtable;
@@ -301,13 +302,14 @@ impl Table {
         let inputs = self.runs[inputs].to_vec();
         let (disk, name, retention) = (self.disk.clone(), self.new_name(), retention.clone());
         let (generation, block_bytes) = (self.generation, self.block_bytes);
+        let packing = if self.is_read_often { Packing::Quick } else { Packing::Tight };
         Job::new(lane, move || {
             let filtering = match &memtable {
                 _ if !retention.filtered => Filtering::None,
                 Some(_) => Filtering::Exact,
                 None => Filtering::AtMost { names: inputs.iter().map(|run| run.names()).sum() },
             };
-            let mut writer = run::Writer::create(&*disk, name, block_bytes, filtering)?;
+            let mut writer = run::Writer::create(&*disk, name, block_bytes, packing, filtering)?;
             let mut cursor = everything(memtable.as_deref().into_iter(), &inputs)?;
             let mut finished_key = Vec::new();
             while let Some((key, value)) = cursor.row() {

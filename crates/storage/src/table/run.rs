@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::filter::{self, Filter};
-use super::{block, group_of};
+use super::{block, block::Packing, group_of};
 use crate::{Access, Disk, Fault, File, seal, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -235,6 +235,7 @@ pub struct Writer {
     name: u64,
     file: Arc<dyn File>,
     block_bytes: usize,
+    packing: Packing,
     index: Index,
     hash: Xxh3,
     /// Bytes in the file, the blocks that follow them, and the rows of the open block.
@@ -261,6 +262,7 @@ impl Writer {
         disk: &dyn Disk,
         name: u64,
         block_bytes: usize,
+        packing: Packing,
         filtering: Filtering,
     ) -> io::Result<Self> {
         let (hashes, filter) = match filtering {
@@ -272,6 +274,7 @@ impl Writer {
             name,
             file: disk.create(&Run::file_name(name), Access::Bulk)?,
             block_bytes,
+            packing,
             index: Index { filter, ..Index::default() },
             hash: Xxh3::new(),
             written: 0,
@@ -344,7 +347,7 @@ impl Writer {
     fn close_block(&mut self) {
         self.fill_filter();
         let block_at = self.buffer.len();
-        self.buffer.extend(block::compress(&self.rows));
+        block::compress(&self.rows, self.packing, &mut self.buffer);
         self.rows.clear();
         seal(&mut self.buffer, block_at);
         let key_at = self.index.last_keys.len();
