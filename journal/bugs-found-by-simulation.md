@@ -162,6 +162,13 @@ code, so these may no longer reach the same states.
 - **A new leader waited for a decision group that had no majority** (252178136933 and nine more). That is
   the design's price. It was not fixed: [the demand was narrowed](corrected-checks.md).
 
+## Later
+
+- **A decision leader whose syncs took 440 ms kept its group** (1000105), and nothing committed in five seconds.
+  One follower was hollow, and the other had given way for a partial cut some seconds before, which made it
+  no better on paper than the leader. A leader that finds its disk slow for the second time now hands over
+  to any follower that keeps up. The seed drifts, so a script and the planted `slow-leader-stays` hold this.
+
 ## By scripts that put a whole group on old disks
 
 No seed does that. The scripts found four ways to lose a commit or give a stale answer, and a fifth in the first

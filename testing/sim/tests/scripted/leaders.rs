@@ -151,6 +151,24 @@ fn a_preferred_leader_with_a_slow_disk_is_not_handed_its_group_again_and_again()
 }
 
 #[test]
+fn a_leader_whose_disk_stays_slow_hands_over_though_the_others_were_slow_before() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    for _ in SEATS {
+        let leader = script.await_leader(seats)?;
+        script.cluster.host(leader).disk_delay = ms(400);
+        for _ in 0..20 {
+            script.commit_unlogged(C0, vec![ops::put("block", "1", "")])?;
+            script.run_for(ms(100));
+        }
+        ensure!(script.cluster.leader(seats) != Some(leader), "{leader} still leads");
+        script.cluster.host(leader).disk_delay = ms(0);
+        script.run_for(ms(500));
+    }
+    script.finish()
+}
+
+#[test]
 fn a_slow_leader_does_not_stop_work_to_wait_for_an_heir_that_needs_a_snapshot() -> Result<()> {
     let (mut script, [leader, draining, behind]) = (Script::forgetful(60), SEATS);
     // The leader finds its disk slow while nobody would take over.
