@@ -147,39 +147,26 @@ def true_conflicts(history):
             yield unless(is_true, f"{txn.id} met a conflict, but nothing had changed")
 
 
-def hints(history):
-    """The reads whose `stale` can be judged."""
-    for call in history.reads:
-        if "snapshot" in call["request"] and not any(
-            "limit" in r for r in call["request"]["reads"]
-        ):
-            yield call
-
-
-def is_hint_right(history, call, since):
-    model, reads = history.model, call["request"]["reads"]
-    then, floor = history.position_of(call), history.floor(since)
-    ceiling = history.ceiling(call["done"])
-    if call["answer"]["stale"]:
-        return any(model.changes_under(read, then, ceiling) for read in reads)
-    floor = max(floor, then)
-    return all(
-        any(
-            model.answer(read, then) == model.answer(read, moment)
-            for moment in (floor, *model.changes_under(read, floor, ceiling))
-        )
-        for read in reads
-    )
-
-
 def true_staleness(history):
-    """`stale` is said only if something that was read has changed. It "may miss a recent commit",
-    as a deposed leader would: that is taken to mean one made since the latest fault began."""
-    faults = [mark["at"] for mark in history.lines["fault"]]
-    for call in hints(history):
-        since = max((at for at in faults if at < call["sent"]), default=call["sent"])
-        complaint = f"at {call['sent']:.3f} stale is {call['answer']['stale']}: {call['request']}"
-        yield unless(is_hint_right(history, call, since), complaint)
+    """A read at an earlier snapshot says whether it would now answer differently."""
+    model = history.model
+    for call in history.reads:
+        reads = call["request"]["reads"]
+        if "snapshot" not in call["request"] or any("limit" in read for read in reads):
+            continue
+        then, floor = history.position_of(call), history.floor(call["sent"])
+        ceiling = history.ceiling(call["done"])
+        if call["answer"]["stale"]:
+            is_true = any(model.changes_under(read, then, ceiling) for read in reads)
+        else:
+            is_true = all(
+                any(
+                    model.answer(read, then) == model.answer(read, moment)
+                    for moment in (floor, *model.changes_under(read, floor, ceiling))
+                )
+                for read in reads
+            )
+        yield unless(is_true, f"{reads} at {call['sent']:.3f}: stale is {call['answer']['stale']}")
 
 
 def expired_commits(history):

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import Counter
 
-from checkers import hints, is_hint_right, misled_reads
+from checkers import misled_reads
 from deadlines import (
     commit_gaps,
     leader_changes,
@@ -58,7 +58,6 @@ def describe(history, verdicts):
     kinds = "commit", "read", "lookup", "resolve"
     calls = [call for kind in kinds for call in history.lines[kind]]
     outcomes = (txn.answer.get("reason") or txn.outcome for txn in history.transactions)
-    missed = sum(not is_hint_right(history, call, call["sent"]) for call in hints(history))
     lines = [
         f"- {len(calls):,} calls, by status (0 is no answer): "
         + tally(f"`{call['status']}`" for call in calls),
@@ -74,7 +73,6 @@ def describe(history, verdicts):
         aim(history),
         *handovers(history),
         deposed(history),
-        f"- `stale` missed a commit that was acknowledged before the read {missed} times",
         *(
             f"- `bench`: {m['bought_per_s'] or 0:,.0f} bought a second, {m['gave_up']} gave up"
             for m in history.lines["bench"]

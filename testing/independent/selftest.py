@@ -112,7 +112,6 @@ def correct_record():
         "returned": {"kind": "leaders_returned", "at": 99, "seconds": 1, "restarted": True},
         "no_catalog": {"kind": "no_catalog", "since": 4.9, "at": 15},
         "insistent": abort("insistent", 7, "busy", None, add, role="insistent"),
-        "fault": {"kind": "fault", "at": 4.6},
         "counters": {"kind": "counters", "life": "seats-0a", "lost": 0},
         "terminated": {"kind": "terminated", "seconds": 0.3},
         "slow": commit("slow", 5, None, add) | {"status": 504, "answer": {"outcome": "unknown"}},
@@ -155,7 +154,6 @@ UNWRITTEN = {
     "misled/answer/results/0": {"value": None, "version": None},
     "misled/answer/stale": True,
 }
-MISSED = {"back/answer/stale": False, "fault/at": 3.9}  # Allowed: the commit came in the fault.
 SPARED = "takeover/spared"
 HANDOVER = {"takeover/at": 88, SPARED: ["moved"]}  # Allowed: it stops until the healing.
 LAST = "last/answer/results"
@@ -181,7 +179,6 @@ DOCTORINGS = [
     ("an operation blamed before a conflict", "conflicts_first", {"blamed/request/snapshot": "2"}),
     ("a conflict with nothing", "true_conflicts", {"beaten/request/snapshot": "4"}),
     ("a stale snapshot called current", "true_staleness", {"back/answer/stale": False}),
-    ("a change before the fault missed", "true_staleness", MISSED | {"fault/at": 4.2}),
     ("a current one called stale", "true_staleness", {"back/request/reads/0/key": "b"}),
     ("a commit's snapshot expired early", "statuses", {"old/sent": 60, "old/done": 60.1}),
     ("a read's snapshot expired early", "statuses", {"back/status": 410}),
@@ -272,7 +269,6 @@ def run():
     complaints = [violations for _, violations in judge(doctored({})).values() if violations]
     assert not complaints, f"the correct record is rejected: {complaints}"
     assert not judge(doctored(HANDOVER))["takeover_waits"][1], "a handover is rejected"
-    assert not judge(doctored(MISSED))["true_staleness"][1], "a missed recent commit is rejected"
     for mistake, checker, changes in DOCTORINGS:
         assert judge(doctored(changes))[checker][1], f"{checker} misses {mistake}"
     untested = {c.__name__ for c in CHECKERS} - {checker for _, checker, _ in DOCTORINGS}
