@@ -27,6 +27,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
 - [Overload](overload.md)
+- [After an outage](after-an-outage.md)
 - [What a real network changed](real-networks.md)
 - [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)

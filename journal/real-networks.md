@@ -76,12 +76,10 @@ second, and left the same backlog to its successor.
 no witness, so has been rebooted, reads its newest gibibyte in the background. The two were not
 measured apart. Reading blocks on other threads would be the full cure for data larger than memory.
 
-## Those who waited through an outage
+## Runs that later ones replaced
 
-**Problem, still open.** For 10 s after an overload, old ids get a sixty-fourth of the window. At 40 ms a
-commit, that is two or three thousand a second for each group. So after a power cut of 2 s at peak, fresh
-buyers were served as usual within 5 s, while 214,176 earlier ones gave up.
-
-**Tried.** A quarter of the window, for a new leader's first 10 s. In three runs recovery was slower, not
-quicker. By then steal had left the cluster no spare capacity, and a later run without the change was
-nearly as bad, so they prove little. It was not kept.
+- On 39 machines of 4 cores, with two forced writes (`967770a`), `peak.toml` bought 81,278 a second at a median of
+  44 ms and a p99 of 130. A decision leader's 30,000 packets a second doubled its round trip, from 2.3 to 4.8 ms.
+- On nine machines that lost up to 5 cores each to their hosts, its p99 was 163 and 345 ms (`7930e1d`, `92f2eb6`), and
+  up to a million buyers gave up in a run of three power cuts. [What was done about that](after-an-outage.md).
+- One run on three machines filled their 8 GiB disks. The nodes exited, as they should, and it has no audit.
