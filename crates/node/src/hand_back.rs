@@ -1,9 +1,10 @@
 //! Lets a shard go back to its preferred leader only when that one could serve.
 //!
 //! A shard's new leader needs every group of coordinators, and the present one does not. So a
-//! hand-back that met a group's outage would stop a healthy shard for as long as that lasted. The shard's leader
-//! therefore has each group's leader *check* that it still has a majority, and hands back on the last
-//! answer. Only a majority that is lost between its answer and the heir's fence can stop the shard.
+//! hand-back that met a group's outage, or an heir that is cut off from it, would stop a healthy shard.
+//! The leader therefore only *offers* the shard. The heir has each group's leader *check* that it still
+//! has a majority, and *accepts* on the last answer. Only a majority that is lost between its answer and
+//! the heir's fence can stop the shard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,19 +16,22 @@ use crate::reach::Signal;
 
 #[derive(Default)]
 pub struct Checks {
-    /// On a shard's leader: the groups that have not answered since it last asked.
+    /// On an heir: the groups that have not answered since the last offer.
     awaited: BTreeSet<GroupId>,
     /// On a coordinator: who has asked, and the round that will answer it.
     owed: BTreeMap<(GroupId, NodeId), Round>,
 }
 
 impl Node {
-    /// Earlier answers are too old by now, so every group is asked again.
-    pub(crate) fn ask_for_checks(&mut self) {
-        self.checks.awaited.clear();
-        if !self.role.shard().is_some_and(|it| it.is_due_to_hand_back()) {
-            return;
+    pub(crate) fn offer_shard(&mut self) {
+        if let Some(shard) = self.role.shard().filter(|it| it.is_due_to_hand_back()) {
+            let group = self.topology.group(shard.group());
+            self.reach.signal(group.members[0], group.id, Signal::Offer);
         }
+    }
+
+    /// Earlier answers are too old by now, so every group is asked again.
+    pub(crate) fn handle_offer(&mut self) {
         for group in self.topology.coordinator_groups() {
             self.checks.awaited.insert(group.id);
             self.reach.signal_all(group, Signal::Check);
@@ -55,8 +59,9 @@ impl Node {
         if self.checks.awaited.remove(&group)
             && self.checks.awaited.is_empty()
             && let Some(shard) = self.role.shard()
+            && let Some(leader) = shard.leader()
         {
-            shard.hand_back();
+            self.reach.signal(leader, shard.group(), Signal::Accept);
         }
     }
 }

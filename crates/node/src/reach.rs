@@ -34,7 +34,10 @@ pub enum Signal {
     /// From a leader to its followers: how far do you reach?
     Compare,
     Reaches(Score),
-    /// For `hand_back`: have you still a majority? Only a leader that has one answers.
+    /// For `hand_back`. From a shard's leader to the preferred one, and back.
+    Offer,
+    Accept,
+    /// Have you still a majority? Only a leader that has one answers.
     Check,
     Intact,
 }
@@ -176,7 +179,7 @@ impl Node {
                 let own = self.topology.group(replica.group());
                 self.reach.watch(self.me, own, &self.topology);
             }
-            self.ask_for_checks();
+            self.offer_shard();
         }
         self.answer_checks();
         while let Some((to, group, signal)) = self.reach.signals.pop() {
@@ -212,6 +215,8 @@ impl Node {
                 probe!("a leader gives way to a follower that reaches more");
                 replica.give_way_to(from);
             }
+            (Signal::Offer, Some(_), Some(_)) => self.handle_offer(),
+            (Signal::Accept, Some(0), Some(replica)) => replica.hand_back(),
             (Signal::Check, ..) => self.begin_check(from, id),
             (Signal::Intact, Some(_), _) => self.handle_intact(id),
             _ => {}

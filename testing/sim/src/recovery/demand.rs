@@ -152,13 +152,12 @@ impl Demand {
             let is_held_up = self.cannot_commit(sim, id) || is_behind_stuck;
             let since =
                 self.holdings[shard].since(id).min(sim.now().saturating_sub(ms(lock.age_ms)));
-            ensure!(
-                (is_trying || self.canaries.contains(&id))
-                    && is_held_up
-                    && since + BOUND > sim.now(),
-                "shard {shard} has {lock:?}"
-            );
-            self.reprieved.insert((since + BOUND, *shard, id));
+            // A copy of its request, delayed since before the healing, may also start it afresh at
+            // the last moment. Nothing holds that one up, so it gets only as long as a client waits.
+            let is_excusable = is_trying || is_held_up && self.canaries.contains(&id);
+            let until = since + if is_held_up { BOUND } else { TIMEOUT };
+            ensure!(is_excusable && until > sim.now(), "shard {shard} has {lock:?}");
+            self.reprieved.insert((until, *shard, id));
         }
         Ok(())
     }

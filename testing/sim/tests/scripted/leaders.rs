@@ -133,6 +133,24 @@ fn a_new_leader_is_found_though_its_announcement_is_lost_and_clients_are_impatie
 }
 
 #[test]
+fn a_shard_is_not_handed_back_to_a_leader_that_cannot_reach_the_coordinators() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    script.cluster.crash(SEATS[0]);
+    let leader = script.await_leader(seats)?;
+    script.cut(&[SEATS[0]], &[C0, C1, C2]);
+    script.cluster.start(SEATS[0]);
+    for _ in 0..50 {
+        script.run_for(ms(100));
+        ensure!(script.cluster.leader(seats) == Some(leader), "it was handed back");
+    }
+    script.cluster.heal();
+    let is_back = |script: &mut Script| script.cluster.leader(seats) == Some(SEATS[0]);
+    script.until(script.now() + ms(1_000), "it is handed back", is_back)?;
+    script.finish()
+}
+
+#[test]
 fn a_preferred_leader_with_a_slow_disk_is_not_handed_its_group_again_and_again() -> Result<()> {
     let mut script = Script::new();
     let seats = script.group_of(SEATS[0]);
