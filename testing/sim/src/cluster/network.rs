@@ -33,6 +33,10 @@ pub struct Network {
     latency: Duration,
     nodes: usize,
     links: Vec<LinkState>,
+    /// The latest time for which any message has been scheduled.
+    horizon: Time,
+    /// When the last message that was sent before the healing arrives.
+    pub last_straggler: Time,
 }
 
 #[derive(Clone, Default)]
@@ -47,7 +51,8 @@ struct LinkState {
 impl Network {
     pub fn new(nodes: usize, latency: Duration) -> Self {
         let links = vec![LinkState::default(); nodes * nodes];
-        Self { weather: Weather::default(), latency, nodes, links }
+        let (weather, horizon, last_straggler) = Default::default();
+        Self { weather, latency, nodes, links, horizon, last_straggler }
     }
 
     pub fn cut(&mut self, links: &[Link]) {
@@ -64,7 +69,8 @@ impl Network {
 
     /// Messages that are already on their way still take their time.
     pub fn heal(&mut self) {
-        *self = Self::new(self.nodes, self.latency);
+        let horizon = self.horizon;
+        *self = Self { horizon, last_straggler: horizon, ..Self::new(self.nodes, self.latency) };
     }
 
     pub fn is_cut(&mut self, link: Link) -> bool {
@@ -83,7 +89,9 @@ impl Network {
         let in_order = link.last_arrival;
         let late = |dice: &mut Dice| in_order + dice.span(us(100), LONGEST_DELAY);
         let first = if dice.u32(..1000) < weather.delayed { late(dice) } else { in_order };
-        [Some(first), (dice.u32(..1000) < weather.repeated).then(|| late(dice))]
+        let second = (dice.u32(..1000) < weather.repeated).then(|| late(dice));
+        self.horizon = self.horizon.max(first).max(second.unwrap_or(first));
+        [Some(first), second]
     }
 
     pub fn latency(&self, dice: &mut Dice) -> Duration {

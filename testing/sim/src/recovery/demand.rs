@@ -23,6 +23,8 @@ pub const BOUND: Duration = ms(5_000);
 const POLL: Duration = ms(100);
 /// How long a client waits for an answer before it tries another coordinator.
 const TIMEOUT: Duration = ms(400);
+/// For an attempt that nothing holds up: 150 ms, and the poll by which its keys may be dated early.
+const ONE_ATTEMPT: Duration = ms(250);
 
 pub enum Verdict {
     Met,
@@ -153,9 +155,10 @@ impl Demand {
             let since =
                 self.holdings[shard].since(id).min(sim.now().saturating_sub(ms(lock.age_ms)));
             // A copy of its request, delayed since before the healing, may also start it afresh at
-            // the last moment. Nothing holds that one up, so it gets only as long as a client waits.
+            // the last moment. That gets the time of one attempt, which began by the last straggler.
             let is_excusable = is_trying || is_held_up && self.canaries.contains(&id);
-            let until = since + if is_held_up { BOUND } else { TIMEOUT };
+            let restarted = since.min(sim.cluster.network.last_straggler);
+            let until = if is_held_up { since + BOUND } else { restarted + ONE_ATTEMPT };
             ensure!(is_excusable && until > sim.now(), "shard {shard} has {lock:?}");
             self.reprieved.insert((until, *shard, id));
         }
