@@ -240,7 +240,7 @@ its damaged files without syncing the directory, and had relied on its next segm
 ## The two corrections after `92f2eb6`
 
 An independent check of `70b4572`, by a reviewer who wrote neither it nor the system. The records and
-logs of [both failed runs](../testing/independent/README.md#two-failures-on-92f2eb6) were read afresh.
+logs of [both failed runs](../testing/independent/README.md#earlier-rounds) were read afresh.
 Nothing was run again. Neither change can hide a lost, torn or misordered commit.
 
 | change | was the test wrong? | as strict as the promise allows? |
