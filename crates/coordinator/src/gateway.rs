@@ -52,13 +52,14 @@ enum Work {
     /// A commit whose id is dated oddly. A rejection promises that the request changed nothing,
     /// which nobody can know once a copy of it is on its way. So a lookup goes first.
     Vet(CommitPlan),
-    /// Waiting for a timestamp to read at, or to hold the client's snapshot against. Its fences are
-    /// needed either way: a deposed leader could not tell whether an old snapshot is stale.
+    /// Waiting for a timestamp to read at, or to hold the client's snapshot against, and to tell
+    /// whether that is stale.
     Stamp(ReadPlan),
     /// The plan has only the parts that are still unanswered.
     Read {
         plan: ReadPlan,
         snapshot: Timestamp,
+        fresh: Timestamp,
         answers: Vec<(u16, Answer)>,
         stale: bool,
     },
@@ -174,8 +175,13 @@ impl Gateway {
             let response = ReadResponse { snapshot, results: Vec::new(), stale: false };
             self.end(number, Response::Read(response), shared);
         } else {
-            call.work =
-                Work::Read { plan: plan.clone(), snapshot, answers: Vec::new(), stale: false };
+            call.work = Work::Read {
+                plan: plan.clone(),
+                snapshot,
+                fresh,
+                answers: Vec::new(),
+                stale: false,
+            };
             call.send(number, shared);
         }
     }
@@ -188,7 +194,7 @@ impl Gateway {
         shared: &Shared,
     ) {
         let work = self.calls.get_mut(&number).map(|call| &mut call.work);
-        let Some(Work::Read { plan, snapshot, answers, stale }) = work else { return };
+        let Some(Work::Read { plan, snapshot, answers, stale, .. }) = work else { return };
         let Some(at) = plan.parts.iter().position(|part| part.shard == shard) else { return };
         let response = match result {
             Ok(readings) if readings.answers.len() != plan.parts[at].indexes.len() => return,
@@ -322,13 +328,12 @@ impl Call {
                 shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
             Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
-            Work::Read { plan, snapshot, .. } => {
+            &Work::Read { ref plan, snapshot, fresh, .. } => {
                 for part in &plan.parts {
                     let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
-                    let (check_stale, queries) = (plan.snapshot.is_some(), part.queries.clone());
-                    let fence = shared.stamper.fence_of(part.shard);
-                    let read =
-                        ShardRead { number, snapshot: *snapshot, fence, check_stale, queries };
+                    let (fence, queries) =
+                        (shared.stamper.fence_of(part.shard), part.queries.clone());
+                    let read = ShardRead { number, snapshot, now: fresh, fence, queries };
                     shared.send(leader.node, ToShard::Read(read));
                 }
             }

@@ -172,10 +172,10 @@ pub struct ShardRead {
     /// The gateway's number for it.
     pub number: u64,
     pub snapshot: Timestamp,
-    /// The shard's fence, as of the snapshot or later. A leader of an earlier term may lack commits.
+    /// Issued after the read began. If the snapshot is older, this asks whether it is stale by now.
+    pub now: Timestamp,
+    /// The shard's fence as of `now`, or later. A leader of an earlier term may lack commits.
     pub fence: Term,
-    /// Asks whether any answer has changed since the snapshot.
-    pub check_stale: bool,
     /// An encoded `Vec<Query>`.
     pub queries: Bytes,
 }

@@ -23,7 +23,8 @@ pub struct Read {
     from: NodeId,
     number: u64,
     snapshot: Timestamp,
-    check_stale: bool,
+    /// Commits up to here must be in, to tell whether the snapshot is stale.
+    now: Timestamp,
     queries: Vec<Query>,
     since: Moment,
 }
@@ -35,20 +36,16 @@ impl Leader {
         read: ShardRead,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        let ShardRead { number, snapshot, fence, check_stale, queries } = read;
+        let ShardRead { number, snapshot, now, fence, queries } = read;
         if self.term < fence {
             probe!("a fenced leader is asked to read");
             return Ok(());
         }
         let Ok(queries) = codec::decode::<Vec<Query>>(&queries) else { return Ok(()) };
         cx.stats.reads += 1;
-        self.issued = self.issued.max(snapshot);
+        self.issued = self.issued.max(now);
         let ticket = self.take_ticket();
-        self.try_read(
-            ticket,
-            Read { from, number, snapshot, check_stale, queries, since: cx.now },
-            cx,
-        )
+        self.try_read(ticket, Read { from, number, snapshot, now, queries, since: cx.now }, cx)
     }
 
     pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
@@ -96,12 +93,12 @@ impl Leader {
         }
     }
 
-    /// Of the attempts that may commit within the snapshot, the one likely to be decided last. A hot
+    /// Of the attempts that may have committed by the time of the read, the one likely to be decided last. A hot
     /// counter has hundreds, and waiting for each would make every read cost as much as all of them.
     fn blocker(&self, read: &Read, cx: &Context) -> Option<AttemptId> {
         let is_within = |attempt: &AttemptId| {
             let holder = &self.holders[attempt];
-            holder.above < read.snapshot
+            holder.above < read.now
         };
         let in_span = |query| {
             let span = cx.setup.store.span(query);
@@ -119,7 +116,7 @@ impl Leader {
             Readings { answers: Vec::with_capacity(read.queries.len()), stale: false };
         for query in &read.queries {
             let answer = cx.setup.store.read(query, &then)?;
-            if then.take_saw_newer() && read.check_stale && !readings.stale {
+            if then.take_saw_newer() && read.snapshot < read.now && !readings.stale {
                 readings.stale = answer != cx.setup.store.read(query, &now)?;
             }
             readings.answers.push(answer);

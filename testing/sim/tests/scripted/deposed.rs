@@ -58,6 +58,22 @@ fn a_shard_leader_calls_no_snapshot_current() -> Result<()> {
 }
 
 #[test]
+fn a_snapshot_is_stale_though_the_shard_has_not_heard_of_the_commit() -> Result<()> {
+    let mut script = Script::new();
+    let reads = vec![ops::get("block", "1")];
+    let Some(Response::Read(first)) = script.call(C1, read(reads.clone()), ms(100)) else {
+        bail!("{LOST_TRACK}");
+    };
+    script.hold(|_, message| message.contains("Finish("));
+    script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
+    script.lose_held();
+    let again = Ask::Read(ReadRequest { snapshot: Some(first.snapshot), reads });
+    let response = script.call(C1, again, ms(2_000));
+    ensure!(matches!(&response, Some(Response::Read(it)) if it.stale), "it was told {response:?}");
+    script.finish()
+}
+
+#[test]
 fn a_shard_leader_answers_no_read_under_the_next_catalog_leader() -> Result<()> {
     let mut script = Script::new();
     script.cut(&[C1], &SEATS[1..]);
