@@ -9,6 +9,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
 - [Undo](undo.md)
 - [One order, without clocks](ordering.md)
+- [Reads without a confirmation](reads-without-a-confirmation.md)
 - [How many decision groups](decision-groups.md)
 
 **Replicas and disks**
@@ -19,7 +20,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Catching up without a pause](catching-up-without-a-pause.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
-- [A leader that is partly cut off](partly-cut-off.md)
+- [A leader that is partly cut off](partly-cut-off.md), and [who leads](who-leads.md)
 
 **Speed**
 

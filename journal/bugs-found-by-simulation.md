@@ -168,6 +168,8 @@ code, so these may no longer reach the same states.
   One follower was hollow, and the other had given way for a partial cut some seconds before, which made it
   no better on paper than the leader. A leader that finds its disk slow for the second time now hands over
   to any follower that keeps up. The seed drifts, so a script and the planted `slow-leader-stays` hold this.
+- **A shard was handed back to a leader that was cut off from the coordinators** (40791548411, one of two failures
+  in 100,000). The checks before a hand-back were made by the wrong node. The heir makes them now.
 
 ## By scripts that put a whole group on old disks
 

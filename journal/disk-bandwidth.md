@@ -26,6 +26,25 @@ disk. A program that only wrote got 900 to 1,000 MB/s at most. Writing a steady 
 **Wrong guess.** That what was left was CPU. We tried six ways of sharing the cores before looking at the
 disk's queue.
 
-**What is left.** One full run of three still had 35 bad seconds. An order's body is written nine times:
-three decision logs, three shard logs and three tables. Keeping large values in the shard's log would save
-three, and a disk of their own would take the decision groups out of the queue.
+## It is new data that is slow
+
+Full runs still went bad after some tens of seconds. A program that overwrote 2 GB at 850 MB/s kept that up for all
+of 75 s. Writing new files at that rate, it slowed after 16 GB, and fell to 400 MB/s after 38. So the logs, which
+are overwritten, are nearly free, and what counts is what stays. Loading 30 million accounts uses up much of that
+allowance before the timed part begins.
+
+We had meant to keep large values in the shard's log, to write an order's body six times instead of nine. By this
+test it would have gained nothing, since the log would then be new data. It was not built.
+
+| after a full run | payments' runs | orders' runs | all, GB | stores' cores | an audit, s |
+|---|--:|--:|--:|--:|--:|
+| LZ4 (`cd89761`) | 9.6 | 9.4 | 24.6 | 12.5 | 33 |
+| Zstandard, and filters of the exact size (two runs) | 6.8 | 7.5 | 18.6 | 12.6, 13.9 | about 60, from the runs' length |
+| the same, but LZ4 for a table that is read often (three runs; kept) | | | 19.5 to 20.2 | 12.6 to 12.8 | 37 to 47 |
+
+Tables of large values are also merged less eagerly now. Part of the gain is the benchmark's: its orders are
+random text with six bits to a byte. **It is not a cure.** The disk still slowed in one final run of three, though
+the p99 was then 197 ms, against 591 in the run before it. And the compression uses up the CPU that
+[cheaper reads](reads-without-a-confirmation.md) saved.
+
+**What is left.** A disk of their own would take the decision groups out of the queue.

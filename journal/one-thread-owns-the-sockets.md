@@ -24,3 +24,18 @@ both are kept, and they take turns after each failed dial.
 address, both were found by everyone except each other, and the coordinator never became ready.
 It showed only when the replaced store node had won its leadership back by then. A hello now also
 passes on the moves that its sender has heard of at first hand.
+
+## A second thread for the writes
+
+A decision leader's thread is 85% busy, half of it in the kernel, so we had another thread write the waves
+(`eebd3df`, removed in `3d18860`). One run at peak, switching every three seconds, on a busy host:
+
+| | p50, ms | p99 | the four leaders' threads, cores | their wait for a core |
+|---|--:|--:|--:|--:|
+| one thread (kept) | 14.5 | 57 | 3.1 | 0.5 |
+| a second for the waves | 15.8 | 60 | 2.4 | 1.1 |
+| the same, and each leader has a core to itself | 14.4 | 54 | 2.6 | 0.2 |
+
+On a quiet host it was 11.9 against 13.5 ms at the median. The kernel put the second thread on the first one's core,
+and even when it could not, nothing was gained: we were wrong to take that thread for the bottleneck at this
+rate. Short time slices for the urgent threads changed nothing either, and keeping idle cores awake made it far worse.
