@@ -174,12 +174,13 @@ fn a_leader_whose_disk_stays_slow_hands_over_though_the_others_were_slow_before(
     let seats = script.group_of(SEATS[0]);
     for _ in SEATS {
         let leader = script.await_leader(seats)?;
-        script.cluster.host(leader).disk_delay = ms(400);
+        // Slow, and yet never for so long that it counts as stalled.
+        script.cluster.host(leader).disk_delay = ms(200);
         for _ in 0..20 {
             script.commit_unlogged(C0, vec![ops::put("block", "1", "")])?;
             script.run_for(ms(100));
         }
-        ensure!(script.cluster.leader(seats) != Some(leader), "{leader} still leads");
+        ensure!(script.await_leader(seats)? != leader, "{leader} still leads");
         script.cluster.host(leader).disk_delay = ms(0);
         script.run_for(ms(500));
     }
