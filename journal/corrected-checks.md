@@ -341,3 +341,6 @@ write to every shard of a recovered cluster had freed its keys within 116 ms of 
 over 400 ms. In the two that were examined, a coordinator still took a shard's former leader for its leader. That is not excused.
 
 No script reaches this excuse. The seed still does on `bd27843`, but will drift.
+
+The script for a leader whose disk stays slow could not fail at first: at 400 ms the disk counted as stalled, and
+the planted `slow-leader-stays` was missed. It now runs at 200 ms as well. An independent review found that stricter.

@@ -170,12 +170,16 @@ fn a_preferred_leader_with_a_slow_disk_is_not_handed_its_group_again_and_again()
 
 #[test]
 fn a_leader_whose_disk_stays_slow_hands_over_though_the_others_were_slow_before() -> Result<()> {
+    // The first is never so slow that it counts as stalled. The second is, now and then.
+    [200, 400].into_iter().try_for_each(each_leader_in_turn_is_slow)
+}
+
+fn each_leader_in_turn_is_slow(delay_ms: u64) -> Result<()> {
     let mut script = Script::new();
     let seats = script.group_of(SEATS[0]);
     for _ in SEATS {
         let leader = script.await_leader(seats)?;
-        // Slow, and yet never for so long that it counts as stalled.
-        script.cluster.host(leader).disk_delay = ms(200);
+        script.cluster.host(leader).disk_delay = ms(delay_ms);
         for _ in 0..20 {
             script.commit_unlogged(C0, vec![ops::put("block", "1", "")])?;
             script.run_for(ms(100));
