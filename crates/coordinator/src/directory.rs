@@ -31,7 +31,8 @@ impl Directory {
     /// Returns whether that is news.
     pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
         let known = &mut self.leaders[usize::from(group.0)];
-        let is_news = known.is_none_or(|known| known.term < leader.term);
+        // A term has a second leader only if the whole group has gone back to old disks.
+        let is_news = known.is_none_or(|known| known.term <= leader.term && known != leader);
         if is_news {
             *known = Some(leader);
         }
