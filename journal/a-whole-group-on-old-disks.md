@@ -32,3 +32,7 @@ every shard before its first answer, and then one shard that is down after a pow
 
 **Wrong guess.** That any replica may say how far its shard has logged. That was true while places only rose.
 After a `vouch` had taken one back, a restarted follower gave the old one, and the feed dropped a new commit.
+
+**Another.** That a term has one leader. On old disks a shard elects a second in a term that it has had before, and
+the coordinators kept the first, so after a `vouch` nobody found the shard. The test on real processes failed 13 times
+in 18 on a busy machine, and none in 18 once a coordinator believed the later word (`1aa5ea4`).
