@@ -22,13 +22,13 @@ pub struct Caller {
 
 /// Why a request was not passed to the node.
 #[derive(Clone, Debug)]
-pub enum Refusal {
+pub enum Denial {
     Rejected(Rejection),
     Unverified,
 }
 
 impl Caller {
-    pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Refusal> {
+    pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Denial> {
         let plan = CommitPlan::new(topology, self.app, txn)?;
         for (index, op) in txn.ops.iter().enumerate() {
             self.may_apply(op).map_err(|lack| Rejection::Forbidden(lack.within("ops", index)))?;
@@ -37,7 +37,7 @@ impl Caller {
         self.is_verified().map(|()| Request::Commit(plan))
     }
 
-    pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Refusal> {
+    pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Denial> {
         let plan = ReadPlan::new(topology, request)?;
         self.may_read(&request.reads)?;
         self.is_verified().map(|()| Request::Read(plan))
@@ -49,24 +49,24 @@ impl Caller {
         TxnKey { id, app: self.app }
     }
 
-    pub fn may_scrape(&self) -> Result<(), Refusal> {
+    pub fn may_scrape(&self) -> Result<(), Denial> {
         let allowed = self.has(|it| *it == Permission::Metrics) || self.may_monitor().is_ok();
         if allowed { Ok(()) } else { Err(lacks(&Permission::Metrics)) }
     }
 
     /// An unverified token will do, since status is most wanted when the catalog is down.
-    pub fn may_monitor(&self) -> Result<(), Refusal> {
+    pub fn may_monitor(&self) -> Result<(), Denial> {
         let allowed = self.has(|it| matches!(it, Permission::Monitor | Permission::Admin));
         if allowed { Ok(()) } else { Err(lacks(&Permission::Monitor)) }
     }
 
-    pub fn may_administer(&self) -> Result<(), Refusal> {
+    pub fn may_administer(&self) -> Result<(), Denial> {
         let allowed = self.has(|it| *it == Permission::Admin);
         if allowed { self.is_verified() } else { Err(lacks(&Permission::Admin)) }
     }
 
-    fn is_verified(&self) -> Result<(), Refusal> {
-        if self.unverified { Err(Refusal::Unverified) } else { Ok(()) }
+    fn is_verified(&self) -> Result<(), Denial> {
+        if self.unverified { Err(Denial::Unverified) } else { Ok(()) }
     }
 
     fn may_read(&self, reads: &[Read]) -> Result<(), Rejection> {
@@ -102,7 +102,7 @@ impl Caller {
     }
 
     fn on_store(&self, store: &str, kind: fn(String) -> Permission) -> Result<(), Invalid> {
-        // Compared by parts, so that nothing is allocated unless it is refused.
+        // Compared by parts, so that nothing is allocated unless it is denied.
         let wanted = std::mem::discriminant(&kind(String::new()));
         if self.has(|it| std::mem::discriminant(it) == wanted && it.store() == Some(store)) {
             return Ok(());
@@ -115,28 +115,28 @@ impl Caller {
     }
 }
 
-fn lacks(permission: &Permission) -> Refusal {
+fn lacks(permission: &Permission) -> Denial {
     Rejection::Forbidden(Invalid::new("token", format!("needs the permission `{permission}`")))
         .into()
 }
 
-impl From<Rejection> for Refusal {
+impl From<Rejection> for Denial {
     fn from(rejection: Rejection) -> Self {
         Self::Rejected(rejection)
     }
 }
 
-impl From<Invalid> for Refusal {
+impl From<Invalid> for Denial {
     fn from(invalid: Invalid) -> Self {
         Self::Rejected(invalid.into())
     }
 }
 
-impl From<Refusal> for Response {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Rejected(rejection) => Self::Rejected(rejection),
-            Refusal::Unverified => Self::Unavailable(Unavailable::Unverified),
+impl From<Denial> for Response {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Rejected(rejection) => Self::Rejected(rejection),
+            Denial::Unverified => Self::Unavailable(Unavailable::Unverified),
         }
     }
 }

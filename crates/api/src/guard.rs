@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use ledgerline_model::{Invalid, Rejection};
 
 use crate::accept::Visit;
-use crate::caller::{Caller, Refusal};
+use crate::caller::{Caller, Denial};
 use crate::{Api, grpc, http::Problem, keyring::Bearer};
 
 /// Enough for a gRPC health check.
@@ -26,7 +26,7 @@ pub async fn identify(State(api): State<Api>, mut request: Request, next: Next) 
             let is_grpc = is_grpc(&request);
             next.run(request.map(|body| api.uploads.meter(body, is_grpc))).await
         }
-        Err(refusal) => refuse(&request, refusal),
+        Err(denial) => deny(&request, denial),
     }
 }
 
@@ -36,7 +36,7 @@ pub async fn limit(State(api): State<Api>, mut request: Request, next: Next) -> 
     let body = api.uploads.meter(std::mem::take(request.body_mut()), false);
     match to_bytes(body, OPEN_BODY_BYTES).await {
         Ok(bytes) => next.run(request.map(|_| Body::from(bytes))).await,
-        Err(_) => refuse(&request, Invalid::too_large("body", OPEN_BODY_BYTES, "bytes").into()),
+        Err(_) => deny(&request, Invalid::too_large("body", OPEN_BODY_BYTES, "bytes").into()),
     }
 }
 
@@ -57,7 +57,7 @@ pub async fn same_origin(State(api): State<Api>, request: Request, next: Next) -
     proceed_if(check_origin(&api, &request), request, next).await
 }
 
-fn check_origin(api: &Api, request: &Request) -> Result<(), Refusal> {
+fn check_origin(api: &Api, request: &Request) -> Result<(), Denial> {
     let forbidden = |field, problem| Err(Rejection::Forbidden(Invalid::new(field, problem)).into());
     let header = |name| request.headers().get(name).map(|it| it.to_str().unwrap_or_default());
     let host = request.uri().authority().map(Authority::as_str).or(header(HOST));
@@ -86,7 +86,7 @@ fn is_unmistakable(host: &str) -> bool {
     })
 }
 
-fn recognise(api: &Api, request: &mut Request) -> Result<(), Refusal> {
+fn recognise(api: &Api, request: &mut Request) -> Result<(), Denial> {
     let bearer = Bearer::of(request.headers());
     let (caller, extensions) = (api.keyring.identify(&bearer)?, request.extensions_mut());
     extensions.get().map(Visit::welcome);
@@ -95,18 +95,18 @@ fn recognise(api: &Api, request: &mut Request) -> Result<(), Refusal> {
     Ok(())
 }
 
-async fn proceed_if(verdict: Result<(), Refusal>, request: Request, next: Next) -> Response {
+async fn proceed_if(verdict: Result<(), Denial>, request: Request, next: Next) -> Response {
     match verdict {
         Ok(()) => next.run(request).await,
-        Err(refusal) => refuse(&request, refusal),
+        Err(denial) => deny(&request, denial),
     }
 }
 
-fn refuse(request: &Request, refusal: Refusal) -> Response {
+fn deny(request: &Request, denial: Denial) -> Response {
     if is_grpc(request) {
-        grpc::failure(refusal.into()).into_http()
+        grpc::failure(denial.into()).into_http()
     } else {
-        Problem::from(ledgerline_protocol::Response::from(refusal)).into_response()
+        Problem::from(ledgerline_protocol::Response::from(denial)).into_response()
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::NodeHandle;
-use crate::caller::{Caller, Refusal};
+use crate::caller::{Caller, Denial};
 
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";
@@ -80,7 +80,7 @@ impl Keyring {
         Self { fixed: Some(fixed), copy: is_coordinator.then(watch::Sender::default) }
     }
 
-    pub fn identify(&self, bearer: &Bearer) -> Result<Caller, Refusal> {
+    pub fn identify(&self, bearer: &Bearer) -> Result<Caller, Denial> {
         let caller = self.holder_of(bearer.hash.as_ref())?;
         match bearer.on_behalf_of.filter(|&app| app != caller.app && self.fixed.is_some()) {
             // It could as well create a token for that application.
@@ -89,7 +89,7 @@ impl Keyring {
         }
     }
 
-    fn holder_of(&self, hash: Option<&String>) -> Result<Caller, Refusal> {
+    fn holder_of(&self, hash: Option<&String>) -> Result<Caller, Denial> {
         let Some(fixed) = &self.fixed else { return Ok(Caller::default()) };
         let hash = hash.ok_or(Rejection::Unauthenticated)?;
         if let Some(caller) = fixed.get(hash) {
@@ -100,7 +100,7 @@ impl Keyring {
         match copy.callers.get(hash) {
             Some(caller) => Ok(Caller { unverified: age >= LEASE, ..caller.clone() }),
             None if age < SETTLING => Err(Rejection::Unauthenticated.into()),
-            None => Err(Refusal::Unverified),
+            None => Err(Denial::Unverified),
         }
     }
 

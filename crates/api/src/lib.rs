@@ -24,7 +24,7 @@ use ledgerline_protocol::{Admin, Request, Response};
 use tokio::{net::TcpListener, sync::Mutex, time::Instant};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
-use self::{caller::Refusal, keyring::Keyring, uploads::Uploads};
+use self::{caller::Denial, keyring::Keyring, uploads::Uploads};
 pub use channel::{Inbox, NodeHandle, channel};
 
 /// The HTTP API's JSON, for tools that take it and print it.
@@ -33,6 +33,8 @@ pub mod json {
     pub use crate::http::responses::{Outcome, ReadResults};
 }
 
+/// Why an id has no outcome to tell.
+const UNDECIDED: &str = "the id is in flight, or was never seen";
 /// How long a node has to report on itself before it counts as silent.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Anyone may ask whether the node is ready, so the node itself is asked at most this often.
@@ -88,11 +90,11 @@ impl Api {
         Self { topology, me, node, console, keyring, uploads, trusts_loopback: false, readiness }
     }
 
-    /// The node's response, unless the request has been refused already.
-    async fn call(&self, planned: Result<Request, Refusal>, timeout: Duration) -> Response {
+    /// The node's response, unless the request has been denied already.
+    async fn call(&self, planned: Result<Request, Denial>, timeout: Duration) -> Response {
         match planned {
             Ok(request) => self.node.call(request, timeout).await,
-            Err(refusal) => refusal.into(),
+            Err(denial) => denial.into(),
         }
     }
 

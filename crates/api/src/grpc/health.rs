@@ -8,7 +8,7 @@ use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse, health_server::Health};
 
-use super::Answer;
+use super::Served;
 use crate::Api;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,14 +17,14 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 impl Health for Api {
     type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
 
-    async fn check(&self, request: Request<HealthCheckRequest>) -> Answer<HealthCheckResponse> {
+    async fn check(&self, request: Request<HealthCheckRequest>) -> Served<HealthCheckResponse> {
         match self.health_of(&request.into_inner().service).await {
             ServingStatus::ServiceUnknown => Err(Status::not_found("there is no such service")),
             status => Ok(Response::new(HealthCheckResponse { status: status.into() })),
         }
     }
 
-    async fn watch(&self, request: Request<HealthCheckRequest>) -> Answer<Self::WatchStream> {
+    async fn watch(&self, request: Request<HealthCheckRequest>) -> Served<Self::WatchStream> {
         let start = (self.clone(), request.into_inner().service, None);
         let changes = stream::unfold(start, async |(api, service, told)| {
             loop {

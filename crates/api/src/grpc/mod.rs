@@ -13,14 +13,11 @@ use ledgerline_protocol::{Request, Response, TxnKey, Unavailable};
 use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
-use crate::Api;
 use crate::caller::{self, Caller};
+use crate::{Api, UNDECIDED};
 use stream::Session;
 
-/// Why an id has no outcome to tell.
-pub const UNDECIDED: &str = "the id is in flight, or was never seen";
-
-type Answer<T> = Result<tonic::Response<T>, Status>;
+type Served<T> = Result<tonic::Response<T>, Status>;
 
 pub fn routes(api: &Api) -> Router<Api> {
     let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
@@ -46,7 +43,7 @@ pub fn open_routes(api: &Api) -> Router<Api> {
 impl Ledgerline for Api {
     type StreamStream = Session;
 
-    async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Answer<pb::Outcome> {
+    async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let (caller, mut request) = self.admit(request)?;
         if request.id.is_empty() {
             request.id = TxnId::generate().to_bytes().into();
@@ -56,7 +53,7 @@ impl Ledgerline for Api {
         outcome(id, self.call(plan, timeout).await)
     }
 
-    async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Answer<pb::ReadResponse> {
+    async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Served<pb::ReadResponse> {
         let (caller, request) = self.admit(request)?;
         let timeout = timeout(request.timeout_ms).map_err(rejected)?;
         let plan = caller.read(&self.topology, &request.try_into().map_err(rejected)?);
@@ -66,21 +63,21 @@ impl Ledgerline for Api {
         }
     }
 
-    async fn lookup(&self, request: tonic::Request<pb::IdRequest>) -> Answer<pb::Outcome> {
+    async fn lookup(&self, request: tonic::Request<pb::IdRequest>) -> Served<pb::Outcome> {
         self.ask_about(request, Request::Lookup).await
     }
 
-    async fn resolve(&self, request: tonic::Request<pb::IdRequest>) -> Answer<pb::Outcome> {
+    async fn resolve(&self, request: tonic::Request<pb::IdRequest>) -> Served<pb::Outcome> {
         self.ask_about(request, Request::Resolve).await
     }
 
-    async fn stream(&self, request: tonic::Request<Streaming<pb::Calls>>) -> Answer<Session> {
+    async fn stream(&self, request: tonic::Request<Streaming<pb::Calls>>) -> Served<Session> {
         let bearer = request.extensions().get().cloned().expect("the route identifies its caller");
         let (_, calls) = self.admit(request)?;
         Ok(tonic::Response::new(Session::new(self.clone(), bearer, calls)))
     }
 
-    async fn describe(&self, _: tonic::Request<pb::Empty>) -> Answer<pb::Cluster> {
+    async fn describe(&self, _: tonic::Request<pb::Empty>) -> Served<pb::Cluster> {
         Ok(tonic::Response::new(pb::Cluster { file: self.topology.file().to_toml().into() }))
     }
 }
@@ -98,7 +95,7 @@ impl Api {
         &self,
         request: tonic::Request<pb::IdRequest>,
         question: fn(TxnKey) -> Request,
-    ) -> Answer<pb::Outcome> {
+    ) -> Served<pb::Outcome> {
         let (caller, pb::IdRequest { id, timeout_ms }) = self.admit(request)?;
         let key = caller.key(TxnId::from_bytes(&id).map_err(rejected)?);
         outcome(id, self.node.call(question(key), timeout(timeout_ms).map_err(rejected)?).await)
@@ -111,7 +108,7 @@ fn timeout(ms: u32) -> Result<Duration, Invalid> {
 }
 
 /// "Unknown" is an answer rather than a failure, because the caller may need the id from it.
-fn outcome(id: Vec<u8>, response: Response) -> Answer<pb::Outcome> {
+fn outcome(id: Vec<u8>, response: Response) -> Served<pb::Outcome> {
     let outcome = match response {
         Response::Decided(outcome) => outcome.into(),
         Response::Undecided => pb::Outcome::unknown(UNDECIDED),

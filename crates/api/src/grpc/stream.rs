@@ -17,10 +17,10 @@ use ledgerline_protocol::{Request, Response, Unavailable};
 use prost::Message;
 use tonic::{Status, Streaming};
 
-use super::{UNDECIDED, timeout};
-use crate::caller::{Caller, Refusal};
+use super::timeout;
+use crate::caller::{Caller, Denial};
 use crate::channel::{Letter, Mailbox};
-use crate::{Api, keyring::Bearer};
+use crate::{Api, UNDECIDED, keyring::Bearer};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
@@ -62,10 +62,10 @@ impl Session {
         let caller = self.api.keyring.identify(&self.bearer);
         for call in calls {
             let tag = call.tag;
-            let caller = caller.as_ref().map_err(Refusal::clone);
+            let caller = caller.as_ref().map_err(Denial::clone);
             match caller.and_then(|caller| plan(&self.api.topology, caller, call)) {
                 Ok(letter) => letters.push(letter),
-                Err(refusal) => self.ready.push_back((tag, refusal.into())),
+                Err(denial) => self.ready.push_back((tag, denial.into())),
             }
         }
         self.api.node.submit(&self.mailbox, letters);
@@ -108,7 +108,7 @@ impl Stream for Session {
     }
 }
 
-pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Refusal> {
+pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Denial> {
     let key =
         |bytes: Bytes| Ok(caller.key(TxnId::from_bytes(&decode::<pb::IdRequest>(&bytes[..])?.id)?));
     let request = match call.request {

@@ -18,7 +18,7 @@ use ledgerline_model::TxnId;
 use ledgerline_protocol::{Request, Response, TxnKey};
 
 use crate::caller::Caller;
-use crate::{Api, grpc::UNDECIDED, guard};
+use crate::{Api, UNDECIDED, guard};
 pub use console::Console;
 use decode::{Body, Segment, Timeout};
 pub use problem::Problem;

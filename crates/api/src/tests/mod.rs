@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tower::ServiceExt;
 
 use crate::channel::{Letter, Mailbox, NodeHandle};
-use crate::{Api, caller::Caller, caller::Refusal, channel, grpc::stream, http::requests, router};
+use crate::{Api, caller::Caller, caller::Denial, channel, grpc::stream, http::requests, router};
 
 static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let members = |group: &str| [0, 1, 2].map(|seat| format!("{group}{seat}"));
@@ -212,7 +212,7 @@ proptest! {
         for kind in [Encoded::Commit, Encoded::Read, Encoded::Lookup, Encoded::Resolve] {
             for bytes in [&commit, &read] {
                 let call = Call { tag: 1, timeout_ms, request: Some(kind(bytes.clone().into())) };
-                if let Err(Refusal::Rejected(rejection)) = stream::plan(&TOPOLOGY, &Caller::default(), call) {
+                if let Err(Denial::Rejected(rejection)) = stream::plan(&TOPOLOGY, &Caller::default(), call) {
                     let _ = pb::Rejection::from(rejection);
                 }
             }
