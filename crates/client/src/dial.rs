@@ -101,7 +101,7 @@ impl Dialler {
 }
 
 /// Why a gRPC call did not begin.
-pub fn refusal(status: Status) -> Error {
+pub fn error_of(status: Status) -> Error {
     match status.code() {
         Code::Unauthenticated => Rejection::Unauthenticated.into(),
         Code::PermissionDenied => {

@@ -190,22 +190,22 @@ impl Driver {
         let Some(flight) = self.flights.get_mut(place).filter(|flight| flight.tag == tag) else {
             return;
         };
-        let Some(refusal @ Response::Unavailable(_)) = &response else {
+        let Some(unavailable @ Response::Unavailable(_)) = &response else {
             if let Some(class) = flight.call.class {
                 self.throttles.of(class).note_answer();
             }
             self.earn_credit(1, BACKLOG_PER_ANSWER);
             return self.end(place, response);
         };
-        if let Some(class) = flight.call.class.filter(|_| is_overload(refusal)) {
-            self.throttles.of(class).note_refusal();
+        if let Some(class) = flight.call.class.filter(|_| is_overload(unavailable)) {
+            self.throttles.of(class).note_shed();
         }
         // If it has been sent elsewhere since, that send may yet be answered.
         if !matches!(flight.state, State::Sent { link, .. } if link == from) {
             return;
         }
         let until = self.now + back_off(flight.sends);
-        let price = if is_overload(refusal) { ANSWERS_PER_RESEND } else { 0 };
+        let price = if is_overload(unavailable) { ANSWERS_PER_RESEND } else { 0 };
         if until + MARGIN < flight.call.deadline && price <= self.resend_credit {
             self.resend_credit -= price;
             flight.state = State::Waiting { until };
@@ -229,7 +229,7 @@ impl Driver {
             let due = match flight.state {
                 State::Waiting { until } => until <= self.now,
                 State::Sent { link, stream, .. }
-                    if let Some(why) = self.links[link].refusal_of(stream) =>
+                    if let Some(why) = self.links[link].rejection_of(stream) =>
                 {
                     overdue.push((place, Some(Response::Rejected(why.clone().into()))));
                     continue;

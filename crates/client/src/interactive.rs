@@ -12,6 +12,7 @@ pub struct Interactive {
     client: Client,
     basis: Option<Basis>,
     ops: Vec<Op>,
+    /// A read has shown that something changed after the snapshot, so no write can commit.
     doomed: bool,
 }
 
@@ -81,11 +82,6 @@ impl Interactive {
     /// Adds an operation. Nothing is sent until the commit.
     pub fn push(&mut self, op: impl Into<Op>) {
         self.ops.push(op.into());
-    }
-
-    /// A read has shown that something changed after the snapshot, so no write can commit.
-    pub fn is_doomed(&self) -> bool {
-        self.doomed
     }
 
     /// Aborted with [`Reason::Conflict`] if any read would now answer differently.

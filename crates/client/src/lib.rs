@@ -193,7 +193,8 @@ impl Client {
     ) -> Result<Self, Error> {
         let describe = |seed: Dialler| async move {
             let mut node = LedgerlineClient::new(seed.connect().await?);
-            let cluster = node.describe(seed.request(pb::Empty {})).await.map_err(dial::refusal)?;
+            let cluster =
+                node.describe(seed.request(pb::Empty {})).await.map_err(dial::error_of)?;
             let file = ClusterFile::parse(&cluster.into_inner().file);
             file.and_then(Topology::new).map_err(Error::unavailable)
         };

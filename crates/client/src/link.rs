@@ -37,7 +37,7 @@ pub struct Link {
     opened: u32,
     trusted: bool,
     /// The last stream that was rejected as it opened, and so had none of its calls read.
-    refused: Option<(u32, Rejection)>,
+    rejected: Option<(u32, Rejection)>,
     sweeps_since_probe: u32,
     /// `None` unless a probe is waiting for a sign of life.
     silent_sweeps: Option<u32>,
@@ -50,14 +50,13 @@ struct Stream {
 
 impl Link {
     pub fn new(dialler: Dialler) -> Self {
-        let sweeps_since_probe = PROBE_SWEEPS;
         Self {
             dialler,
-            refused: None,
+            rejected: None,
             stream: None,
             opened: 0,
             trusted: true,
-            sweeps_since_probe,
+            sweeps_since_probe: PROBE_SWEEPS,
             silent_sweeps: None,
         }
     }
@@ -67,8 +66,8 @@ impl Link {
         self.stream.as_ref().map(|_| self.opened)
     }
 
-    pub fn refusal_of(&self, stream: u32) -> Option<&Rejection> {
-        self.refused.as_ref().filter(|(refused, _)| *refused == stream).map(|(_, why)| why)
+    pub fn rejection_of(&self, stream: u32) -> Option<&Rejection> {
+        self.rejected.as_ref().filter(|(rejected, _)| *rejected == stream).map(|(_, why)| why)
     }
 
     /// It has not broken or fallen silent since it last spoke.
@@ -103,7 +102,7 @@ impl Link {
         let next = ready!(stream.replies.poll_next_unpin(context));
         let Some(Ok(pb::Replies { replies })) = next else {
             if let Some(Err(Error::Rejected(why))) = next {
-                self.refused = Some((self.opened, why));
+                self.rejected = Some((self.opened, why));
             }
             self.close();
             return Poll::Ready(None);
@@ -142,7 +141,7 @@ impl Stream {
             let node = LedgerlineClient::new(dialler.connect().await?);
             let mut node = node.max_decoding_message_size(usize::MAX);
             let replies =
-                node.stream(dialler.request(batches)).await.map_err(dial::refusal)?.into_inner();
+                node.stream(dialler.request(batches)).await.map_err(dial::error_of)?.into_inner();
             Ok::<_, Error>(replies.map_err(Error::unavailable))
         };
         Self { calls, replies: stream::once(connect).try_flatten().boxed() }

@@ -1,8 +1,8 @@
 //! Spares an overloaded coordinator the work of turning commits away.
 //!
-//! Refusing a commit costs it half as much as taking one. So while it is refusing, a client sends
+//! Shedding a commit costs it half as much as taking one. So while it is shedding, a client sends
 //! only a little more than it gets answered, and ends the rest itself, before they are encoded.
-//! Coordinators refuse old ids sooner than fresh ones, so each has a throttle of its own.
+//! Coordinators shed old ids sooner than fresh ones, so each has a throttle of its own.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -12,7 +12,7 @@ use ledgerline_model::{GroupId, Topology};
 const SURPLUS: f32 = 1.1;
 /// Commits that may be sent in each sweep regardless.
 const PROBES: f32 = 2.0;
-/// It ends after this many sweeps without a refusal, here or there.
+/// It ends after this many sweeps in which nothing was shed, here or there.
 const SWEEPS: u32 = 10;
 
 /// Commits that share a throttle.
@@ -58,7 +58,7 @@ impl Throttle {
         self.allowance += SURPLUS;
     }
 
-    pub fn note_refusal(&mut self) {
+    pub fn note_shed(&mut self) {
         self.sweeps_left = SWEEPS;
     }
 
@@ -67,7 +67,7 @@ impl Throttle {
         if admitted {
             self.allowance = (self.allowance - 1.0).max(0.0);
         } else {
-            self.note_refusal()
+            self.note_shed()
         }
         admitted
     }
@@ -88,7 +88,7 @@ mod tests {
         let mut sweep = |offered: usize, capacity: usize| {
             let sent = (0..offered).filter(|_| throttle.admits()).count();
             (0..sent.min(capacity)).for_each(|_| throttle.note_answer());
-            (capacity..sent).for_each(|_| throttle.note_refusal());
+            (capacity..sent).for_each(|_| throttle.note_shed());
             throttle.sweep();
             sent
         };
