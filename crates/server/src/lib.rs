@@ -10,8 +10,8 @@
 //! reads and writes the peer sockets itself, and whatever crosses to another thread crosses once
 //! a turn.
 
+mod core_thread;
 mod disk;
-mod driver;
 mod edge;
 mod lanes;
 mod network;
@@ -33,7 +33,9 @@ use tracing::info;
 pub use disk::witness_directory;
 pub use ledgerline_storage::Fault;
 
-use crate::{disk::DataDir, driver::Driver, lanes::Lanes, network::Network, sleep::Sleeper};
+use crate::{
+    core_thread::CoreThread, disk::DataDir, lanes::Lanes, network::Network, sleep::Sleeper,
+};
 
 pub struct Config {
     pub topology: Arc<Topology>,
@@ -82,7 +84,7 @@ pub fn run(config: Config) -> Result<()> {
     let api_tls = tls.as_ref().map(|tls| tls.api.clone());
     let edge = edge::start(clients, api_tls, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?;
-    Driver::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
+    CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())
 }

@@ -213,14 +213,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 arrivals.push(Arrival::Message(from, codec::decode(payload).map_err(malformed)?));
             } else {
                 let ours = Hello::new(topology, self.fingerprint, self.me, peer);
-                let theirs = Hello::decode(payload).map_err(Closed::Refused)?;
-                let node = theirs.check(&ours, topology).map_err(Closed::Refused)?;
-                if !stream.may_be(&identity(topology, node)) {
-                    let name = &topology.node(node).name;
-                    return Err(Closed::Refused(format!(
-                        "its certificate is not that of {name:?}"
-                    )));
-                }
+                let (node, theirs) =
+                    recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
                 peer = Some(node);
                 greeting = Some(theirs);
             }
@@ -290,6 +284,21 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+/// Who sent this hello, if it fits ours and the stream's certificate agrees.
+fn recognise(
+    payload: &[u8],
+    stream: &Stream,
+    ours: &Hello,
+    topology: &Topology,
+) -> Result<(NodeId, Hello), String> {
+    let theirs = Hello::decode(payload)?;
+    let node = theirs.check(ours, topology)?;
+    if !stream.may_be(&identity(topology, node)) {
+        return Err(format!("its certificate is not that of {:?}", topology.node(node).name));
+    }
+    Ok((node, theirs))
 }
 
 fn identity(topology: &Topology, node: NodeId) -> String {

@@ -7,7 +7,7 @@ use ledgerline_protocol::Moment;
 use crate::network::{Arrival, Network, Urgency};
 use crate::{edge::Edge, lanes::Lanes, sleep::Sleeper};
 
-pub struct Driver {
+pub struct CoreThread {
     /// Dropped first, so that peers hear at once that this node is gone.
     network: Network<Message>,
     edge: Edge,
@@ -17,7 +17,7 @@ pub struct Driver {
     output: Output,
 }
 
-impl Driver {
+impl CoreThread {
     pub fn new(
         node: Node,
         network: Network<Message>,
