@@ -78,6 +78,15 @@ struct FrameId {
     life: u64,
 }
 
+/// An intact frame, and where recovery found it.
+struct Found {
+    id: FrameId,
+    records: Bytes,
+    segment: usize,
+    /// The offset of the page after it.
+    end: u64,
+}
+
 impl Log {
     pub fn open(
         disk: Arc<dyn Disk>,
@@ -86,46 +95,20 @@ impl Log {
         spec: SegmentSpec,
     ) -> Result<(Self, Vec<Frame>, Provenance), Fault> {
         let names = directory::numbered(&*disk, "log-")?;
-        let mut segments = Vec::new();
-        let mut found = Vec::new();
-        for name in &names {
-            let file = disk.open(&format!("log-{name}"), Access::Log)?;
-            let mut bytes = vec![0; file.size()? as usize / PAGE_BYTES * PAGE_BYTES];
-            file.read_at(0, &mut bytes)?;
-            let mut segment =
-                Segment { file, bytes: spec.bytes.max(bytes.len() as u64), last_frame: 0 };
-            for (id, records, end) in scan(bytes.into(), salt) {
-                segment.last_frame = segment.last_frame.max(id.number);
-                found.push((id, records, segments.len(), end));
-            }
-            segments.push(segment);
-        }
+        let (mut segments, mut found) = read_segments(&*disk, &names, salt, spec)?;
         disk.sync()?;
-        found.sort_by_key(|(id, ..)| id.number);
-        let last_gap = found.windows(2).rposition(|pair| pair[0].0.number + 1 != pair[1].0.number);
-        found.drain(..last_gap.map_or(0, |gap| gap + 1));
-        if let Some((_, records, segment, end)) = found.last() {
-            segments[*segment].secure(records.len(), *end)?;
+        keep_newest_sequence(&mut found);
+        if let Some(newest) = found.last() {
+            segments[newest.segment].secure(newest.records.len(), newest.end)?;
         }
-
-        let provenance = match disk.witness()?.map(|bytes| codec::decode::<FrameId>(&bytes)) {
-            None => Provenance::Unknown,
-            Some(Ok(seen)) if found.iter().any(|(id, ..)| *id == seen) => Provenance::Current,
-            Some(_) => {
-                probe!("a disk is behind its witness");
-                // Keep the verdict, but vouch for no directory: not even the one that was taken
-                // away, which falls behind as soon as this one is used.
-                disk.set_witness(Some(&codec::encode(&FrameId { number: 0, life: 0 })))?;
-                Provenance::Behind
-            }
-        };
+        let provenance = consult_witness(&*disk, &found)?;
 
         let name = names.iter().max().map_or(0, |last| last + 1);
         if segments.is_empty() {
             segments.push(Segment::prepare(&*disk, name, spec)?);
         }
         let (last, current, offset) =
-            found.last().map_or((0, 0, 0), |(id, _, segment, end)| (id.number, *segment, *end));
+            found.last().map_or((0, 0, 0), |it| (it.id.number, it.segment, it.end));
         let log = Self {
             disk,
             salt,
@@ -142,7 +125,7 @@ impl Log {
             needed_from: 1,
         };
         let frames =
-            found.into_iter().map(|(id, records, ..)| Frame { number: id.number, records });
+            found.into_iter().map(|it| Frame { number: it.id.number, records: it.records });
         Ok((log, frames.collect(), provenance))
     }
 
@@ -262,6 +245,50 @@ impl Segment {
         self.file.write_at(offset, &frame)?;
         self.file.sync()
     }
+}
+
+/// The segments of these names, and every intact frame in them.
+fn read_segments(
+    disk: &dyn Disk,
+    names: &[u64],
+    salt: u64,
+    spec: SegmentSpec,
+) -> io::Result<(Vec<Segment>, Vec<Found>)> {
+    let (mut segments, mut found) = (Vec::new(), Vec::new());
+    for name in names {
+        let file = disk.open(&format!("log-{name}"), Access::Log)?;
+        let mut bytes = vec![0; file.size()? as usize / PAGE_BYTES * PAGE_BYTES];
+        file.read_at(0, &mut bytes)?;
+        let mut segment =
+            Segment { file, bytes: spec.bytes.max(bytes.len() as u64), last_frame: 0 };
+        for (id, records, end) in scan(bytes.into(), salt) {
+            segment.last_frame = segment.last_frame.max(id.number);
+            found.push(Found { id, records, segment: segments.len(), end });
+        }
+        segments.push(segment);
+    }
+    Ok((segments, found))
+}
+
+/// Leaves, in order, the unbroken sequence that ends with the newest frame.
+fn keep_newest_sequence(found: &mut Vec<Found>) {
+    found.sort_by_key(|frame| frame.id.number);
+    let last_gap = found.windows(2).rposition(|pair| pair[0].id.number + 1 != pair[1].id.number);
+    found.drain(..last_gap.map_or(0, |gap| gap + 1));
+}
+
+fn consult_witness(disk: &dyn Disk, found: &[Found]) -> io::Result<Provenance> {
+    Ok(match disk.witness()?.map(|bytes| codec::decode::<FrameId>(&bytes)) {
+        None => Provenance::Unknown,
+        Some(Ok(seen)) if found.iter().any(|frame| frame.id == seen) => Provenance::Current,
+        Some(_) => {
+            probe!("a disk is behind its witness");
+            // Keep the verdict, but vouch for no directory: not even the one that was taken
+            // away, which falls behind as soon as this one is used.
+            disk.set_witness(Some(&codec::encode(&FrameId { number: 0, life: 0 })))?;
+            Provenance::Behind
+        }
+    })
 }
 
 /// Four words: the frame's number; the life that wrote it; the records' length and checksum; and
