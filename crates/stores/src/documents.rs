@@ -48,15 +48,12 @@ impl Store for Documents {
             return Ok(Answer::Document(view.get(&span.start)?.map(versioned)));
         };
         let wanted = filter.as_ref().and_then(|filter| fields(filter.as_str())).unwrap_or_default();
-        Ok(Answer::Documents(keyed(view.page(
-            &span,
-            *limit,
-            |key, Found { value, version }| {
-                let body = decode(value);
-                let matches = wanted.is_empty() || has_fields(body.as_str(), &wanted);
-                matches.then(|| Item { key: text(key), body, version })
-            },
-        )?)))
+        let page = view.page(&span, *limit, |key, Found { value, version }| {
+            let body = decode(value);
+            let matches = wanted.is_empty() || has_fields(body.as_str(), &wanted);
+            matches.then(|| Item { key: text(key), body, version })
+        })?;
+        Ok(Answer::Documents(keyed(page)))
     }
 }
 

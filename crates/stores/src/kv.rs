@@ -38,19 +38,14 @@ impl Store for Kv {
 
     fn read(&self, query: &Query, view: &View) -> Result<Answer, Stop> {
         let span = self.span(query);
-        Ok(match own(query) {
-            kv::Query::Get { .. } => Answer::Value(
-                (view.get(&span.start)?)
-                    .map(|Found { value, version }| Versioned { value: decode(value), version }),
-            ),
-            kv::Query::Scan { limit, .. } => Answer::Values(keyed(view.page(
-                &span,
-                *limit,
-                |key, Found { value, version }| {
-                    Some(Item { key: text(key), value: decode(value), version })
-                },
-            )?)),
-        })
+        let kv::Query::Scan { limit, .. } = own(query) else {
+            let versioned = |Found { value, version }| Versioned { value: decode(value), version };
+            return Ok(Answer::Value(view.get(&span.start)?.map(versioned)));
+        };
+        let page = view.page(&span, *limit, |key, Found { value, version }| {
+            Some(Item { key: text(key), value: decode(value), version })
+        })?;
+        Ok(Answer::Values(keyed(page)))
     }
 }
 
