@@ -15,7 +15,7 @@ use crate::crew::patiently;
 use crate::draw::{Draws, Rank, Rng};
 use crate::findings::Rule;
 use crate::record::{Answer, Errand, Request, Wait};
-use crate::{Payment, Places, Sale, Section, Sold, StoredOrder, Target, Ticket, Trace};
+use crate::{Payment, Places, Sale, Seat, Section, Sold, StoredOrder, Target, Ticket, Trace};
 
 const GIVE_UP: Duration = Duration::from_secs(10);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -381,18 +381,15 @@ fn check_whole(sold: Sold, places: i64) -> Result<(), String> {
         Sold::Count(count) => Err(format!("{count} of {places} places are sold")),
         Sold::Seats(mut seats) => {
             seats.sort_unstable_by_key(|seat| seat.owner);
-            let mut orders = seats.chunk_by(|a, b| a.owner == b.owner);
-            orders.find(|seats| seats.len() != usize::from(seats[0].party)).map_or(
-                Ok(()),
-                |seats| {
-                    Err(format!(
-                        "{} has {} of its {} seats",
-                        seats[0].owner,
-                        seats.len(),
-                        seats[0].party
-                    ))
-                },
-            )
+            seats.chunk_by(|a, b| a.owner == b.owner).try_for_each(|order| {
+                let (Seat { owner, party, .. }, found) = (order[0], order.len());
+                let is_whole = found == usize::from(party);
+                if is_whole {
+                    Ok(())
+                } else {
+                    Err(format!("{owner} has {found} of its {party} seats"))
+                }
+            })
         }
     }
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use ledgerline_model::Reason;
-use ledgerline_model::overview::ClusterStatus;
-use ledgerline_model::status::{DecisionStats, Histogram, ShardStats, StorageStats, Work};
+use ledgerline_model::overview::{ClusterStatus, GroupStatus};
+use ledgerline_model::status::{
+    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, StorageStats, Work,
+};
 use serde::Serialize;
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -50,42 +52,7 @@ impl Inside {
         let mut sums = Sums::default();
         for (before, node) in before.nodes.iter().zip(&after.nodes) {
             let Some(now) = &node.status else { continue };
-            // Counters that went back belong to a node that was restarted, and count from zero.
-            let syncs = |stats: &StorageStats| stats.log_syncs.count();
-            let then = before.status.as_ref().filter(|then| {
-                let mut pairs = then.replicas.iter().zip(&now.replicas);
-                pairs.all(|(then, now)| syncs(&then.storage) <= syncs(&now.storage))
-            });
-            for (index, now) in now.replicas.iter().enumerate() {
-                let then = then.and_then(|then| then.replicas.get(index));
-                let group = &after.groups[usize::from(now.group.0)].name;
-                let place = match (&now.work, then.map(|then| &then.work)) {
-                    (Work::Catalog { .. }, _) => group,
-                    (Work::Decision(now), then) => {
-                        let then = if let Some(Work::Decision(then)) = then {
-                            then
-                        } else {
-                            &Box::default()
-                        };
-                        sums.add_decisions(now, then);
-                        COORDINATORS
-                    }
-                    (Work::Shard(now), then) => {
-                        let then =
-                            if let Some(Work::Shard(then)) = then { then } else { &Box::default() };
-                        let store = group.rsplit_once('-').map_or(&group[..], |(store, _)| store);
-                        sums.add_shard(store, now, then);
-                        store
-                    }
-                };
-                sums.add_storage(
-                    place,
-                    &now.storage,
-                    then.map_or(&StorageStats::default(), |then| &then.storage),
-                );
-            }
-            let then = then.map(|then| then.reads.clone()).unwrap_or_default();
-            sums.add(COORDINATORS, "read", &now.reads, &then);
+            sums.add_node(&after.groups, now, before.status.as_ref());
         }
 
         let Sums { mut totals, histograms } = sums;
@@ -109,6 +76,37 @@ impl Inside {
 }
 
 impl Sums {
+    fn add_node(&mut self, groups: &[GroupStatus], now: &NodeStatus, then: Option<&NodeStatus>) {
+        // Counters that went back belong to a node that was restarted, and count from zero.
+        let syncs = |replica: &ReplicaStatus| replica.storage.log_syncs.count();
+        let then = then.filter(|then| {
+            then.replicas.iter().zip(&now.replicas).all(|(then, now)| syncs(then) <= syncs(now))
+        });
+        for (index, now) in now.replicas.iter().enumerate() {
+            let group = &groups[usize::from(now.group.0)].name;
+            self.add_replica(group, now, then.and_then(|then| then.replicas.get(index)));
+        }
+        let then = then.map(|then| then.reads.clone()).unwrap_or_default();
+        self.add(COORDINATORS, "read", &now.reads, &then);
+    }
+
+    fn add_replica(&mut self, group: &str, now: &ReplicaStatus, then: Option<&ReplicaStatus>) {
+        let place = match now.work {
+            Work::Catalog { .. } => group,
+            Work::Decision(_) => COORDINATORS,
+            Work::Shard(_) => group.rsplit_once('-').map_or(group, |(store, _)| store),
+        };
+        match (&now.work, then.map(|then| &then.work)) {
+            (Work::Catalog { .. }, _) => {}
+            (Work::Decision(now), Some(Work::Decision(then))) => self.add_decisions(now, then),
+            (Work::Decision(now), _) => self.add_decisions(now, &DecisionStats::default()),
+            (Work::Shard(now), Some(Work::Shard(then))) => self.add_shard(place, now, then),
+            (Work::Shard(now), _) => self.add_shard(place, now, &ShardStats::default()),
+        }
+        let nothing = StorageStats::default();
+        self.add_storage(place, &now.storage, then.map_or(&nothing, |then| &then.storage));
+    }
+
     fn add_decisions(&mut self, now: &DecisionStats, then: &DecisionStats) {
         self.totals.shed += now.shed.saturating_sub(then.shed);
         self.totals.restarts += now.restarts.saturating_sub(then.restarts);
