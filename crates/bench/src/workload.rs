@@ -66,12 +66,16 @@ pub struct Race {
 }
 
 /// Changes to a workload from the command line. The report repeats them.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct Overrides {
-    /// Multiplies the rates of buyers and of reads. A race keeps its size.
+    /// Multiply the rates of buyers and of reads. A race keeps its size
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
     pub rate_scale: f64,
-    /// Multiplies the length of every phase.
+    /// Multiply the length of every phase
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
     pub time_scale: f64,
+    /// Use this many accounts instead of the workload's
+    #[arg(long, value_name = "N")]
     pub accounts: Option<u32>,
 }
 

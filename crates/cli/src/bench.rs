@@ -33,16 +33,8 @@ pub struct Args {
     cluster: Option<PathBuf>,
     #[command(flatten)]
     identity: IdentityArg,
-
-    /// Multiply the rates of buyers and of reads
-    #[arg(long, value_name = "X", default_value_t = 1.0)]
-    rate_scale: f64,
-    /// Multiply the length of every phase
-    #[arg(long, value_name = "X", default_value_t = 1.0)]
-    time_scale: f64,
-    /// Use this many accounts instead of the workload's
-    #[arg(long, value_name = "N")]
-    accounts: Option<u32>,
+    #[command(flatten)]
+    overrides: Overrides,
 
     /// A fault at a time from the start of the first phase: 20s:kill:TARGET, 20s:pause:TARGET,
     /// 30s:restart, 30s:restart-empty or 30s:resume. A target is a node, a group's leader
@@ -68,8 +60,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { rate_scale, time_scale, accounts, .. } = args;
-    let overrides = Overrides { rate_scale, time_scale, accounts };
+    let overrides = args.overrides;
     let (title, workload) = Workload::read(&args.workload, overrides)?;
 
     let report = if let Some(file) = &args.cluster {

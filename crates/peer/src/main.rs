@@ -32,15 +32,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Args {
     /// A workload file, as workloads/FORMAT.md describes
     workload: PathBuf,
-    /// Multiply the rates of buyers and of reads
-    #[arg(long, value_name = "X", default_value_t = 1.0)]
-    rate_scale: f64,
-    /// Multiply the length of every phase
-    #[arg(long, value_name = "X", default_value_t = 1.0)]
-    time_scale: f64,
-    /// Use this many accounts instead of the workload's
-    #[arg(long, value_name = "N")]
-    accounts: Option<u32>,
+    #[command(flatten)]
+    overrides: Overrides,
     /// Write the report as JSON
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -50,8 +43,7 @@ struct Args {
 }
 
 fn main() -> Result<()> {
-    let Args { workload, rate_scale, time_scale, accounts, json, html } = Args::parse();
-    let overrides = Overrides { rate_scale, time_scale, accounts };
+    let Args { workload, overrides, json, html } = Args::parse();
     let (title, workload) = Workload::read(&workload, overrides)?;
     let installation = Installation::find()?;
 
