@@ -11,7 +11,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-/// All that a build reads.
+/// All that a build of the simulator reads.
 const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", "crates", "proto", "testing", "xtask"];
 
 #[derive(Deserialize)]

@@ -36,7 +36,7 @@ impl ClusterArg {
         load(&self.cluster)
     }
 
-    /// Every command that speaks to a cluster does so through this. Call it within the runtime.
+    /// Call it within the runtime.
     pub fn client(&self) -> Result<Client> {
         let topology = self.load()?;
         let credentials = self.identity.credentials(&self.cluster, &topology)?;

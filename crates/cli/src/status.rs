@@ -117,21 +117,20 @@ impl View<'_> {
             let name = &self.topology.group(awaited).name;
             return Some(format!("its new leader needs {name}, to fence the leaders before it."));
         }
-        let those = |wanted: fn(Option<&Standing>) -> bool| {
+        Some(self.why_no_election(group))
+    }
+
+    fn why_no_election(&self, group: &Group) -> String {
+        let those = |wanted: fn(Option<&Standing>) -> bool| -> Vec<_> {
             let is_wanted = |node: &NodeId| wanted(self.replica(group, *node).map(|r| &r.standing));
-            group
-                .members
-                .into_iter()
-                .filter(is_wanted)
-                .map(|node| self.name(node))
-                .collect::<Vec<_>>()
+            group.members.into_iter().filter(is_wanted).map(|node| self.name(node)).collect()
         };
         let down = those(|standing| standing.is_none());
         let lost = those(|standing| matches!(standing, Some(Standing::Suspect { lost: true, .. })));
         let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
         let behind = those(|standing| matches!(standing, Some(Standing::CatchingUp { .. })));
         let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
-        Some(match (&down[..], &lost[..], &suspect[..]) {
+        match (&down[..], &lost[..], &suspect[..]) {
             (_, [_, ..], _) if is_new => {
                 "it has not been formed. Start every node, then run `ledgerline bootstrap`.".into()
             }
@@ -158,7 +157,7 @@ impl View<'_> {
                 behind.join(" and ")
             ),
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
-        })
+        }
     }
 
     fn why_halted(&self, node: NodeId, halt: Halt) -> String {
