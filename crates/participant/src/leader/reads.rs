@@ -1,9 +1,10 @@
 //! Snapshot reads. They take no locks and hold up no writer.
 //!
-//! A commit gets its timestamp only after its last vote. So every commit that belongs in a snapshot
-//! had been voted for before the read arrived: the read waits for the decisions on those intents,
-//! and then the versions are all there. This leader may have been deposed, but unless the read brings
-//! a later fence, no successor had voted for anything when the snapshot was issued.
+//! A read brings a timestamp, `now`, that was issued after it began, and its snapshot is no later. A
+//! commit gets its timestamp only after its last vote. So every commit up to `now` had been voted for
+//! before the read arrived: it waits for the decisions on those intents, and then the versions are all
+//! there. This leader may have been deposed, but unless the read brings a later fence, no successor had
+//! voted for anything when `now` was issued.
 
 use std::time::Duration;
 
@@ -54,7 +55,10 @@ impl Leader {
 
     /// The read is answered, or waits for one more decision.
     fn try_read(&mut self, ticket: Ticket, read: Read, cx: &mut Context) -> Result<(), Fault> {
-        let result = if let Some(blocker) = self.blocker(&read, cx) {
+        let result = if read.snapshot < cx.state.horizon {
+            probe!("a snapshot has expired");
+            Err(ReadFailure::SnapshotExpired)
+        } else if let Some(blocker) = self.blocker(&read, cx) {
             if self.reads.len() < cx.setup.tuning.shard_reads {
                 probe!("a read waits for a decision");
                 self.holders.get_mut(&blocker).expect("a lock has its holder").readers.push(ticket);
@@ -63,9 +67,6 @@ impl Leader {
             }
             probe!("a shard has too many reads");
             Err(ReadFailure::Overloaded)
-        } else if read.snapshot < cx.state.horizon {
-            probe!("a snapshot has expired");
-            Err(ReadFailure::SnapshotExpired)
         } else {
             match self.answer(&read, cx) {
                 Ok(readings) => Ok(readings),

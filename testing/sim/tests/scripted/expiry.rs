@@ -58,6 +58,22 @@ fn a_commit_on_an_expired_snapshot_is_rejected_for_good() -> Result<()> {
     script.finish()
 }
 
+#[test]
+fn a_read_at_an_expired_snapshot_does_not_wait_for_a_decision() -> Result<()> {
+    let mut script = Script::forgetful(4);
+    let Basis { snapshot, reads } = script.basis(ops::get("block", "1"))?;
+    script.commit(C0, vec![ops::put("block", "2", "")])?;
+    script.run_for(ms(5_000));
+    script.hold(|_, message| message.contains("Finish("));
+    script.begin(C0, vec![ops::take("block", "1", "bob")]);
+    let ask = Ask::Read(ReadRequest { snapshot: Some(snapshot), reads });
+    let response = script.call(C0, ask, ms(1_000));
+    let is_rejected = matches!(response, Some(Response::Rejected(Rejection::SnapshotExpired)));
+    ensure!(is_rejected, "{response:?}");
+    script.release();
+    script.finish()
+}
+
 const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
 #[test]
