@@ -59,7 +59,7 @@ fn work<T: Send + 'static>(
     bell: &Bell,
 ) {
     for (job, submitted) in jobs {
-        let done = if job.is_urgent { job.run() } else { run_in_the_background(job) };
+        let done = run(job);
         if report.send((group, done, submitted.elapsed())).is_err() {
             return;
         }
@@ -67,12 +67,35 @@ fn work<T: Send + 'static>(
     }
 }
 
-/// On a thread of its own, because one that has lowered its priority may not raise it again.
-fn run_in_the_background<T: Send + 'static>(job: Job<T>) -> T {
+fn run<T: Send + 'static>(job: Job<T>) -> T {
+    if job.is_urgent {
+        return job.run();
+    }
+    // A thread of its own, because one that has lowered its priority may not raise it again.
     let thread = thread::spawn(|| {
         os::lower_thread_priority();
         disk::stand_back_as(job.lane);
         job.run()
     });
     thread.join().expect("a disk job has panicked")
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::process::getpriority_process;
+
+    use super::*;
+
+    #[test]
+    fn only_a_job_that_is_not_urgent_runs_at_a_lower_priority() {
+        let niceness = || getpriority_process(None).unwrap();
+        let run_as = |is_urgent| {
+            let mut job = Job::new(Lane::Checkpoint, niceness);
+            job.is_urgent = is_urgent;
+            run(job)
+        };
+        let own = niceness();
+        assert!(run_as(false) >= os::BACKGROUND_NICENESS);
+        assert_eq!([run_as(true), niceness()], [own; 2]);
+    }
 }

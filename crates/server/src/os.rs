@@ -94,9 +94,11 @@ mod linux {
         if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 
+    pub const BACKGROUND_NICENESS: i32 = 15;
+
     pub fn lower_thread_priority() {
         // On Linux this applies to the calling thread. Failing costs only latency.
-        let _ = rustix::process::setpriority_process(None, 15);
+        let _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS);
     }
 
     pub fn limit_unacknowledged(socket: socket2::SockRef, timeout: Duration) -> io::Result<()> {

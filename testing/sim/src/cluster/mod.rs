@@ -40,6 +40,7 @@ pub struct Cluster {
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
+    pub urgent_checkpoints: u64,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,
     pub held: Vec<(Link, Vec<u8>)>,
@@ -88,6 +89,7 @@ impl Cluster {
             beheaded: BTreeMap::new(),
             harmed_groups: BTreeSet::new(),
             has_lost_data: false,
+            urgent_checkpoints: 0,
             hold: None,
             held: Vec::new(),
             now: Time::ZERO,
@@ -245,6 +247,7 @@ impl Cluster {
         }
         for (group, job) in output.jobs.drain(..) {
             let lane = job.lane;
+            self.urgent_checkpoints += u64::from(job.is_urgent && lane == Lane::Checkpoint);
             let process = self.process(node).expect("it has just turned");
             process.lanes.entry((group, lane)).or_default().jobs.push_back(job);
             self.move_lane(node, group, lane);

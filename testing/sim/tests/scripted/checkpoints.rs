@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::Op;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Setup, Shape};
+use ledgerline_sim::{Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -51,5 +51,30 @@ fn a_checkpoint_that_can_wait_no_longer_keeps_what_a_shard_has_not_logged() -> R
     let heir = script.await_leader(seats)?;
     let replayed = script.shard_stats(heir).map(|stats| stats.replayed);
     ensure!(replayed == Some(sales), "{replayed:?} of {sales} sales were run again");
+    script.finish()
+}
+
+/// Otherwise it would stand back for other work, and on busy cores never catch up.
+#[test]
+fn a_checkpoint_is_urgent_only_while_checkpoints_have_fallen_behind() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.checkpoint_table_bytes = 16 << 10;
+    let (mut script, mut keys) = (Script::with(setup), 0..);
+    let mut write = |script: &mut Script, kib| {
+        keys.by_ref().take(kib).try_for_each(|key: u32| {
+            script.commit(C0, vec![ops::put("block", &key.to_string(), &"x".repeat(1 << 10))])
+        })
+    };
+    write(&mut script, 50)?;
+    ensure!(script.cluster.urgent_checkpoints == 0, "one was urgent, though none was late");
+
+    script.cluster.stall(SEATS[1], &[Lane::Checkpoint]);
+    write(&mut script, 55)?;
+    script.cluster.stall(SEATS[1], &[]);
+    script.run_for(ms(3_000));
+    ensure!(script.cluster.urgent_checkpoints == 1, "the one that was late was not urgent");
+
+    write(&mut script, 50)?;
+    ensure!(script.cluster.urgent_checkpoints == 1, "they stay urgent");
     script.finish()
 }
