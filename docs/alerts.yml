@@ -48,7 +48,7 @@ groups:
         annotations:
           summary: "p99 is {{ $value | humanizeDuration }}. The console shows in which phase."
 
-      - alert: LedgerlineShardHalted
+      - alert: LedgerlineGroupHalted
         expr: max by (group) (ledgerline_halted) > 0
         labels: {severity: page}
         annotations:

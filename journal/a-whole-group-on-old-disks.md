@@ -27,8 +27,20 @@ leap to the same term. It could take its term from the clock, but a clock a few 
 24 bits. Shards know the newest timestamp best, but a store node that lied could use the terms up too. So
 coordinators remind it.
 
-**Not done.** A decision group still answers for ids that it has forgotten. It could only know by hearing from
-every shard before its first answer, and then one shard that is down after a power cut would hold up every outcome.
+**A decision group** at first went on answering for the ids that it had forgotten, and aborted them if asked. Only the
+shards can know better, and we took that to mean a choice between wrong answers and letting one shard that is down
+after a power cut hold up every outcome. There is a way between: a *roll call*. The first leader after a start asks
+every shard how far its feed went, waits for at most a second, and halts whenever an answer shows a gap. A backup that
+is more than a moment old is given away by almost any shard. The cost is that after a restart of a whole group,
+outcomes wait for the shards' elections, or for that second if a shard is down.
+
+- *Every new leader could call the roll*, but each failover would then wait for the slowest shard. So a replica that
+  has heard another leader serve is excused. The first draft excused one that had applied a new decision, and an
+  existing script showed that in an idle group this excuses nobody.
+- *A halted leader must keep its term to itself.* The first draft told the shards, as any new leader does. When the
+  newer disks came back, with a lower term, the shards ignored them.
+- *A deposed leader sees the same gap*, so it confirms that it leads before it raises the alarm.
+- A store node that lies can halt the group, but only just after all three have started.
 
 **Wrong guess.** That any replica may say how far its shard has logged. That was true while places only rose.
 After a `vouch` had taken one back, a restarted follower gave the old one, and the feed dropped a new commit.

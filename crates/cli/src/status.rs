@@ -173,6 +173,11 @@ impl View<'_> {
                 name(group),
                 self.name(node)
             ),
+            Halt::Forgotten { shard, commits } => format!(
+                "it has forgotten outcomes: {} alone has {commits} commits that it knows nothing \
+                 of. Put back newer disks",
+                name(shard)
+            ),
             Halt::Invalid { transaction } => format!(
                 "{transaction} has committed, and fails when it is run again. Unless a decision \
                  group has lost data, that is a bug. Go back to the build that committed it"

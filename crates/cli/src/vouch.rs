@@ -9,7 +9,7 @@ use crate::cluster::{ClusterArg, node_named};
 ///
 /// Use it only when `status` says that a group waits, and the disk or node that it waits for
 /// cannot be brought back. Commits that only those had are then lost, in this group alone.
-/// It also lets a shard that has halted go on without the commits that it found to be lost.
+/// It also lets a group that has halted go on without the commits that it found to be lost.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

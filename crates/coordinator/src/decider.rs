@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_model::{NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Every, Fence, Finish, Inquiry, Message, ToCoordinator, ToShard, codec, probe,
+    Every, Fence, Finish, Inquiry, Leader, Message, Moment, Place, ToCoordinator, ToShard, codec,
+    probe,
 };
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
-use crate::Shared;
 use crate::driver::{Context, Driver};
 use crate::outcomes::{Applied, State};
+use crate::{Shared, roll_call::RollCall};
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
 /// requests of its own to forward, would never find out.
@@ -27,6 +28,10 @@ pub struct Decider {
     outline: Option<State>,
     /// Only on the leader, and only for one term.
     driver: Option<Driver>,
+    /// It has had no sign, since it started, that the group has kept its log.
+    needs_roll_call: bool,
+    /// Only on the leader, until every shard has answered.
+    roll_call: Option<RollCall>,
     announcing: Every,
     stats: DecisionStats,
 }
@@ -34,6 +39,8 @@ pub struct Decider {
 impl Decider {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
         Self {
+            needs_roll_call: true,
+            roll_call: None,
             replica,
             state: State::new(topology),
             outline: None,
@@ -51,7 +58,39 @@ impl Decider {
         Some((driver.as_mut()?, Context { now: shared.clock.now, replica, state, stats, shared }))
     }
 
+    /// Whether it leads, but must answer nobody.
+    pub fn is_held_up(&self, now: Moment) -> bool {
+        self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
+    }
+
+    /// Every shard has answered, or another leader serves, or an operator has accepted the loss.
+    pub fn end_roll_call(&mut self) {
+        (self.needs_roll_call, self.roll_call) = (false, None);
+    }
+
+    /// Only a leader that serves says so.
+    pub fn handle_leads(&mut self, leader: Leader) {
+        if self.driver.is_none() && self.replica.term() == Some(leader.term) {
+            self.end_roll_call();
+        }
+    }
+
+    pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, shared: &mut Shared) {
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.note(shard, logged, &self.state.feeds, &mut self.replica);
+            if roll_call.has_passed() {
+                self.end_roll_call();
+            }
+        }
+        if let Some((driver, cx)) = self.driver(shared) {
+            driver.handle_surveyed(shard, logged, &cx);
+        }
+    }
+
     pub fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry, shared: &mut Shared) {
+        if self.is_held_up(shared.clock.now) {
+            return;
+        }
         let asker = inquiry.asker;
         if let Some((driver, cx)) = self.driver(shared) {
             let finishes = driver.answer_inquiry(&inquiry, &cx);
@@ -68,6 +107,9 @@ impl Decider {
 
     /// Any replica that has applied the fence can answer it.
     pub fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
+        if self.is_held_up(shared.clock.now) {
+            return;
+        }
         if fence.leader.term <= self.state.feeds.of(fence.shard).fence {
             self.send_page(fence, shared);
         } else if let Some((driver, _)) = self.driver(shared) {
@@ -84,10 +126,13 @@ impl Decider {
         }
         self.follow_log(shared);
         self.complete_checkpoint();
-        if let Some(term) = self.replica.term().filter(|_| self.replica.is_serving())
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.turn(&self.replica, shared);
+        }
+        if let Some(term) = self.replica.term().filter(|_| self.is_serving(shared.clock.now))
             && self.announcing.is_due(shared.clock.now)
         {
-            shared.announce(self.replica.group(), term);
+            self.announce(term, shared);
         }
         Ok(())
     }
@@ -96,15 +141,21 @@ impl Decider {
         self.state.newest
     }
 
-    pub fn status(&self) -> ReplicaStatus {
+    pub fn status(&self, now: Moment) -> ReplicaStatus {
         let in_flight = self.driver.as_ref().map_or(0, Driver::in_flight) as u64;
         let kept = self.state.feeds.commits() as u64;
-        let stats = DecisionStats { in_flight, kept, ..self.stats.clone() };
-        self.replica.status(Work::Decision(stats.into()))
+        let halt = self.roll_call.as_ref().and_then(RollCall::halt);
+        let work =
+            Work::Decision(DecisionStats { halt, in_flight, kept, ..self.stats.clone() }.into());
+        ReplicaStatus { serving: self.is_serving(now), ..self.replica.status(work) }
     }
 
     pub fn digest(&self) -> Result<u64, Fault> {
         self.state.digest(self.replica.table())
+    }
+
+    fn is_serving(&self, now: Moment) -> bool {
+        self.replica.is_serving() && !self.is_held_up(now)
     }
 
     /// The feeds hold megabytes at any instant, and writing those again would hold up the log. But
@@ -133,7 +184,7 @@ impl Decider {
                 }
                 Event::Apply(term, entry) => self.apply(term, &entry, shared),
                 Event::Lead(term) => self.lead(term, shared),
-                Event::Yield => self.driver = None,
+                Event::Yield => (self.driver, self.roll_call) = (None, None),
                 Event::CheckpointDue => {
                     self.replica.begin_checkpoint(self.state.retention());
                     self.outline = Some(self.state.outline());
@@ -157,10 +208,15 @@ impl Decider {
     }
 
     fn lead(&mut self, term: Term, shared: &mut Shared) {
+        self.driver = Some(Driver::new(self.replica.group(), term, &self.state, shared));
+        self.roll_call = self.needs_roll_call.then(|| RollCall::new(shared));
+        self.announcing = Every::new(ANNOUNCE_PERIOD);
+    }
+
+    /// Shards are told too, so that they ask about the attempts that the last leader left in doubt.
+    fn announce(&self, term: Term, shared: &mut Shared) {
         let group = self.replica.group();
-        self.driver = Some(Driver::new(group, term, &self.state, shared));
         shared.announce(group, term);
-        // So that they ask about the attempts that the last leader left in doubt.
         for shard in shared.topology.shards() {
             let leader = shared.directory.leader_of(shard.id);
             shared.out.extend(leader.map(|it| (it.node, Message::Leads(group, term))));

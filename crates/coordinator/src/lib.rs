@@ -3,7 +3,7 @@
 //! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
 //! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point, and
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `driver` runs
-//!   two-phase commit for the ids that hash to the group.
+//!   two-phase commit for the ids that hash to the group. After a start, a `roll_call` comes first.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group.
 //!
@@ -17,6 +17,7 @@ mod feeds;
 mod gateway;
 mod horizon;
 mod outcomes;
+mod roll_call;
 mod stamper;
 
 use std::{sync::Arc, time::Duration};
@@ -115,7 +116,7 @@ impl Coordinator {
         self.gateway.accept(id, request, timeout, &mut self.shared);
     }
 
-    /// A request that a gateway has passed on. If this node does not lead the group that it is for,
+    /// A request that a gateway has passed on. If this node does not serve the group that it is for,
     /// it is dropped, and the gateway sends it again when it hears who does.
     pub fn handle_request(
         &mut self,
@@ -128,7 +129,9 @@ impl Coordinator {
         match (gateway::group_for(&request, &shared.topology), &mut self.catalog) {
             (Some(Topology::CATALOG), Some(catalog)) => catalog.handle(caller, request, shared),
             (Some(group), _) => {
-                if let Some((driver, mut cx)) = self.driver_of(group) {
+                if !self.is_held_up(group)
+                    && let Some((driver, mut cx)) = self.driver_of(group)
+                {
                     driver.handle_request(caller, request, timeout, &mut cx)?;
                 }
             }
@@ -142,6 +145,9 @@ impl Coordinator {
     }
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
+        if let Some(decider) = find(&mut self.deciders, group) {
+            decider.handle_leads(leader);
+        }
         if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group, &mut self.shared);
             for decider in &mut self.deciders {
@@ -180,8 +186,8 @@ impl Coordinator {
                 decider::deliver(to, finishes, &mut self.shared);
             }
             (ToCoordinator::Surveyed { group, logged }, Some(shard)) => {
-                if let Some((driver, cx)) = self.driver_of(group) {
-                    driver.handle_surveyed(shard, logged, &cx);
+                if let Some(decider) = find(&mut self.deciders, group) {
+                    decider.handle_surveyed(shard, logged, &mut self.shared);
                 }
             }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
@@ -228,13 +234,24 @@ impl Coordinator {
         &mut self.gateway.responses
     }
 
+    /// Whether this node leads that decision group, and may not serve it.
+    pub fn is_held_up(&self, group: GroupId) -> bool {
+        let now = self.shared.clock.now;
+        self.deciders.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
+    }
+
+    pub fn vouch(&mut self, group: GroupId) {
+        find(&mut self.deciders, group).into_iter().for_each(Decider::end_roll_call);
+    }
+
     pub fn knows_every_leader(&self) -> bool {
         self.shared.directory.leaders().all(|leader| leader.is_some())
     }
 
     pub fn status(&self) -> (Vec<ReplicaStatus>, Histogram) {
         let catalog = self.catalog.iter().map(Catalog::status);
-        let replicas = catalog.chain(self.deciders.iter().map(Decider::status));
+        let replicas =
+            catalog.chain(self.deciders.iter().map(|it| it.status(self.shared.clock.now)));
         (replicas.collect(), self.gateway.read_times.clone())
     }
 

@@ -47,7 +47,11 @@ pub struct ReplicaStatus {
 
 impl ReplicaStatus {
     pub fn halt(&self) -> Option<Halt> {
-        if let Work::Shard(stats) = &self.work { stats.halt } else { None }
+        match &self.work {
+            Work::Catalog { .. } => None,
+            Work::Decision(stats) => stats.halt,
+            Work::Shard(stats) => stats.halt,
+        }
     }
 }
 
@@ -98,6 +102,8 @@ pub enum Work {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DecisionStats {
+    /// Why the leader serves nobody until an operator vouches.
+    pub halt: Option<Halt>,
     /// Transactions being driven now.
     pub in_flight: u64,
     /// Committed branches that it keeps now, because their shards may not have logged them.
@@ -154,7 +160,7 @@ pub struct ShardStats {
     pub hottest: Vec<(String, u64)>,
 }
 
-/// A sign that commits are lost, which a shard's new leader has found in the feeds.
+/// A sign that commits are lost. A shard's new leader finds all but the last in the feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Halt {
@@ -164,6 +170,8 @@ pub enum Halt {
     FeedBehind { group: GroupId, commits: u64 },
     /// It has committed, and fails when it is run again.
     Invalid { transaction: TxnId },
+    /// A decision group's leader has heard from this shard of commits that it knows nothing of.
+    Forgotten { shard: GroupId, commits: u64 },
 }
 
 /// An attempt that holds keys of a shard, or waits for one.

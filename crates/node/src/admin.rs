@@ -30,8 +30,9 @@ impl Node {
             Admin::Bootstrap(_) => replica.bootstrap(),
             Admin::Vouch(_) => {
                 replica.vouch();
-                if let Role::Store(shard) = &mut self.role {
-                    shard.vouch()?;
+                match &mut self.role {
+                    Role::Coordinator(coordinator) => coordinator.vouch(group),
+                    Role::Store(shard) => shard.vouch()?,
                 }
             }
             _ => {

@@ -251,8 +251,7 @@ impl Node {
                 coordinator.handle(from, sender_shard, message);
             }
             (WhoLeads(group), role) => {
-                let term =
-                    role.replica(group).filter(|it| it.is_serving()).and_then(|it| it.term());
+                let term = role.leader(group).and_then(|it| it.term());
                 self.outbox.extend(term.map(|term| (from, Leads(group, term))));
             }
             (Leads(group, term), Role::Coordinator(coordinator)) if sender_is_in(group) => {

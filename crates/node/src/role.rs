@@ -23,6 +23,12 @@ impl Role {
         if let Self::Store(shard) = self { Some(&mut shard.replica) } else { None }
     }
 
+    /// Its replica of the group, if that leads and may answer for it.
+    pub fn leader(&mut self, group: GroupId) -> Option<&mut Replica> {
+        let is_held_up = matches!(self, Self::Coordinator(it) if it.is_held_up(group));
+        self.replica(group).filter(|replica| replica.is_serving() && !is_held_up)
+    }
+
     pub fn replica(&mut self, group: GroupId) -> Option<&mut Replica> {
         self.replicas().find(|replica| replica.group() == group)
     }

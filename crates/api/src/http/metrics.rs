@@ -45,10 +45,11 @@ fn render(topology: &Topology, status: &NodeStatus) -> String {
 impl Labelled<'_> {
     fn replica(&mut self, replica: &ReplicaStatus) {
         let ReplicaStatus { storage, standing, .. } = replica;
-        let is_sound = *standing == Standing::Sound;
+        let (is_sound, is_halted) = (*standing == Standing::Sound, replica.halt().is_some());
         self.gauge("leader", "Whether this replica leads and serves", replica.serving.into());
         self.gauge("has_leader", "Whether it knows a leader", replica.leader.is_some().into());
         self.gauge("sound", "Whether its disk is known to be current", is_sound.into());
+        self.gauge("halted", "Whether it has found commits lost, and waits", is_halted.into());
         self.gauge("term", "The latest term that it knows", replica.term.0);
         self.gauge("last_index", "The end of its log", replica.last_index);
         self.gauge("applied_index", "How much of the log it has applied", replica.applied_index);
@@ -94,11 +95,6 @@ impl Labelled<'_> {
     }
 
     fn shard(&mut self, stats: &ShardStats) {
-        self.gauge(
-            "halted",
-            "Whether it has found commits lost, and waits",
-            stats.halt.is_some().into(),
-        );
         self.gauge("holders", "Attempts that hold keys now", stats.holders);
         self.gauge("in_doubt", "Holders that the shard is asking about", stats.in_doubt);
         self.gauge("waiters", "Branches that wait for keys now", stats.waiters);

@@ -128,7 +128,7 @@ pub async fn bootstrap(State(api): State<Api>, group: Segment) -> Result<Json<Do
 
 /// Vouch for a replica's disk
 ///
-/// The replica stops waiting to learn whether its disk is current, or a halted shard's leader goes on
+/// The replica stops waiting to learn whether its disk is current, or a halted group's leader goes on
 /// without what is lost. A wrong word can lose commits.
 #[utoipa::path(post, path = "/v1/node/groups/{group}/vouch",
     params(("group" = String, Path, example = "catalog")),

@@ -264,10 +264,8 @@ async fn two_wiped_replicas_wait_until_an_operator_vouches() {
     cluster.assert_replicas_equal().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches() {
-    let cluster = Cluster::small().await;
-    let group = cluster.group("orders-0");
+/// Puts the group back on the disks that it had before a sale, as after a reboot.
+async fn forget_a_sale(cluster: &Cluster, group: &Group) {
     let copy_of = |node| cluster.dir().join(cluster.name(node));
     for node in group.members {
         cluster.kill(node);
@@ -275,15 +273,35 @@ async fn a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches(
     }
     cluster.start_all().unwrap();
     cluster.wait_ready().unwrap();
-    Load::start(&cluster).await.finish(&cluster).await;
+    Load::start(cluster).await.finish(cluster).await;
     cluster.assert_replicas_equal().await;
 
-    cut_power(&cluster, group);
+    cut_power(cluster, group);
     for node in group.members {
         fs::remove_dir_all(cluster.data_dir(node)).unwrap();
         fs::rename(copy_of(node), cluster.data_dir(node)).unwrap();
     }
     cluster.start_all().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_decision_group_whose_disks_have_all_gone_back_halts() {
+    let cluster = Cluster::start(SEPARATE_CATALOG).await;
+    forget_a_sale(&cluster, cluster.group("decision-0")).await;
+    until("status to say why", async || {
+        cluster.run(&["status"]).unwrap().contains("HALTED, because it has forgotten outcomes")
+    })
+    .await;
+    let hasty = cluster.client.with_timeout(Duration::from_secs(2));
+    let outcome = hasty.resolve(hasty.new_id()).await;
+    assert!(outcome.is_err(), "it answered {outcome:?} from old disks");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches() {
+    let cluster = Cluster::small().await;
+    let group = cluster.group("orders-0");
+    forget_a_sale(&cluster, group).await;
     let leader = cluster.name(group.members[0]);
     let advice = format!("accept the loss with `ledgerline vouch --name {leader}`");
     until("status to say why", async || {

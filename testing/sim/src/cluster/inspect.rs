@@ -116,8 +116,9 @@ impl Cluster {
         }
         if let Work::Shard(stats) = &replica.work {
             assert!(stats.lost == 0 || self.has_lost_data, "node {node} has lost commits");
-            assert!(stats.halt.is_none() || self.has_lost_data, "node {node}: {:?}", stats.halt);
         }
+        let halt = replica.halt();
+        assert!(halt.is_none() || self.has_lost_data, "node {node}: {halt:?}");
         let (host, group) = (self.host(node), replica.group);
         host.led.remove(&group);
         host.led.extend((replica.leader == Some(node)).then_some(group));

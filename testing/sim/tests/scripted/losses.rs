@@ -261,7 +261,44 @@ fn a_shard_on_old_disks_halts_though_a_reboot_hides_them() -> Result<()> {
     script.finish()
 }
 
-/// After a reboot the group itself cannot tell, and gives a wrong answer. But nothing is sold twice.
+/// The history's checkers would see any answer but the right one.
+#[test]
+fn a_decision_group_on_old_disks_halts_though_a_reboot_hides_them() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let (shard, members) = (script.group_of(SEATS[0]), script.setup.topology.group(group).members);
+    let backup = script.back_up(group);
+    let id = script.sell_seat("1")?;
+    let newer = script.swap(group, backup, WITH_A_REBOOT);
+    // Neither a restart nor a change of leader makes it forget that it has forgotten.
+    for restarted in [&members[..1], &members[1..], &members[..], &[]] {
+        for ask in [Ask::Lookup(id), Ask::Commit { id, content: 0 }, Ask::Resolve(id)] {
+            let response = script.call(C0, ask, ms(1_500));
+            ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+        }
+        let halt = members.into_iter().find_map(|it| script.cluster.replica(it, group)?.halt());
+        ensure!(halt == Some(Halt::Forgotten { shard, commits: 1 }), "it has halted for {halt:?}");
+        script.restart(restarted);
+    }
+    script.swap(group, newer, WITH_A_REBOOT);
+    script.finish()
+}
+
+#[test]
+fn a_roll_call_waits_for_a_shard_only_briefly_and_still_hears_it_later() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let backup = script.back_up(group);
+    let id = script.sell_seat("1")?;
+    SEATS.iter().for_each(|&node| script.cluster.crash(node));
+    script.swap(group, backup, WITH_A_REBOOT);
+    script.commit(C0, vec![ops::open("ann", false)])?;
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(2_000));
+    let response = script.call(C0, Ask::Resolve(id), ms(500));
+    ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+    Ok(())
+}
+
+/// Once it is vouched for, the group gives a wrong answer. But nothing is sold twice.
 #[test]
 fn a_shard_halts_when_a_decision_group_has_forgotten_its_commits() -> Result<()> {
     for (stop, restarted) in
