@@ -29,3 +29,12 @@ preferred leader was held off while the pings above said that one was silent. Th
 so, and a cut-off leader takes as long again to notice. An independent run fell into that gap, and shards stopped
 for the whole outage. Now the shard asks each decision leader for a round of confirmation, and hands back on the
 last answer. In the simulator, a majority that is lost 40 ms before the hand-back was due no longer stops it.
+
+Those answers at first named no offer, so one that was delayed for seconds could start a hand-back during a later outage.
+Now each names the offer that it is for, and an offer lapses after 250 ms. The price is that no shard is handed back
+where three round trips take longer than that.
+
+**A needless handover as a cluster starts.** An independent check saw a preferred leader give way while the groups were
+still being elected. A follower pings a moment after its leader, so while leaders keep appearing it always reaches more.
+Now the count starts again whenever the leader has caught up with what the follower reached at first. The cause is inferred
+from the code: six starts of `brambleway` before the change did not show it again.

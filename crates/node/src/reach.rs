@@ -14,9 +14,9 @@ use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
 use ledgerline_protocol::{Every, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Node};
+use crate::{Message, Node, hand_back::Offer};
 
-const ROUND: Duration = Duration::from_millis(250);
+pub const ROUND: Duration = Duration::from_millis(250);
 /// An answer counts for this many rounds. While all is well, it is renewed in the last of them.
 const FRESH_ROUNDS: u64 = 3;
 /// In how many rounds on end a follower must have reached more. A cut has two ends, and if the
@@ -35,11 +35,11 @@ pub enum Signal {
     Compare,
     Reaches(Score),
     /// For `hand_back`. From a shard's leader to the preferred one, and back.
-    Offer,
-    Accept,
+    Offer(Offer),
+    Accept(Offer),
     /// Have you still a majority? Only a leader that has one answers.
-    Check,
-    Intact,
+    Check(Offer),
+    Intact(Offer),
 }
 
 /// Of the groups that are needed, how many have a majority within reach, and how many their leader.
@@ -56,10 +56,30 @@ pub struct Reach {
     round: u64,
     /// Indexed by group.
     answers: Vec<Answers>,
-    /// The first and the last of the rounds in which a follower has reached more.
-    outdone: BTreeMap<(GroupId, NodeId), (u64, u64)>,
+    outdone: BTreeMap<(GroupId, NodeId), Streak>,
     /// Each may be for this node itself.
     signals: Vec<(NodeId, GroupId, Signal)>,
+}
+
+/// Rounds on end in which a follower has reached more.
+#[derive(Default)]
+struct Streak {
+    first: u64,
+    last: u64,
+    /// What it reached in the first.
+    score: Score,
+}
+
+impl Streak {
+    /// Returns its length. While a cluster starts, whoever asks last reaches most. So it ends once the
+    /// leader has caught up with what the follower reached at first.
+    fn extend(&mut self, round: u64, mine: Score, theirs: Score) -> u64 {
+        if self.last + 1 < round || self.score <= mine {
+            (self.first, self.score) = (round, theirs);
+        }
+        self.last = round;
+        self.last - self.first + 1
+    }
 }
 
 /// The rounds in which a group's replicas last answered.
@@ -162,12 +182,9 @@ impl Reach {
         if would_lose || theirs <= mine || !self.lacks_a_leader(own, topology) {
             return false;
         }
-        let (first, last) = self.outdone.entry((own.id, follower)).or_default();
-        if *last + 1 < self.round {
-            *first = self.round;
-        }
-        *last = self.round;
-        *last - *first + 1 >= if is_decision(own) { DECISION_PATIENCE } else { OTHER_PATIENCE }
+        let rounds =
+            self.outdone.entry((own.id, follower)).or_default().extend(self.round, mine, theirs);
+        rounds >= if is_decision(own) { DECISION_PATIENCE } else { OTHER_PATIENCE }
     }
 }
 
@@ -215,11 +232,27 @@ impl Node {
                 probe!("a leader gives way to a follower that reaches more");
                 replica.give_way_to(from);
             }
-            (Signal::Offer, Some(_), Some(_)) => self.handle_offer(),
-            (Signal::Accept, Some(0), Some(replica)) => replica.hand_back(),
-            (Signal::Check, ..) => self.begin_check(from, id),
-            (Signal::Intact, Some(_), _) => self.handle_intact(id),
+            (Signal::Offer(offer), Some(_), Some(_)) => self.handle_offer(offer),
+            (Signal::Accept(offer), Some(0), Some(_)) => self.handle_accept(offer),
+            (Signal::Check(offer), ..) => self.begin_check(from, id, offer),
+            (Signal::Intact(offer), Some(_), _) => self.handle_intact(id, offer),
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_that_is_only_a_moment_ahead_never_outdoes_its_leader() {
+        let score = |leaders| Score { majorities: 50, leaders };
+        let (mut starting, mut cut_off) = (Streak::default(), Streak::default());
+        for round in 10..20 {
+            let leaders = round as usize;
+            assert_eq!(starting.extend(round, score(leaders), score(leaders + 1)), 1);
+            assert_eq!(cut_off.extend(round, score(9), score(leaders)), round - 9);
         }
     }
 }

@@ -72,6 +72,28 @@ fn a_shard_is_not_handed_back_on_the_word_of_a_leader_that_has_lost_its_majority
     keeps_its_shard(|script, deciders| script.cut(&deciders, &deciders))
 }
 
+/// The answers were true when they were given.
+#[test]
+fn a_shard_is_not_handed_back_on_an_answer_that_was_delayed() -> Result<()> {
+    for delayed in ["Intact", "Accept"] {
+        let mut it = StandIn::new()?;
+        it.script.hold(move |_, message| message.contains(delayed));
+        it.script.run_for(ms(4_000));
+        it.deciders.into_iter().for_each(|node| it.script.cluster.crash(node));
+        it.script.run_for(ms(1_000));
+        it.script.release();
+        it.script.run_for(ms(1_000));
+
+        let first = it.script.setup.topology.decision_groups()[0].members[0];
+        let sale = it.script.led_by(first, vec![ops::take("block", "1", "ann")]);
+        it.script.decide(C0, sale).context(delayed)?;
+        it.deciders.into_iter().for_each(|node| it.script.cluster.start(node));
+        it.await_hand_back()?;
+        it.script.finish()?;
+    }
+    Ok(())
+}
+
 /// Its followers hear the shard's pongs at once, and would seem to reach more.
 #[test]
 fn a_decision_leader_stays_while_votes_come_and_pongs_queue_behind_them() -> Result<()> {
