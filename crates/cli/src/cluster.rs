@@ -1,7 +1,7 @@
 //! The arguments that most commands share: which cluster, and as whom.
 
 use std::path::{Path, PathBuf};
-use std::{fs, sync::Arc};
+use std::{fs, fs::File, io, io::Write, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials};
@@ -80,6 +80,19 @@ pub fn load(file: &Path) -> Result<Arc<Topology>> {
     let load =
         || -> Result<_> { Ok(Topology::new(ClusterFile::parse(&fs::read_to_string(file)?)?)?) };
     load().map(Arc::new).with_context(|| file.display().to_string())
+}
+
+/// The file holds the cluster's id, so it must never be half written, even by a power cut.
+pub fn save(file: &ClusterFile, path: &Path) -> Result<()> {
+    let write = || -> io::Result<()> {
+        let draft_path = path.with_extension("new");
+        let mut draft = File::create(&draft_path)?;
+        draft.write_all(file.to_toml().as_bytes())?;
+        draft.sync_all()?;
+        fs::rename(draft_path, path)?;
+        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+    };
+    write().with_context(|| format!("writing {}", path.display()))
 }
 
 pub fn node_named(topology: &Topology, name: &str) -> Result<NodeId> {

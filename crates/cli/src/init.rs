@@ -1,8 +1,8 @@
 //! `ledgerline init`: a cluster file and keys for real hosts.
 
-use std::{collections::BTreeMap, fs::File, io::Write, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ledgerline_local::{Host, Layout, StoreLayout};
 use ledgerline_model::TxnId;
 
@@ -55,9 +55,7 @@ pub fn run(args: Args) -> Result<()> {
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());
     let advice = (!insecure).then(|| authority.issue(&mut file, &out)).transpose()?;
-    File::create_new(&out)
-        .and_then(|mut created| created.write_all(file.to_toml().as_bytes()))
-        .with_context(|| format!("writing {}", out.display()))?;
+    crate::cluster::save(&file, &out)?;
 
     let (out, flag) = (out.display(), if insecure { " --insecure" } else { "" });
     println!("Wrote {out}. Copy it to every host, and run there, for each NAME below:\n");

@@ -14,6 +14,7 @@ mod send;
 mod status;
 mod table;
 mod token;
+mod upkeep;
 mod vouch;
 
 use std::io::{self, Write};
@@ -44,6 +45,10 @@ enum Command {
     Bootstrap(bootstrap::Args),
     Status(status::Args),
     Vouch(vouch::Args),
+    /// Have a node hand over what it leads, and not ask to lead until it restarts
+    Drain(upkeep::Args),
+    /// Hash a node's data, holding it up meanwhile. Replicas that have applied as much must agree
+    Digest(upkeep::Args),
     Token(token::Args),
     Rekey(rekey::Args),
     /// Print a shell's completion script. For bash: source <(ledgerline completions bash)
@@ -77,6 +82,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Status(args) => status::run(args),
         Command::Vouch(args) => vouch::run(args),
+        Command::Drain(args) => upkeep::drain(args),
+        Command::Digest(args) => upkeep::digest(args),
         Command::Token(args) => token::run(args),
         Command::Rekey(args) => rekey::run(args),
         Command::Completions { shell } => completions(shell),

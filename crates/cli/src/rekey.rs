@@ -29,10 +29,7 @@ pub struct AuthorityArg {
 pub fn run(Args { cluster, authority }: Args) -> Result<()> {
     let mut file = crate::cluster::load(&cluster)?.file().clone();
     let advice = authority.issue(&mut file, &cluster)?;
-    // The file holds the cluster's id, so it must never be half written.
-    let draft = cluster.with_extension("new");
-    fs::write(&draft, file.to_toml())?;
-    fs::rename(draft, &cluster)?;
+    crate::cluster::save(&file, &cluster)?;
     println!(
         "Changed {}. Copy it to every host, and restart every node.\n\n{advice}",
         cluster.display()

@@ -98,6 +98,6 @@ fn new_key() -> Result<KeyPair> {
 
 fn write(path: &Path, text: &str) -> Result<()> {
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .with_context(|| format!("writing {}", path.display()))
 }

@@ -217,6 +217,26 @@ async fn what_a_store_node_is_shown_is_of_no_use_elsewhere() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commands_digest_and_drain_a_secure_store_node() {
+    let cluster = Cluster::secure().await;
+    let shard = cluster.group("seats-0");
+    let digests =
+        || shard.members.map(|it| cluster.run(&["digest", "--name", cluster.name(it)]).unwrap());
+    let hash = |table: &str| table.split_whitespace().last().map(str::to_owned);
+    let empty = hash(&digests()[0]);
+    cluster.commit(vec![seats().put("A", "1", "ann").into()]).await;
+    until("the replicas to agree on the sale", async || {
+        let [first, second, third] = digests();
+        first == second && second == third && hash(&first) != empty
+    })
+    .await;
+
+    let [leader, ..] = cluster.roles(shard).await;
+    cluster.run(&["drain", "--name", cluster.name(leader)]).unwrap();
+    until("another to lead", async || cluster.roles(shard).await[0] != leader).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn secrets_are_private_and_are_in_no_log_or_data_file() {
     fn walk(path: &Path, visit: &mut dyn FnMut(&Path)) {
         visit(path);

@@ -131,6 +131,10 @@ fn init_writes_a_file_once_and_a_wrong_file_is_named() {
     let path = dir.path().join("cluster.toml");
     let mut file = ClusterFile::parse(&fs::read_to_string(&path).unwrap()).unwrap();
     assert_eq!((file.nodes.len(), file.nodes[0].peer.as_str()), (12, "a:7400"));
+    let mut idle = file.clone();
+    idle.stores.pop();
+    fs::write(&path, idle.to_toml()).unwrap();
+    assert!(complaint(&mut ledgerline("status --cluster cluster.toml")).contains("in no group"));
     file.catalog[1] = "ghost".into();
     fs::write(path, file.to_toml()).unwrap();
     let complaint = complaint(&mut ledgerline("status --cluster cluster.toml"));
