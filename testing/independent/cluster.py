@@ -54,8 +54,10 @@ class Node:
         if self.child:
             self.child.wait()
         os.close(self.pidfd)
+        # Popen's own `group` would copy this whole process for each node, and stall every client.
+        setpriv = ["setpriv", f"--regid={self.group_id}", "--keep-groups"] if self.group_id else []
         with self.log.open("a") as log:
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, group=self.group_id)
+            self.child = subprocess.Popen(setpriv + self.command, stdout=log, stderr=log)
         self.pidfd = os.pidfd_open(self.child.pid)
         self.killed = False
 
