@@ -27,6 +27,7 @@ from client import Client
 from cluster import Cluster, Stuck
 from harder import HarderWorkload
 from history import History
+from tunnels import Tunnels
 
 
 async def exercise(cluster, options):
@@ -77,8 +78,9 @@ def make_record(options, directory):
     if options.firewall:
         firewall.enter_own_network()
     cluster = Cluster(options.binary, directory / "cluster", options.shape, options.secure)
+    tunnels = Tunnels(cluster.ca_file) if options.secure else None
     with (directory / "record.jsonl").open("w") as record:
-        cluster.client = Client(record, cluster.ca_file, cluster.token)
+        cluster.client = Client(record, token=cluster.token, tunnels=tunnels)
         try:
             asyncio.run(exercise(cluster, options))
         except* Stuck as trouble:

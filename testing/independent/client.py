@@ -65,8 +65,8 @@ async def read_response(reader):
 class Client:
     """Never repeats a request by itself, so that the record shows everything that was sent."""
 
-    def __init__(self, record, ca_file=None, token=None, source=None):
-        self.record, self.source = record, source
+    def __init__(self, record, ca_file=None, token=None, source=None, tunnels=None):
+        self.record, self.source, self.tunnels = record, source, tunnels
         self.tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self.token = token
         self.idle = defaultdict(list)
@@ -94,6 +94,8 @@ class Client:
                 return reader, writer
             writer.transport.abort()
         address = urlsplit(url)
+        if self.tunnels:
+            return await self.tunnels.open_connection(address.netloc)
         return await asyncio.open_connection(
             address.hostname, address.port, ssl=self.tls, local_addr=self.source
         )
