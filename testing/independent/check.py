@@ -46,6 +46,7 @@ async def exercise(cluster, options):
         workload.write_everywhere(),
         workload.read_everywhere(),
         workload.insist(),
+        workload.overflow(random.Random(f"overflow {options.seed}")),
         workload.watch_locks(),
         probes.send_bad_input(workload),
         probes.send_forbidden(workload, forbidden),

@@ -11,6 +11,7 @@ from cluster import PATIENCE_S, Stuck
 from workload import BUYERS, POOR, SCRATCH, Workload, doc, kv, ledger, transfer
 
 PARTITIONS_FOR_EACH_SHARD = 10  # So that hashing leaves a shard out once in 20,000 times.
+VAULTS = ["vault-0", "vault-1"]
 
 
 class HarderWorkload(Workload):
@@ -18,7 +19,7 @@ class HarderWorkload(Workload):
         super().__init__(cluster, rng)
         shards = sum(group["kind"] == "shard" for group in groups)
         self.wide = [f"wide-{n}" for n in range(PARTITIONS_FOR_EACH_SHARD * -(-shards // 3))]
-        self.accounts += self.wide
+        self.accounts += self.wide + VAULTS
         self.mix |= {self.churn: 10, self.swap: 3, self.decide_and_fail: 5, self.look_back: 1}
         self.old_snapshots = []
         self.groups, self.shards_found = groups, defaultdict(list)
@@ -27,6 +28,7 @@ class HarderWorkload(Workload):
     async def set_up(self):
         await super().set_up()
         await self.must_commit([ledger("open", name, overdraft=True) for name in self.wide])
+        await self.must_commit([ledger("open", name, overdraft=True) for name in VAULTS])
         finding = asyncio.gather(self.find_shards("seats", kv), self.find_shards("orders", doc))
         await self.cluster.patiently(finding, "no shard counts a read")
 
@@ -107,6 +109,18 @@ class HarderWorkload(Workload):
             while not self.stopping:
                 clients.create_task(send())
                 await asyncio.sleep(0.1)
+
+    async def overflow(self, rng):
+        """Racing changes of a counter and of two balances, a few of which together pass 64 bits."""
+
+        def change():
+            amount = rng.choice([2**61, 2**62, 2**62 - 1, 2**63 - 1])
+            add = kv("add", "brim", "n", delta=rng.choice([amount, -amount]))
+            return rng.sample([add, transfer(*rng.sample(VAULTS, 2), amount)], rng.choice([1, 2]))
+
+        while not self.stopping:
+            await asyncio.gather(*(self.commit_steadily(change()) for _ in range(4)))
+            await asyncio.sleep(0.2)
 
     async def churn(self):
         """Changes that do not commute, on a few hot keys: a replay out of order would show."""

@@ -9,6 +9,7 @@ from operator import itemgetter
 
 position_of = itemgetter(0)
 NOTHING = object()  # Equal to no value.
+LEAST, MOST = -(2**63), 2**63 - 1
 
 
 def merge_patch(target, patch):
@@ -48,6 +49,8 @@ def carry_out(op, values):
         (funds, overdraft), (takings, payee_overdraft) = values
         if funds < op["amount"] and not overdraft:
             return "insufficient_funds", []
+        if funds - op["amount"] < LEAST or takings + op["amount"] > MOST:
+            return "out_of_bounds", []
         return None, [(funds - op["amount"], overdraft), (takings + op["amount"], payee_overdraft)]
     if not holds(op.get("if"), value):
         return "condition_failed", []
@@ -55,7 +58,7 @@ def carry_out(op, values):
         if isinstance(value, str):
             return "wrong_type", []
         total = (value or 0) + op["delta"]
-        in_bounds = op.get("min", total) <= total <= op.get("max", total)
+        in_bounds = op.get("min", LEAST) <= total <= op.get("max", MOST)
         return (None, [total]) if in_bounds else ("out_of_bounds", [])
     if verb == "put":
         return None, [op["value"] if "value" in op else op["body"]]
