@@ -148,11 +148,18 @@ def true_conflicts(history):
 
 
 def true_staleness(history):
-    """A read at an earlier snapshot says whether it would now answer differently."""
+    """A read at an earlier snapshot says whether it would now answer differently. A page that has
+    a next one is sure to differ only if its own items do."""
     model = history.model
+
+    def is_same(read, result, then, moment):
+        end = len(result["items"]) if result.get("next") is not None and "limit" in read else None
+        before, after = model.answer(read, then), model.answer(read, moment)
+        return before == after if end is None else before[:end] == after[:end]
+
     for call in history.reads:
         reads = call["request"]["reads"]
-        if "snapshot" not in call["request"] or any("limit" in read for read in reads):
+        if "snapshot" not in call["request"]:
             continue
         then, floor = history.position_of(call), history.floor(call["sent"])
         ceiling = history.ceiling(call["done"])
@@ -161,10 +168,10 @@ def true_staleness(history):
         else:
             is_true = all(
                 any(
-                    model.answer(read, then) == model.answer(read, moment)
+                    is_same(read, result, then, moment)
                     for moment in (floor, *model.changes_under(read, floor, ceiling))
                 )
-                for read in reads
+                for read, result in zip(reads, call["answer"]["results"])
             )
         yield unless(is_true, f"{reads} at {call['sent']:.3f}: stale is {call['answer']['stale']}")
 
