@@ -27,7 +27,10 @@ from client import Client
 from cluster import Cluster, Stuck
 from harder import HarderWorkload
 from history import History
+from machines import Machines, faketime
+from operators import Operators
 from tunnels import Tunnels
+from volume import enter_own_mounts
 
 
 async def exercise(cluster, options):
@@ -55,6 +58,9 @@ async def exercise(cluster, options):
         await asyncio.sleep(1)
         faults = Ambushes(cluster, random.Random(f"faults {options.seed}"), workload)
         await faults.run(options.rounds, options.only)
+        later = Machines if options.machines else Operators
+        faults = later(cluster, random.Random(f"later faults {options.seed}"), workload)
+        await faults.run(options.rounds, options.only)
     finally:
         cluster.client.mark("load_ends", load=os.getloadavg()[0])
         workload.stopping = True
@@ -78,6 +84,9 @@ def make_record(options, directory):
     gc.set_threshold(50_000, 50, 1000)  # A full collection would stall every client.
     if options.firewall:
         firewall.enter_own_network()
+    if options.machines:
+        faketime()  # Complains now, rather than in the last minutes.
+        enter_own_mounts()
     cluster = Cluster(options.binary, directory / "cluster", options.shape, options.secure)
     tunnels = Tunnels(cluster.ca_file) if options.secure else None
     with (directory / "record.jsonl").open("w") as record:
@@ -103,6 +112,7 @@ def parse_options():
     add("--versions-s", type=int, help="keep versions so briefly that snapshots expire")
     add("--secure", action="store_true", help="with TLS and tokens")
     add("--firewall", action="store_true", help="cut links with nftables, on any shape; needs root")
+    add("--machines", action="store_true", help="harm disks, power and clocks too; needs root")
     add("--bench", metavar="ARGUMENTS", help="run `ledgerline bench` beside the usual clients")
     add("--keep", action="store_true", help="keep the record even if all is well")
     add("--record", type=Path, help="check this record instead of making one")

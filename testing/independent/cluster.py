@@ -38,7 +38,7 @@ class Node:
         self.old_disk = self.data_dir.with_name(self.name + ".old")
         self.log, self.witnesses, self.group_id = log, witnesses, None
         self.pidfd = os.pidfd_open(entry["pid"])  # Unlike a pid, it never names another process.
-        self.child = None
+        self.child, self.environment = None, {}
         self.killed = self.harmed = False
 
     def has_exited(self):
@@ -57,7 +57,9 @@ class Node:
         # Popen's own `group` would copy this whole process for each node, and stall every client.
         setpriv = ["setpriv", f"--regid={self.group_id}", "--keep-groups"] if self.group_id else []
         with self.log.open("a") as log:
-            self.child = subprocess.Popen(setpriv + self.command, stdout=log, stderr=log)
+            self.child = subprocess.Popen(
+                setpriv + self.command, stdout=log, stderr=log, env=os.environ | self.environment
+            )
         self.pidfd = os.pidfd_open(self.child.pid)
         self.killed = False
 
@@ -111,7 +113,7 @@ class Node:
 class Cluster:
     def __init__(self, binary, directory, shape, secure):
         self.directory, self.nodes, self.links, self.client = directory, {}, None, None
-        self.peer_ports, self.logs_read = set(), Counter()
+        self.binary, self.peer_ports, self.logs_read = binary, set(), Counter()
         self.witnesses = Path(tempfile.mkdtemp(prefix="ledgerline-independent-", dir="/dev/shm"))
         os.environ["LEDGERLINE_RUNTIME_DIR"] = str(self.witnesses)
         command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
@@ -192,6 +194,10 @@ class Cluster:
                 break
             await asyncio.sleep(0.3)
         self.client.mark("digests", group=group["name"], answers=[answer for _, answer in replies])
+
+    def takes_orders(self, node):
+        """A secure store node takes the root token only from the commands."""
+        return node.role == "coordinator" or not self.token
 
     def unharmed_urls(self):
         unharmed = [node for node in self.coordinators if not node.harmed]

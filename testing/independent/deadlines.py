@@ -1,5 +1,6 @@
 """The checkers of who must wait, who must not, and for how long. They yield as the others do."""
 
+import re
 from itertools import pairwise
 
 from client import final_outcome
@@ -8,6 +9,7 @@ from workload import LOCKS_LISTED
 
 BOUND_S = 5.0
 EXIT_BOUND_S = 1.5
+AT_ONCE_S = 0.75  # Less than a read that waits for its timeout of a second would take.
 RETURN_BOUND_S = 33  # One that gave way stays away for 30 s, and then has two to catch up.
 RESTARTED_RETURN_BOUND_S = 2
 
@@ -214,3 +216,48 @@ def catalog_is_needed(history):
         for call in history.reads:
             if "snapshot" not in call["request"] and since < call["sent"] < call["done"] < end:
                 yield f"a fresh read was answered without the catalog at {call['sent']:.3f}"
+
+
+def doubtful_groups_wait(history):
+    """A group that cannot know the truth serves nobody before the vouch, and `status` says why."""
+    for mark in history.lines["waiting"]:
+        since, end = mark["since"], mark["at"]
+        for txn in history.transactions:
+            if txn.role == "waiting" and since < txn.sent < end:
+                is_served = txn.outcome == "committed" and txn.known < end
+                yield unless(not is_served, f"{txn.id} committed before the vouch")
+        for call in history.lines["read"]:
+            if call.get("role") == "waiting" and since < call["sent"] < call["done"] < end:
+                yield unless(call["status"] != 200, f"a doubtful read at {call['sent']:.3f}")
+        lines = [line for line in mark["said"].splitlines() if mark["reason"] in line]
+        named = {word for line in lines for word in re.findall(r"[\w-]+", line)}
+        for group in mark["groups"]:
+            yield unless(group in named, f"`status` does not say of {group}: {mark['reason']}")
+
+
+def drained_nodes_follow(history):
+    """A drained node leads nothing from five seconds later until it is restarted."""
+    for mark in history.lines["drained"]:
+        is_taken = all(200 <= status < 300 for status in mark["statuses"])
+        yield unless(is_taken, f"drains were answered with {mark['statuses']}")
+        since, end = mark["since"] + BOUND_S, mark["at"]
+        seen = [line for line in history.lines["leaders"] if since < line["sent"] < end]
+        yield unless(seen, f"no leaders were seen after the drain at {mark['since']:.3f}")
+        leaders = {leader for line in seen for leader, _ in line["leaders"].values()}
+        for node in mark["nodes"]:
+            yield unless(node not in leaders, f"{node} leads although it was drained")
+
+
+def failed_disks_stop_nodes(history):
+    """A node whose writes and syncs fail exits."""
+    for mark in history.lines["disks_failed"]:
+        yield unless(not mark["running"], f"{mark['running']} ran on without a disk")
+
+
+def expired_at_once(history):
+    """A read at an expired snapshot gets its 410 without waiting for a key that is held."""
+    for call in history.lines["read"]:
+        if call.get("role") == "expired":
+            seconds = call["done"] - call["sent"]
+            is_right = call["status"] == 410 and seconds <= AT_ONCE_S
+            yield unless(is_right, f"an expired read got {call['status']} in {seconds:.2f} s")

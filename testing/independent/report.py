@@ -82,5 +82,7 @@ def describe(history, verdicts):
         "|---|--:|--:|",
     ]
     lines += [f"| `{name}` | {cases:,} | {len(bad):,} |" for name, (cases, bad) in verdicts.items()]
+    if idle := [f"`{name}`" for name, (cases, _) in verdicts.items() if not cases]:
+        lines += ["", f"Nothing was checked by {', '.join(idle)}."]
     examples = [f"- `{name}`: {v[:300]}" for name, (_, bad) in verdicts.items() for v in bad[:3]]
     return "\n".join(lines + ["", *examples]).strip() + "\n"
