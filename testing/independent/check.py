@@ -73,9 +73,7 @@ async def exercise(cluster, options):
     await cluster.sound_groups()
     await workload.look_up_a_sample(5000)
     await workload.read_everything()
-    # A secure store node takes the root token only from the commands, and none gives a digest.
-    readable = [group for group in groups if group["kind"] != "shard" or not options.secure]
-    await asyncio.gather(*map(cluster.note_digests, readable))
+    await asyncio.gather(*map(cluster.note_digests, groups))
 
 
 def make_record(options, directory):

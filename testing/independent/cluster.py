@@ -182,22 +182,31 @@ class Cluster:
                 node = path.name.split(".")[0]
                 self.client.mark("halt", shard=node.rstrip("abc"), line=f"{node}: {line}")
 
+    async def command(self, *arguments):
+        line = [self.binary, *arguments, "--cluster", self.directory / "cluster.toml"]
+        return await asyncio.to_thread(
+            subprocess.run, line, capture_output=True, text=True, timeout=PATIENCE_S
+        )
+
+    async def digest(self, node, group):
+        """A secure store node takes the root token only from the commands."""
+        if node.role == "coordinator" or not self.token:
+            path = f"/v1/node/groups/{group}/digest"
+            return await self.client.http(node.url, "GET", path, None, 20)
+        result = await self.command("digest", "--name", node.name)
+        rows = (line.split() for line in result.stdout.splitlines())
+        answers = {row[0]: dict(zip(("applied_index", "digest"), row[1:])) for row in rows}
+        return result.returncode, answers.get(group, {})
+
     async def note_digests(self, group):
         """Asks until the replicas have applied as much as each other, or patience runs out."""
-        path, deadline = f"/v1/node/groups/{group['name']}/digest", time.monotonic() + PATIENCE_S
-        urls = [self.nodes[name].url for name in group["members"]]
+        nodes, deadline = [self.nodes[m] for m in group["members"]], time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
-            replies = await asyncio.gather(
-                *(self.client.http(u, "GET", path, None, 20) for u in urls)
-            )
+            replies = await asyncio.gather(*(self.digest(node, group["name"]) for node in nodes))
             if len({(status, answer.get("applied_index")) for status, answer in replies}) == 1:
                 break
             await asyncio.sleep(0.3)
         self.client.mark("digests", group=group["name"], answers=[answer for _, answer in replies])
-
-    def takes_orders(self, node):
-        """A secure store node takes the root token only from the commands."""
-        return node.role == "coordinator" or not self.token
 
     def unharmed_urls(self):
         unharmed = [node for node in self.coordinators if not node.harmed]

@@ -238,8 +238,7 @@ def doubtful_groups_wait(history):
 def drained_nodes_follow(history):
     """A drained node leads nothing from five seconds later until it is restarted."""
     for mark in history.lines["drained"]:
-        is_taken = all(200 <= status < 300 for status in mark["statuses"])
-        yield unless(is_taken, f"drains were answered with {mark['statuses']}")
+        yield unless(not any(mark["codes"]), f"drains exited with {mark['codes']}")
         since, end = mark["since"] + BOUND_S, mark["at"]
         seen = [line for line in history.lines["leaders"] if since < line["sent"] < end]
         yield unless(seen, f"no leaders were seen after the drain at {mark['since']:.3f}")

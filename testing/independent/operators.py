@@ -2,12 +2,11 @@
 
 `waiting`: from `since` to `at` nobody could know the truth about `groups`. `status` printed `said`,
 and was to give `reason` for each.
-`drained`: at `since`, the drains of `nodes` had been answered with `statuses`.
+`drained`: at `since`, the drains of `nodes` had exited with `codes`.
 """
 
 import asyncio
 import signal
-import subprocess
 import time
 
 from ambushes import SHARDS_AT_ONCE, Ambushes, get_of
@@ -37,15 +36,8 @@ class Operators(Ambushes):
             episodes.append(self.replace_at_new_addresses)
         return episodes
 
-    async def command(self, *arguments):
-        line = [self.cluster.binary, *arguments]
-        line += ["--cluster", self.cluster.directory / "cluster.toml"]
-        return await asyncio.to_thread(
-            subprocess.run, line, capture_output=True, text=True, timeout=PATIENCE_S
-        )
-
     async def vouch_for(self, node):
-        if (result := await self.command("vouch", "--name", node.name)).returncode:
+        if (result := await self.cluster.command("vouch", "--name", node.name)).returncode:
             raise Stuck(f"could not vouch for {node.name}: {result.stderr}")
 
     async def await_a_vouch(self, kind, two_lost):
@@ -75,7 +67,7 @@ class Operators(Ambushes):
                 await self.on_disks(doubtful, "forget_witnesses")
                 await self.cluster.start(doubtful + keepers)
             await asyncio.sleep(2 * OUTAGE_S)
-            said, names = (await self.command("status")).stdout, [g["name"] for g in groups]
+            said, names = (await self.cluster.command("status")).stdout, [g["name"] for g in groups]
             reason = (
                 "have both lost data" if two_lost else "cannot tell whether its disk is current"
             )
@@ -97,14 +89,14 @@ class Operators(Ambushes):
 
     async def drain_leaders(self):
         """They are mostly the preferred leaders, which would otherwise soon lead again."""
-        nodes = [node for node in self.one_of_each_group() if self.cluster.takes_orders(node)]
+        nodes = self.one_of_each_group()
         await self.aim()
-        drains = (self.client.http(n.url, "POST", "/v1/node/drain", wait_s=5) for n in nodes)
-        statuses, since = [status for status, _ in await asyncio.gather(*drains)], time.monotonic()
+        drains = (self.cluster.command("drain", "--name", node.name) for node in nodes)
+        codes, since = [each.returncode for each in await asyncio.gather(*drains)], time.monotonic()
         watcher = asyncio.create_task(self.watch_leaders())
         await asyncio.sleep(OUTLAST_BOUND_S + OUTAGE_S)
         watcher.cancel()
-        self.client.mark("drained", since=since, nodes=[n.name for n in nodes], statuses=statuses)
+        self.client.mark("drained", since=since, nodes=[n.name for n in nodes], codes=codes)
         await self.cluster.kill(nodes)
         await self.cluster.start(nodes)
 

@@ -116,7 +116,7 @@ def correct_record():
         "terminated": {"kind": "terminated", "seconds": 0.3},
         "waiting": {"kind": "waiting", "since": 4.15, "at": 6, "groups": ["s-1"]}
         | {"said": "s-1 waits: a and b have both lost data", "reason": "both lost data"},
-        "drained": {"kind": "drained", "since": 200, "at": 207, "nodes": ["a"], "statuses": [200]},
+        "drained": {"kind": "drained", "since": 200, "at": 207, "nodes": ["a"], "codes": [0]},
         "after_drain": leaders(206, kept=["b", 2]),
         "disks_failed": {"kind": "disks_failed", "running": []},
         "expired": call("read", 70, 410, {}, {"snapshot": "4", "reads": [twin]}, role="expired"),
@@ -270,7 +270,7 @@ DOCTORINGS = [
     ("a read before the vouch", "doubtful_groups_wait", {"look/role": "waiting"}),
     ("another reason to wait", "doubtful_groups_wait", {"waiting/said": "s-1 has no majority"}),
     ("another group's reason", "doubtful_groups_wait", {"waiting/said": "s-10: both lost data"}),
-    ("a refused drain", "drained_nodes_follow", {"drained/statuses": [403]}),
+    ("a refused drain", "drained_nodes_follow", {"drained/codes": [1]}),
     ("a drained leader", "drained_nodes_follow", {"after_drain/leaders/kept": ["a", 3]}),
     ("no leaders seen", "drained_nodes_follow", {"drained/at": 205.5}),
     ("a node that ignores its disk", "failed_disks_stop_nodes", {"disks_failed/running": ["a"]}),
