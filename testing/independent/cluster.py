@@ -171,8 +171,9 @@ class Cluster:
                 counts = {"replayed": totals["replayed"], "copies": totals["snapshots_installed"]}
                 self.client.mark("counters", life=life, lost=totals["lost"], **counts)
 
-    def note_halts(self):
-        """Records each halt or panic that has been logged since the last call."""
+    def note_halts(self, group=None):
+        """Records each halt or panic that has been logged since the last call. It counts as that
+        of `group` if one of its members logged it."""
         for path in (self.directory / "logs").iterdir():
             with path.open("rb") as log:
                 log.seek(self.logs_read[path])
@@ -180,7 +181,8 @@ class Cluster:
             self.logs_read[path] += len(text)
             for line in HALT.findall(text.decode(errors="replace")):
                 node = path.name.split(".")[0]
-                self.client.mark("halt", shard=node.rstrip("abc"), line=f"{node}: {line}")
+                name = group["name"] if group and node in group["members"] else node.rstrip("abc")
+                self.client.mark("halt", shard=name, line=f"{node}: {line}")
 
     async def command(self, *arguments):
         line = [self.binary, *arguments, "--cluster", self.directory / "cluster.toml"]

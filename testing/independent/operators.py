@@ -10,7 +10,7 @@ import signal
 import time
 
 from ambushes import SHARDS_AT_ONCE, Ambushes, get_of
-from client import new_id
+from client import id_in, new_id
 from cluster import PATIENCE_S, Stuck
 from faults import OUTAGE_S, OUTLAST_BOUND_S
 from firewall import Firewall
@@ -34,6 +34,8 @@ class Operators(Ambushes):
         ]
         if isinstance(self.cluster.links, Firewall):  # Proxies cannot follow a node that moves.
             episodes.append(self.replace_at_new_addresses)
+        if self.apart_from_the_catalog():
+            episodes.append(self.a_decision_group_goes_back_and_reboots)
         return episodes
 
     async def vouch_for(self, node):
@@ -86,6 +88,38 @@ class Operators(Ambushes):
 
     async def vouch_after_two_lost_coordinator_disks(self):
         await self.await_a_vouch("decision", two_lost=True)
+
+    async def a_decision_group_goes_back_and_reboots(self):
+        """It must halt rather than call aborted what it has forgotten. Then it gets its newer
+        disks again."""
+        number, group = self.rng.choice(list(self.apart_from_the_catalog().items()))
+        nodes, count = self.members(group), len(self.of_kind("decision"))
+        puts, forgotten = list(self.puts("forgotten").values()), []
+
+        def probes():
+            txn_id, url = id_in([number], count), self.workload.anywhere()
+            yield self.workload.commit_steadily([self.rng.choice(puts)], txn_id, role="old_disks")
+            yield self.client.resolve(url, self.rng.choice(forgotten))
+            yield self.client.lookup(url, self.rng.choice(forgotten))
+
+        await self.save_disks(nodes)
+        for put in puts:
+            forgotten.append(id_in([number], count))
+            await self.workload.commit_steadily([put], forgotten[-1])
+        await asyncio.sleep(2 * OUTAGE_S)  # Until the shards have logged them.
+        async with self.repeating(0.1, probes), self.outage():
+            await self.cluster.kill(nodes)
+            since = time.monotonic()
+            await self.on_disks(nodes, "swap_disks")
+            await self.on_disks(nodes, "forget_witnesses")
+            await self.cluster.start(nodes)
+            await asyncio.sleep(3 * OUTAGE_S)
+            await self.cluster.kill(nodes)
+            self.cluster.note_halts(group)
+            self.client.mark("old_disks", since=since, shards=[group["name"]], rebooted=True)
+            await self.on_disks(nodes, "swap_disks")
+            await self.on_disks(nodes, "forget_witnesses")
+            await self.cluster.start(nodes)
 
     async def drain_leaders(self):
         """They are mostly the preferred leaders, which would otherwise soon lead again."""
