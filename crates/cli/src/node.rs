@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
 use std::{env, panic, path::PathBuf, process, thread, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_security::Keys;
 use ledgerline_server::{Config, Fault};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
@@ -56,6 +56,7 @@ pub fn run(args: Args) -> Result<()> {
     let keys = keys.map_or_else(|| Keys::beside(&cluster), Keys);
     let topology = load(&cluster)?;
     let me = node_named(&topology, &name)?;
+    ensure!(topology.groups_of(me).next().is_some(), "the cluster file puts {name} in no group");
     start_logging(args.log_format);
     abort_on_panic();
     if args.exit_with_stdin {

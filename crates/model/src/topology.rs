@@ -87,10 +87,6 @@ impl Topology {
             stores.push(Store { name: entry.name.clone(), kind: entry.kind, shards });
         }
         let groups = builder.groups;
-        let is_idle = |id: &&NodeId| !groups.iter().any(|group| group.members.contains(id));
-        if let Some(NodeId(index)) = builder.nodes.values().find(is_idle) {
-            return Err(Invalid::new("name", "is in no group").within("node", usize::from(*index)));
-        }
         Ok(Self { file, groups, stores, coordinators })
     }
 

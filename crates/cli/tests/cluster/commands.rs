@@ -134,7 +134,8 @@ fn init_writes_a_file_once_and_a_wrong_file_is_named() {
     let mut idle = file.clone();
     idle.stores.pop();
     fs::write(&path, idle.to_toml()).unwrap();
-    assert!(complaint(&mut ledgerline("status --cluster cluster.toml")).contains("in no group"));
+    let start = "node --cluster cluster.toml --name books-0a --data-dir data";
+    assert!(complaint(&mut ledgerline(start)).contains("in no group"));
     file.catalog[1] = "ghost".into();
     fs::write(path, file.to_toml()).unwrap();
     let complaint = complaint(&mut ledgerline("status --cluster cluster.toml"));
