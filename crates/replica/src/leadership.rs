@@ -1,12 +1,12 @@
 //! Who leads: when to stand for election, when to hand over, and how to know that one still leads.
 
-use std::{mem, ops::Range};
+use std::{mem, ops::Range, time::Duration};
 
 use ledgerline_model::{GroupKind, NodeId, Term};
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Replica, Seat, WINDOW, message::Message, rejoin::Standing};
+use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, rejoin::Standing};
 
 const HEARTBEAT_TICKS: usize = 3;
 /// For this long after hearing from its leader a follower helps nobody to depose it, and a leader
@@ -21,12 +21,18 @@ const HASTE_TICKS: u32 = 30;
 const RETURN_TICKS: u32 = 80;
 /// It is sent an entry first, because in an idle group it would not know that its disk is slow.
 const TRIAL_TICKS: u32 = RETURN_TICKS - STALL_TICKS;
-/// A replica whose disk was slow, or that was partly cut off, does not ask to lead for this long.
+/// A replica that was starved, partly cut off or on a slow disk does not ask to lead for this long.
 const DOUBTFUL_TICKS: u32 = 1_200;
 /// A follower's disk is slow once it has held up the log for this long.
 const SLOW_TICKS: u32 = 8;
 /// A disk has stalled once it has held up the log for this long.
 const STALL_TICKS: u32 = 20;
+/// A node is starved of CPU once it has lost this much more time than it has had. A follower says so
+/// sooner, so that no leader moves when they are all starved alike.
+const STARVED: Duration = Duration::from_millis(800);
+const HUNGRY: Duration = Duration::from_millis(400);
+/// One pause is not starvation, however long it was.
+const LONGEST_COUNTED_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Leadership {
@@ -36,6 +42,8 @@ pub struct Leadership {
     haste_ticks: u32,
     /// Rises while the followers' disks are ahead of this one, and falls otherwise.
     disk_lag: u32,
+    /// Rises while ticks come late, and falls otherwise.
+    lost_time: Duration,
     doubtful_ticks: u32,
     /// For how long one write, or a checkpoint that leaves no room in the table, has been under way.
     stalled_ticks: u32,
@@ -52,7 +60,7 @@ pub struct Leadership {
 pub enum Fitness {
     /// It has no table to serve from.
     Hollow,
-    /// It is not sound, is draining, has a stalled disk, or has not been heard from.
+    /// It is not sound, is draining, has a stalled disk or too little CPU, or has not been heard from.
     Unfit,
     /// It made a poor leader not long ago, which is still better than none.
     Doubtful,
@@ -172,14 +180,18 @@ impl Replica {
     }
 
     fn hand_over_to_better_than(&mut self, fitness: Fitness) {
+        if let Some(heir) = self.heir_better_than(fitness) {
+            self.raft.transfer_leader(heir.raft_id());
+        }
+    }
+
+    /// `None` while a handover is under way.
+    fn heir_better_than(&self, fitness: Fitness) -> Option<Seat> {
         let progress = |peer: &Seat| self.raft.raft.prs().get(peer.raft_id()).map(|p| p.matched);
         let better = self.me.others().into_iter().filter(|p| self.links[p.0].fitness > fitness);
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
-        if let Some(heir) = better.filter(|&peer| self.keeps_up(peer)).max_by_key(progress)
-            && self.raft.raft.lead_transferee.is_none()
-        {
-            self.raft.transfer_leader(heir.raft_id());
-        }
+        let heir = better.filter(|&peer| self.keeps_up(peer)).max_by_key(progress);
+        heir.filter(|_| self.raft.raft.lead_transferee.is_none())
     }
 
     /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
@@ -191,10 +203,11 @@ impl Replica {
     }
 
     pub(crate) fn fitness(&self) -> Fitness {
-        let Leadership { draining, stalled_ticks, doubtful_ticks, .. } = self.leadership;
+        let Leadership { draining, stalled_ticks, lost_time, doubtful_ticks, .. } = self.leadership;
+        let is_slow = stalled_ticks >= STALL_TICKS || lost_time >= HUNGRY && !self.is_raft_leader();
         if self.is_hollow() {
             Fitness::Hollow
-        } else if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
+        } else if !self.standing.is_sound() || draining || is_slow {
             Fitness::Unfit
         } else if doubtful_ticks > 0 {
             Fitness::Doubtful
@@ -222,6 +235,12 @@ impl Replica {
         }
     }
 
+    pub(crate) fn note_lateness(&mut self, late: Duration) {
+        let lost_time = &mut self.leadership.lost_time;
+        *lost_time =
+            (*lost_time + late.min(LONGEST_COUNTED_PAUSE)).saturating_sub(TICK).min(STARVED);
+    }
+
     pub(crate) fn tick_leadership(&mut self) {
         for link in &mut self.links {
             link.silent_ticks = link.silent_ticks.saturating_add(1);
@@ -247,8 +266,8 @@ impl Replica {
 
     /// The election timer is ours, because Raft's own draws on randomness that cannot be seeded.
     fn tick_as_follower(&mut self) {
-        // Otherwise it would be handed the group, and lose the election by syncing its vote late.
-        if self.leadership.stalled_ticks >= SLOW_TICKS {
+        // Otherwise it would be handed the group, and lose the election by being late with its vote.
+        if self.leadership.stalled_ticks >= SLOW_TICKS || self.leadership.lost_time >= HUNGRY {
             self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
         }
         let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
@@ -306,6 +325,13 @@ impl Replica {
             if mem::replace(&mut self.leadership.doubtful_ticks, DOUBTFUL_TICKS) > 0 {
                 self.hand_over();
             }
+        }
+
+        // It is never silent for long enough to be deposed, and would hold the group to its own pace.
+        if self.leadership.lost_time >= STARVED && self.heir_better_than(Fitness::Unfit).is_some() {
+            probe!("a leader finds itself starved");
+            tracing::warn!(group = self.group.name, "short of CPU time, so handing over");
+            self.hand_over();
         }
 
         if self.is_hollow() {

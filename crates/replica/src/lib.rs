@@ -252,6 +252,7 @@ impl Replica {
 
     pub fn poll(&mut self) -> Option<Event> {
         if self.now >= self.next_tick {
+            self.note_lateness(self.now - self.next_tick);
             self.next_tick = self.now + TICK;
             self.tick_rejoin();
             self.tick_leadership();

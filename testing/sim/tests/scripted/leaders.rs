@@ -191,6 +191,61 @@ fn each_leader_in_turn_is_slow(delay_ms: u64) -> Result<()> {
     script.finish()
 }
 
+impl Script {
+    /// These nodes run for 10 ms at a time.
+    fn starve(&mut self, nodes: &[NodeId], pause_ms: u64, pauses: usize) {
+        for _ in 0..pauses {
+            nodes.iter().for_each(|&node| self.cluster.pause(node));
+            self.run_for(ms(pause_ms));
+            nodes.iter().for_each(|&node| self.cluster.resume(node, ms(0)));
+            self.run_for(ms(10));
+        }
+    }
+}
+
+#[test]
+fn a_starved_leader_hands_over_and_returns_once_it_is_well() -> Result<()> {
+    let mut script = Script::new();
+    let decision = script.setup.topology.decision_groups()[0].id;
+    for (node, group) in [(C2, decision), (SEATS[0], script.group_of(SEATS[0]))] {
+        script.starve(&[node], 200, 10);
+        let heir = script.cluster.leader(group).filter(|&heir| heir != node);
+        ensure!(heir.is_some(), "{node} has not handed over");
+        script.starve(&[node], 200, 200);
+        ensure!(script.cluster.leader(group) == heir, "{node} was given its group again");
+        let is_back = |script: &mut Script| script.cluster.leader(group) == Some(node);
+        script.until(script.now() + ms(33_000), "it leads again", is_back)?;
+    }
+    script.finish()
+}
+
+#[test]
+fn a_starved_leader_hands_over_though_the_others_were_starved_before() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    for _ in SEATS {
+        let leader = script.await_leader(seats)?;
+        script.starve(&[leader], 200, 10);
+        ensure!(script.await_leader(seats)? != leader, "{leader} still leads");
+        script.run_for(ms(1_000));
+    }
+    script.finish()
+}
+
+#[test]
+fn no_leader_moves_when_every_node_is_paused_or_starved_alike() -> Result<()> {
+    let mut script = Script::new();
+    let (nodes, seats) = (Vec::from_iter(script.setup.topology.nodes()), script.group_of(SEATS[0]));
+    let term = |script: &mut Script| script.cluster.replica(SEATS[0], seats).map(|it| it.term);
+    let before = term(&mut script);
+    script.starve(&nodes, 5_000, 2);
+    script.run_for(ms(1_000));
+    script.starve(&nodes, 200, 50);
+    script.run_for(ms(35_000));
+    ensure!(term(&mut script) == before, "there were elections");
+    script.finish()
+}
+
 #[test]
 fn a_slow_leader_does_not_stop_work_to_wait_for_an_heir_that_needs_a_snapshot() -> Result<()> {
     let (mut script, [leader, draining, behind]) = (Script::forgetful(60), SEATS);
