@@ -29,18 +29,21 @@ coordinators remind it.
 
 **A decision group** at first went on answering for the ids that it had forgotten, and aborted them if asked. Only the
 shards can know better, and we took that to mean a choice between wrong answers and letting one shard that is down
-after a power cut hold up every outcome. There is a way between: a *roll call*. The first leader after a start asks
+after a power cut hold up every outcome. There is a way between: a *roll call*. A new leader asks
 every shard how far its feed went, waits for at most a second, and halts whenever an answer shows a gap. A backup that
 is more than a moment old is given away by almost any shard. The cost is that after a restart of a whole group,
 outcomes wait for the shards' elections, or for that second if a shard is down.
 
-- *Every new leader could call the roll*, but each failover would then wait for the slowest shard. So a replica that
-  has heard another leader serve is excused. The first draft excused one that had applied a new decision, and an
-  existing script showed that in an idle group this excuses nobody.
+- *Every new leader could wait*, but each failover would then wait for the slowest shard. So a replica that has heard a
+  leader serve does not. A first draft excused one that had applied a new decision, which in an idle group is nobody.
+- *A second draft excused such a replica from asking at all.* A review showed that a change of leader then ended a halt
+  that had come late, and that two old disks beside a lagging third were never found out. Now every leader asks.
 - *A halted leader must keep its term to itself.* The first draft told the shards, as any new leader does. When the
   newer disks came back, with a lower term, the shards ignored them.
-- *A deposed leader sees the same gap*, so it confirms that it leads before it raises the alarm.
-- A store node that lies can halt the group, but only just after all three have started.
+- *A deposed leader sees the same gap*, and so may one whose disk is behind its followers'. So it confirms that it
+  leads, and applies all that it has proposed, before it raises the alarm.
+- *The price.* A store node that lies can now halt every decision group until an operator vouches. Before, it could
+  only have them change leader. We put a wrong outcome after a restore above a stoppage after a break-in.
 
 **Wrong guess.** That any replica may say how far its shard has logged. That was true while places only rose.
 After a `vouch` had taken one back, a restarted follower gave the old one, and the feed dropped a new commit.

@@ -13,9 +13,10 @@ use ledgerline_protocol::{
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
 
+use crate::Shared;
 use crate::driver::{Context, Driver};
 use crate::outcomes::{Applied, State};
-use crate::{Shared, roll_call::RollCall};
+use crate::roll_call::{RollCall, Trust};
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
 /// requests of its own to forward, would never find out.
@@ -28,10 +29,9 @@ pub struct Decider {
     outline: Option<State>,
     /// Only on the leader, and only for one term.
     driver: Option<Driver>,
-    /// It has had no sign, since it started, that the group has kept its log.
-    needs_roll_call: bool,
-    /// Only on the leader, until every shard has answered.
+    /// Likewise.
     roll_call: Option<RollCall>,
+    trust: Trust,
     announcing: Every,
     stats: DecisionStats,
 }
@@ -39,7 +39,7 @@ pub struct Decider {
 impl Decider {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
         Self {
-            needs_roll_call: true,
+            trust: Trust::Unknown,
             roll_call: None,
             replica,
             state: State::new(topology),
@@ -63,24 +63,20 @@ impl Decider {
         self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
     }
 
-    /// Every shard has answered, or another leader serves, or an operator has accepted the loss.
-    pub fn end_roll_call(&mut self) {
-        (self.needs_roll_call, self.roll_call) = (false, None);
+    pub fn vouch(&mut self) {
+        (self.trust, self.roll_call) = (Trust::Vouched, None);
     }
 
-    /// Only a leader that serves says so.
+    /// A leader, perhaps this one, says that it serves.
     pub fn handle_leads(&mut self, leader: Leader) {
-        if self.driver.is_none() && self.replica.term() == Some(leader.term) {
-            self.end_roll_call();
+        if matches!(self.trust, Trust::Unknown) && self.replica.term() == Some(leader.term) {
+            self.trust = Trust::InUse;
         }
     }
 
     pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, shared: &mut Shared) {
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.note(shard, logged, &self.state.feeds, &mut self.replica);
-            if roll_call.has_passed() {
-                self.end_roll_call();
-            }
         }
         if let Some((driver, cx)) = self.driver(shared) {
             driver.handle_surveyed(shard, logged, &cx);
@@ -127,7 +123,7 @@ impl Decider {
         self.follow_log(shared);
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
-            roll_call.turn(&self.replica, shared);
+            roll_call.turn(&self.state.feeds, &self.replica, shared);
         }
         if let Some(term) = self.replica.term().filter(|_| self.is_serving(shared.clock.now))
             && self.announcing.is_due(shared.clock.now)
@@ -209,7 +205,7 @@ impl Decider {
 
     fn lead(&mut self, term: Term, shared: &mut Shared) {
         self.driver = Some(Driver::new(self.replica.group(), term, &self.state, shared));
-        self.roll_call = self.needs_roll_call.then(|| RollCall::new(shared));
+        self.roll_call = RollCall::begin(self.trust, shared);
         self.announcing = Every::new(ANNOUNCE_PERIOD);
     }
 

@@ -3,7 +3,7 @@
 //! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
 //! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point, and
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `driver` runs
-//!   two-phase commit for the ids that hash to the group. After a start, a `roll_call` comes first.
+//!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group.
 //!
@@ -241,7 +241,7 @@ impl Coordinator {
     }
 
     pub fn vouch(&mut self, group: GroupId) {
-        find(&mut self.deciders, group).into_iter().for_each(Decider::end_roll_call);
+        find(&mut self.deciders, group).into_iter().for_each(Decider::vouch);
     }
 
     pub fn knows_every_leader(&self) -> bool {

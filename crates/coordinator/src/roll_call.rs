@@ -1,17 +1,17 @@
-//! What a decision group's leader does first, unless it has seen another serve since it started.
+//! How a decision group's leader finds out that the group has forgotten outcomes.
 //!
-//! When all three machines have rebooted, nothing in the group can tell its disks from a backup. It
-//! would find no outcome for an id that has committed, and abort it. But the shards know how far its
-//! feeds once went, so the leader asks them. If one has logged more than there is, the leader *halts*:
-//! it serves nobody until an operator vouches. That needs no record, since the next will find the same.
+//! After a reboot, nothing in the group can tell its disks from a backup. It would find no outcome for
+//! an id that has committed, and abort it. But the shards know how far its feeds once went, so every new
+//! leader asks them. If one has logged more than there is, the leader *halts*: it serves nobody until an
+//! operator vouches. That needs no record, since the next leader will find the same.
 //!
-//! A shard that is down must not hold up every outcome. So the leader waits only for a moment, and
-//! then serves while it goes on asking.
+//! The first leader after a start waits for the answers. But a shard that is down must not hold up every
+//! outcome, so after a moment it serves while it goes on asking. Later leaders do so at once.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::{GroupId, status::Halt};
-use ledgerline_protocol::{Every, Moment, Place, ToShard, probe};
+use ledgerline_protocol::{Every, Moment, Place, ToShard};
 use ledgerline_replica::{Replica, Round};
 
 use crate::{Shared, feeds::Feeds};
@@ -19,65 +19,84 @@ use crate::{Shared, feeds::Feeds};
 const PATIENCE: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
+/// What a replica has learnt of its group's log since it started.
+#[derive(Clone, Copy)]
+pub enum Trust {
+    Unknown,
+    /// Some leader has served from it.
+    InUse,
+    /// An operator has accepted whatever it lacks.
+    Vouched,
+}
+
 pub struct RollCall {
-    since: Moment,
+    waits_until: Moment,
     asking: Every,
     silent: BTreeSet<GroupId>,
     finding: Option<Finding>,
 }
 
+#[derive(Clone, Copy)]
 enum Finding {
-    /// A deposed leader would see the same, so it first makes sure that it still leads.
-    Suspected(Halt, Round),
-    Certain(Halt),
+    /// This shard is ahead of the feed. That is also so for a leader that has been deposed, or whose
+    /// followers have applied more than it has. So it waits for this round, and for this entry.
+    Suspicion {
+        shard: GroupId,
+        logged: Place,
+        round: Round,
+        index: u64,
+    },
+    Loss(Halt),
 }
 
 impl RollCall {
-    pub fn new(shared: &Shared) -> Self {
-        Self {
-            since: shared.clock.now,
+    pub fn begin(trust: Trust, shared: &Shared) -> Option<Self> {
+        let patience = match trust {
+            Trust::Unknown => PATIENCE,
+            Trust::InUse => Duration::ZERO,
+            Trust::Vouched => return None,
+        };
+        Some(Self {
+            waits_until: shared.clock.now + patience,
             asking: Every::new(ASK_AGAIN_AFTER),
             silent: shared.topology.shards().iter().map(|shard| shard.id).collect(),
             finding: None,
-        }
-    }
-
-    pub fn has_passed(&self) -> bool {
-        self.finding.is_none() && self.silent.is_empty()
+        })
     }
 
     pub fn holds_up_service(&self, now: Moment) -> bool {
-        self.finding.is_some() || now - self.since < PATIENCE
+        self.finding.is_some() || !self.silent.is_empty() && now < self.waits_until
     }
 
     pub fn halt(&self) -> Option<Halt> {
-        if let Some(Finding::Certain(halt)) = self.finding { Some(halt) } else { None }
+        if let Some(Finding::Loss(halt)) = self.finding { Some(halt) } else { None }
     }
 
     pub fn note(&mut self, shard: GroupId, logged: Place, feeds: &Feeds, replica: &mut Replica) {
-        let commits = logged.0.saturating_sub(feeds.of(shard).end.0);
-        if self.silent.remove(&shard) && commits > 0 && self.finding.is_none() {
-            let halt = Halt::Forgotten { shard, commits };
-            self.finding = Some(Finding::Suspected(halt, replica.confirm()));
+        if self.finding.is_none() && self.silent.remove(&shard) && logged > feeds.of(shard).end {
+            let (round, index) = (replica.confirm(), replica.last_index());
+            self.finding = Some(Finding::Suspicion { shard, logged, round, index });
         }
     }
 
-    pub fn turn(&mut self, replica: &Replica, shared: &mut Shared) {
+    pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
         match self.finding {
             None if self.asking.is_due(shared.clock.now) => {
-                probe!("a decision leader calls the roll");
                 for &shard in &self.silent {
                     for member in shared.topology.group(shard).members {
                         shared.send(member, ToShard::Survey(replica.group()));
                     }
                 }
             }
-            Some(Finding::Suspected(why, round)) if replica.confirmed() >= round => {
-                tracing::error!(
-                    ?why,
-                    "outcomes are lost: serving nobody until an operator vouches"
-                );
-                self.finding = Some(Finding::Certain(why));
+            Some(Finding::Suspicion { shard, logged, round, index })
+                if replica.confirmed() >= round && replica.applied_index() >= index =>
+            {
+                let commits = logged.0.saturating_sub(feeds.of(shard).end.0);
+                let loss = Finding::Loss(Halt::Forgotten { shard, commits });
+                self.finding = (commits > 0).then_some(loss);
+                if let Some(why) = self.halt() {
+                    tracing::error!(?why, "outcomes are lost: serving nobody until a vouch");
+                }
             }
             _ => {}
         }

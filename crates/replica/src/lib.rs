@@ -325,6 +325,10 @@ impl Replica {
         self.group.id
     }
 
+    pub fn last_index(&self) -> u64 {
+        self.raft.raft.raft_log.last_index()
+    }
+
     pub fn applied_index(&self) -> u64 {
         self.applied.index
     }
@@ -349,7 +353,7 @@ impl Replica {
             term: Term(self.raft.raft.term),
             leader: self.leader(),
             serving: self.is_serving(),
-            last_index: self.raft.raft.raft_log.last_index(),
+            last_index: self.last_index(),
             applied_index: self.applied.index,
             storage: StorageStats {
                 log_disk_bytes: self.log.disk_bytes(),

@@ -292,9 +292,41 @@ fn a_roll_call_waits_for_a_shard_only_briefly_and_still_hears_it_later() -> Resu
     script.swap(group, backup, WITH_A_REBOOT);
     script.commit(C0, vec![ops::open("ann", false)])?;
     SEATS.iter().for_each(|&node| script.cluster.start(node));
-    script.run_for(ms(2_000));
-    let response = script.call(C0, Ask::Resolve(id), ms(500));
-    ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+    // The second leader has seen the first serve, and must ask all the same.
+    for via in [C2, C0] {
+        script.run_for(ms(2_000));
+        let response = script.call(via, Ask::Resolve(id), ms(500));
+        ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+        script.cluster.crash(via);
+    }
+    Ok(())
+}
+
+/// The third replica lags, and has had no reason to doubt the log.
+#[test]
+fn a_decision_group_halts_when_the_only_two_disks_with_a_commit_go_back() -> Result<()> {
+    for lagging in 0..3 {
+        let (mut script, group) = (Script::new(), GroupId(1));
+        let members = script.setup.topology.group(group).members;
+        let mut backups = Vec::from_iter(members.into_iter().zip(script.back_up(group)));
+        let (laggard, _) = backups.remove(lagging);
+        let others = Vec::from_iter(backups.iter().map(|(node, _)| *node));
+        script.commit(C0, vec![ops::open("ann", false)])?;
+        script.cut(&[laggard], &others);
+        script.run_for(ms(2_500));
+        script.commit(others[0], vec![ops::take("block", "1", "ann")])?;
+        let id = script.history.contents.keys().next_back().copied().context(LOST_TRACK)?;
+        script.cluster.has_lost_data = true;
+        others.iter().for_each(|&node| script.cluster.cut_power(node));
+        for (node, backup) in backups {
+            script.cluster.swap_files(node, group, backup);
+            script.cluster.start(node);
+        }
+        script.cluster.heal();
+        script.run_for(ms(3_000));
+        let response = script.call(C0, Ask::Resolve(id), ms(1_000));
+        ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+    }
     Ok(())
 }
 
