@@ -38,3 +38,7 @@ where three round trips take longer than that.
 still being elected. A follower pings a moment after its leader, so while leaders keep appearing it always reaches more.
 Now the count starts again whenever the leader has caught up with what the follower reached at first. The cause is inferred
 from the code: six starts of `brambleway` before the change did not show it again.
+
+**And just after a hand-back.** The check then saw a decision leader give way 0.47 s after it had got its group back, with no
+link cut. Answers count for three rounds, so the leader before it still had some that the new one had not had time to get.
+Now nobody gives way in its first three rounds. A new decision leader that really is cut off stays half a second longer.

@@ -56,6 +56,8 @@ pub struct Reach {
     round: u64,
     /// Indexed by group.
     answers: Vec<Answers>,
+    /// For how many rounds on end this node has led each of its groups.
+    tenures: BTreeMap<GroupId, u64>,
     outdone: BTreeMap<(GroupId, NodeId), Streak>,
     /// Each may be for this node itself.
     signals: Vec<(NodeId, GroupId, Signal)>,
@@ -102,8 +104,8 @@ fn needed_by<'a>(own: &Group, topology: &'a Topology) -> impl Iterator<Item = &'
 impl Reach {
     pub fn new(topology: &Topology) -> Self {
         let answers = vec![Answers::default(); topology.groups().len()];
-        let (outdone, signals) = Default::default();
-        Self { rounds: Every::new(ROUND), round: FRESH_ROUNDS, answers, outdone, signals }
+        let (tenures, outdone, signals) = Default::default();
+        Self { rounds: Every::new(ROUND), round: FRESH_ROUNDS, answers, tenures, outdone, signals }
     }
 
     /// A vote is as good as a pong, which may be queueing behind thousands of them.
@@ -151,6 +153,7 @@ impl Reach {
     }
 
     fn watch(&mut self, me: NodeId, own: &Group, topology: &Topology) {
+        *self.tenures.entry(own.id).or_default() += 1;
         if self.lacks_a_leader(own, topology) {
             needed_by(own, topology).for_each(|group| self.ping(group));
             let followers = own.members.into_iter().filter(|&node| node != me);
@@ -184,7 +187,9 @@ impl Reach {
         }
         let rounds =
             self.outdone.entry((own.id, follower)).or_default().extend(self.round, mine, theirs);
-        rounds >= if is_decision(own) { DECISION_PATIENCE } else { OTHER_PATIENCE }
+        // Until then its predecessor still counts answers from before this one had begun to ask.
+        let is_settled = self.tenures.get(&own.id).is_some_and(|&rounds| rounds > FRESH_ROUNDS);
+        is_settled && rounds >= if is_decision(own) { DECISION_PATIENCE } else { OTHER_PATIENCE }
     }
 }
 
@@ -192,9 +197,13 @@ impl Node {
     pub(crate) fn watch_reach(&mut self, messages: &mut Vec<(NodeId, Message)>) {
         if self.reach.rounds.is_due(self.now) {
             self.reach.round += 1;
-            for replica in self.role.replicas().filter(|replica| replica.is_serving()) {
+            for replica in self.role.replicas() {
                 let own = self.topology.group(replica.group());
-                self.reach.watch(self.me, own, &self.topology);
+                if replica.is_serving() {
+                    self.reach.watch(self.me, own, &self.topology);
+                } else {
+                    self.reach.tenures.remove(&own.id);
+                }
             }
             self.offer_shard();
         }

@@ -94,6 +94,24 @@ fn a_shard_is_not_handed_back_on_an_answer_that_was_delayed() -> Result<()> {
     Ok(())
 }
 
+/// The one before it still counts the answers that it had, and would seem to reach more.
+#[test]
+fn a_decision_leader_that_has_just_got_its_group_back_is_given_time_to_be_answered() -> Result<()> {
+    let mut script = Script::new();
+    let decision = script.setup.topology.decision_groups()[0].id;
+    script.cluster.crash(C2);
+    script.await_leader(decision)?;
+    script.hold(|link, message| link == (SEATS[0], C2) && message.contains("Pong"));
+    script.cluster.start(C2);
+    let is_back = |script: &mut Script| script.cluster.leader(decision) == Some(C2);
+    script.until(script.now() + ms(5_000), "it leads again", is_back)?;
+    script.run_for(ms(700));
+    script.release();
+    script.run_for(ms(2_000));
+    ensure!(is_back(&mut script), "it has given way");
+    script.finish()
+}
+
 /// Its followers hear the shard's pongs at once, and would seem to reach more.
 #[test]
 fn a_decision_leader_stays_while_votes_come_and_pongs_queue_behind_them() -> Result<()> {
