@@ -32,6 +32,13 @@ from operators import Operators
 from tunnels import Tunnels
 from volume import enter_own_mounts
 
+# Each has runs of its own, so that no fault mends what another suite's left before it is seen.
+SUITES = {
+    "failures": (Ambushes, "faults"),
+    "operators": (Operators, "later faults"),
+    "machines": (Machines, "later faults"),
+}
+
 
 async def exercise(cluster, options):
     if options.versions_s:
@@ -56,10 +63,8 @@ async def exercise(cluster, options):
     )
     try:
         await asyncio.sleep(1)
-        faults = Ambushes(cluster, random.Random(f"faults {options.seed}"), workload)
-        await faults.run(options.rounds, options.only)
-        later = Machines if options.machines else Operators
-        faults = later(cluster, random.Random(f"later faults {options.seed}"), workload)
+        suite, salt = SUITES[options.suite]
+        faults = suite(cluster, random.Random(f"{salt} {options.seed}"), workload)
         await faults.run(options.rounds, options.only)
     finally:
         cluster.client.mark("load_ends", load=os.getloadavg()[0])
@@ -82,8 +87,8 @@ def make_record(options, directory):
     gc.set_threshold(50_000, 50, 1000)  # A full collection would stall every client.
     if options.firewall:
         firewall.enter_own_network()
-    if options.machines:
-        faketime()  # Complains now, rather than in the last minutes.
+    if options.suite == "machines":
+        faketime()  # Complains now, rather than in the middle of the run.
         enter_own_mounts()
     cluster = Cluster(options.binary, directory / "cluster", options.shape, options.secure)
     tunnels = Tunnels(cluster.ca_file) if options.secure else None
@@ -103,6 +108,7 @@ def parse_options():
     add = parser.add_argument
     add("--binary", type=Path, default="target/release/ledgerline")
     add("--shape", default="small")
+    add("--suite", choices=SUITES, default="failures", help="which faults; `machines` needs root")
     add("--rounds", type=int, default=1, help="how often to make each kind of fault")
     add("--only", nargs="+", metavar="FAULT", help="make only these")
     add("--seed", type=int, default=1, help="chooses faults and requests, but not their timing")
@@ -110,7 +116,6 @@ def parse_options():
     add("--versions-s", type=int, help="keep versions so briefly that snapshots expire")
     add("--secure", action="store_true", help="with TLS and tokens")
     add("--firewall", action="store_true", help="cut links with nftables, on any shape; needs root")
-    add("--machines", action="store_true", help="harm disks, power and clocks too; needs root")
     add("--bench", metavar="ARGUMENTS", help="run `ledgerline bench` beside the usual clients")
     add("--keep", action="store_true", help="keep the record even if all is well")
     add("--record", type=Path, help="check this record instead of making one")

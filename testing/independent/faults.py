@@ -42,6 +42,8 @@ class Faults:
         """Goes through all the episodes, or `only` those named, in a shuffled order."""
         self.groups = await self.cluster.sound_groups()
         episodes = [e for e in self.episodes() if not only or e.__name__ in only] * rounds
+        if unknown := set(only or []) - {episode.__name__ for episode in episodes}:
+            raise ValueError(f"this suite and shape have no faults called {sorted(unknown)}")
         self.rng.shuffle(episodes)
         for number, episode in enumerate(episodes, 1):
             self.groups = await self.cluster.sound_groups()

@@ -10,9 +10,9 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+from ambushes import Ambushes
 from cluster import Stuck
 from faults import OUTAGE_S, OUTLAST_BOUND_S
-from operators import Operators
 from volume import Volume
 
 BALLAST_MIB = 40
@@ -26,9 +26,9 @@ def faketime():
     raise FileNotFoundError("libfaketime is not installed")
 
 
-class Machines(Operators):
+class Machines(Ambushes):
     def episodes(self):
-        return super().episodes() + [
+        return [
             self.fill_disks,
             self.stall_disks,
             self.fail_disks,

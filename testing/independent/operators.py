@@ -20,8 +20,6 @@ NEW_HOST = "127.0.0.99"
 
 
 class Operators(Ambushes):
-    """These come after the ambushes, and are shuffled by themselves."""
-
     def episodes(self):
         episodes = [
             self.vouch_for_rebooted_stores,
