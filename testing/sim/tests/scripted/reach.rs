@@ -101,11 +101,11 @@ fn a_decision_leader_that_has_just_got_its_group_back_is_given_time_to_be_answer
     let decision = script.setup.topology.decision_groups()[0].id;
     script.cluster.crash(C2);
     script.await_leader(decision)?;
-    script.hold(|link, message| link == (SEATS[0], C2) && message.contains("Pong"));
+    script.hold(|(_, to), message| to == C2 && message.contains("Pong"));
     script.cluster.start(C2);
     let is_back = |script: &mut Script| script.cluster.leader(decision) == Some(C2);
     script.until(script.now() + ms(5_000), "it leads again", is_back)?;
-    script.run_for(ms(700));
+    script.run_for(ms(745));
     script.release();
     script.run_for(ms(2_000));
     ensure!(is_back(&mut script), "it has given way");
