@@ -103,7 +103,7 @@ impl Coordinator {
 
     pub fn set_clock(&mut self, clock: Clock) {
         self.shared.clock = clock;
-        self.replicas().for_each(|replica| replica.set_time(clock.now));
+        self.replicas().for_each(|replica| replica.set_clock(clock));
     }
 
     pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {

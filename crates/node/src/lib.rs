@@ -100,7 +100,7 @@ impl Node {
         self.now = clock.now;
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_clock(clock),
-            Role::Store(shard) => shard.set_time(clock.now),
+            Role::Store(shard) => shard.set_clock(clock),
         }
     }
 

@@ -28,7 +28,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use ledgerline_model::status::{LockHolder, ReplicaStatus, ShardStats, Work};
 use ledgerline_model::{Answer, GroupId, NodeId, Query, Reason, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
-    Every, Finish, Message, Moment, Outbox, Step, ToCoordinator, ToShard, Tuning, codec, probe,
+    Clock, Every, Finish, Message, Moment, Outbox, Step, ToCoordinator, ToShard, Tuning, codec,
+    probe,
 };
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
@@ -125,9 +126,9 @@ impl Shard {
         }
     }
 
-    pub fn set_time(&mut self, now: Moment) {
-        self.now = now;
-        self.replica.set_time(now);
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.now = clock.now;
+        self.replica.set_clock(clock);
     }
 
     /// A follower only passes things on: the coordinator will hear from whoever leads.

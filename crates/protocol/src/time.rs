@@ -12,6 +12,8 @@ pub struct Clock {
     pub now: Moment,
     /// The wall clock, which may be wrong and may jump.
     pub unix_ms: u64,
+    /// The CPU time that the node's turns have had, as of a moment ago.
+    pub worked: Duration,
 }
 
 impl Add<Duration> for Moment {

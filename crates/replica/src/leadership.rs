@@ -44,6 +44,8 @@ pub struct Leadership {
     disk_lag: u32,
     /// Rises while ticks come late, and falls otherwise.
     lost_time: Duration,
+    /// The node's CPU time at the last tick.
+    worked: Duration,
     doubtful_ticks: u32,
     /// For how long one write, or a checkpoint that leaves no room in the table, has been under way.
     stalled_ticks: u32,
@@ -235,10 +237,12 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_lateness(&mut self, late: Duration) {
-        let lost_time = &mut self.leadership.lost_time;
-        *lost_time =
-            (*lost_time + late.min(LONGEST_COUNTED_PAUSE)).saturating_sub(TICK).min(STARVED);
+    /// A tick that is late because the node was at work says nothing: any other leader would be as busy.
+    pub(crate) fn note_lateness(&mut self, late: Duration, worked: Duration) {
+        let Leadership { lost_time, worked: before, .. } = &mut self.leadership;
+        let had = worked.saturating_sub(mem::replace(before, worked)).max(TICK);
+        let lost = (TICK + late).saturating_sub(had).min(LONGEST_COUNTED_PAUSE);
+        *lost_time = (*lost_time + lost).saturating_sub(had).min(STARVED);
     }
 
     pub(crate) fn tick_leadership(&mut self) {

@@ -28,7 +28,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Topology};
-use ledgerline_protocol::{Moment, Tuning, codec};
+use ledgerline_protocol::{Clock, Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{
     Disk, Fault, Job, Log, Provenance, Segment, SegmentSpec, Table, directory,
@@ -209,8 +209,11 @@ impl Replica {
         Ok(replica)
     }
 
-    pub fn set_time(&mut self, now: Moment) {
-        self.now = now;
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.now = clock.now;
+        if self.now >= self.next_tick {
+            self.note_lateness(self.now - self.next_tick, clock.worked);
+        }
     }
 
     pub fn handle_message(&mut self, from: NodeId, envelope: Envelope) {
@@ -252,7 +255,6 @@ impl Replica {
 
     pub fn poll(&mut self) -> Option<Event> {
         if self.now >= self.next_tick {
-            self.note_lateness(self.now - self.next_tick);
             self.next_tick = self.now + TICK;
             self.tick_rejoin();
             self.tick_leadership();

@@ -74,7 +74,8 @@ pub fn run(config: Config) -> Result<()> {
     let clients = listen(&listen_api)?;
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
-    let node = Node::open(topology.clone(), me, Tuning::default(), seed, os::clock(), |group| {
+    let clock = os::clock(os::cpu_time());
+    let node = Node::open(topology.clone(), me, Tuning::default(), seed, clock, |group| {
         data.disk(group.id)
     })?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);

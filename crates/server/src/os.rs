@@ -1,6 +1,6 @@
 //! Clocks, and everything that differs between Linux and other systems.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ledgerline_protocol::{Clock, Moment};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,13 +12,22 @@ pub use linux::*;
 pub use portable::*;
 
 pub fn monotonic() -> Moment {
-    let time = clock_gettime(ClockId::Monotonic);
-    Moment(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
+    Moment(read(ClockId::Monotonic).as_micros() as u64)
 }
 
-pub fn clock() -> Clock {
+/// Of this thread. Unlike the other clocks, it costs a system call.
+pub fn cpu_time() -> Duration {
+    read(ClockId::ThreadCPUTime)
+}
+
+pub fn clock(worked: Duration) -> Clock {
     let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Clock { now: monotonic(), unix_ms: unix.as_millis() as u64 }
+    Clock { now: monotonic(), unix_ms: unix.as_millis() as u64, worked }
+}
+
+fn read(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 pub fn raise_open_file_limit() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::{io, time::Duration};
 
-use ledgerline_protocol::{Clock, Moment};
+use ledgerline_protocol::{Clock, Every, Moment};
 use mio::{Events, Poll, Registry, Token, Waker, event::Event};
 
 use crate::os::{self, Alarm};
@@ -13,6 +13,7 @@ use crate::os::{self, Alarm};
 const WAKE: Token = Token(usize::MAX);
 /// Waking this late means that the process was stalled.
 const STALL: Duration = Duration::from_millis(10);
+const METERING_PERIOD: Duration = Duration::from_millis(20);
 
 const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
@@ -23,6 +24,8 @@ pub struct Sleeper {
     events: Events,
     alarm: Alarm,
     bell: Arc<Bell>,
+    worked: Duration,
+    metering: Every,
 }
 
 /// Makes the core thread take another turn. It costs a system call only if that thread sleeps.
@@ -47,6 +50,8 @@ impl Sleeper {
             events: Events::with_capacity(4096),
             alarm: Alarm::new(poll.registry(), WAKE)?,
             bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
+            worked: Duration::ZERO,
+            metering: Every::new(METERING_PERIOD),
             poll,
         })
     }
@@ -71,7 +76,11 @@ impl Sleeper {
         // A swap, so that whatever was queued before a ring that this erases is visible.
         self.bell.state.swap(AWAKE, SeqCst);
 
-        let clock = os::clock();
+        let mut clock = os::clock(self.worked);
+        if self.metering.is_due(clock.now) {
+            self.worked = os::cpu_time();
+            clock.worked = self.worked;
+        }
         if clock.now - due > STALL {
             // The stall may have come after the poll. The node must hear what arrived during it
             // before it sees how much time has passed, or it would take its leader for dead.

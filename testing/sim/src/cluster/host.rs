@@ -58,6 +58,8 @@ pub struct Clocks {
     pub skew_ms: i64,
     /// ...and how much further it has jumped.
     pub jump_ms: i64,
+    /// The process's CPU time. Ordinary turns are too short to count.
+    pub worked: Duration,
     /// What the monotonic clock adds to true time. Each start of the process chooses it anew.
     pub(super) offset_us: i64,
 }
@@ -67,6 +69,7 @@ impl Clocks {
         Clock {
             now: Moment((now.as_micros() as u64).strict_add_signed(self.offset_us)),
             unix_ms: unix_ms(now).strict_add_signed(self.skew_ms + self.jump_ms),
+            worked: self.worked,
         }
     }
 

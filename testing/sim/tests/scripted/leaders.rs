@@ -192,7 +192,7 @@ fn each_leader_in_turn_is_slow(delay_ms: u64) -> Result<()> {
 }
 
 impl Script {
-    /// These nodes run for 10 ms at a time.
+    /// These nodes run for 10 ms at a time. With pauses over 170 ms, an idle leader is simply deposed.
     fn starve(&mut self, nodes: &[NodeId], pause_ms: u64, pauses: usize) {
         for _ in 0..pauses {
             nodes.iter().for_each(|&node| self.cluster.pause(node));
@@ -208,10 +208,10 @@ fn a_starved_leader_hands_over_and_returns_once_it_is_well() -> Result<()> {
     let mut script = Script::new();
     let decision = script.setup.topology.decision_groups()[0].id;
     for (node, group) in [(C2, decision), (SEATS[0], script.group_of(SEATS[0]))] {
-        script.starve(&[node], 200, 10);
+        script.starve(&[node], 120, 15);
         let heir = script.cluster.leader(group).filter(|&heir| heir != node);
         ensure!(heir.is_some(), "{node} has not handed over");
-        script.starve(&[node], 200, 200);
+        script.starve(&[node], 120, 330);
         ensure!(script.cluster.leader(group) == heir, "{node} was given its group again");
         let is_back = |script: &mut Script| script.cluster.leader(group) == Some(node);
         script.until(script.now() + ms(33_000), "it leads again", is_back)?;
@@ -225,10 +225,22 @@ fn a_starved_leader_hands_over_though_the_others_were_starved_before() -> Result
     let seats = script.group_of(SEATS[0]);
     for _ in SEATS {
         let leader = script.await_leader(seats)?;
-        script.starve(&[leader], 200, 10);
+        script.starve(&[leader], 120, 15);
         ensure!(script.await_leader(seats)? != leader, "{leader} still leads");
         script.run_for(ms(1_000));
     }
+    script.finish()
+}
+
+#[test]
+fn a_leader_whose_own_turns_are_long_stays() -> Result<()> {
+    let mut script = Script::new();
+    for _ in 0..50 {
+        script.cluster.host(SEATS[0]).clocks.worked += ms(90);
+        script.starve(&SEATS[..1], 120, 1);
+    }
+    let seats = script.group_of(SEATS[0]);
+    ensure!(script.cluster.leader(seats) == Some(SEATS[0]), "it has handed over");
     script.finish()
 }
 
