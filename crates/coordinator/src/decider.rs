@@ -68,9 +68,9 @@ impl Decider {
     }
 
     /// A leader, perhaps this one, says that it serves.
-    pub fn handle_leads(&mut self, leader: Leader) {
-        if matches!(self.trust, Trust::Unknown) && self.replica.term() == Some(leader.term) {
-            self.trust = Trust::InUse;
+    pub fn handle_leads(&mut self, leader: Leader, now: Moment) {
+        if !matches!(self.trust, Trust::Vouched) && self.replica.term() == Some(leader.term) {
+            self.trust = Trust::InUse(now);
         }
     }
 

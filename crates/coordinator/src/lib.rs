@@ -146,7 +146,7 @@ impl Coordinator {
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
         if let Some(decider) = find(&mut self.deciders, group) {
-            decider.handle_leads(leader);
+            decider.handle_leads(leader, self.shared.clock.now);
         }
         if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group, &mut self.shared);

@@ -5,8 +5,8 @@
 //! leader asks them. If one has logged more than there is, the leader *halts*: it serves nobody until an
 //! operator vouches. That needs no record, since the next leader will find the same.
 //!
-//! The first leader after a start waits for the answers. But a shard that is down must not hold up every
-//! outcome, so after a moment it serves while it goes on asking. Later leaders do so at once.
+//! It waits for the answers, unless it has only just heard its predecessor serve. But a shard that is
+//! down must not hold up every outcome, so after a moment it serves while it goes on asking.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,14 +17,16 @@ use ledgerline_replica::{Replica, Round};
 use crate::{Shared, feeds::Feeds};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Longer than an ordinary change of leader takes.
+const LATELY: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// What a replica has learnt of its group's log since it started.
 #[derive(Clone, Copy)]
 pub enum Trust {
     Unknown,
-    /// Some leader has served from it.
-    InUse,
+    /// A leader last said at this moment that it serves. One that has halted says nothing.
+    InUse(Moment),
     /// An operator has accepted whatever it lacks.
     Vouched,
 }
@@ -52,8 +54,8 @@ enum Finding {
 impl RollCall {
     pub fn begin(trust: Trust, shared: &Shared) -> Option<Self> {
         let patience = match trust {
-            Trust::Unknown => PATIENCE,
-            Trust::InUse => Duration::ZERO,
+            Trust::InUse(heard) if shared.clock.now - heard < LATELY => Duration::ZERO,
+            Trust::Unknown | Trust::InUse(_) => PATIENCE,
             Trust::Vouched => return None,
         };
         Some(Self {

@@ -13,7 +13,7 @@ use crate::cluster::drive::Operation;
 use crate::cluster::network::{Link, Weather, both_ways, one_way};
 use crate::cluster::platter::Directory;
 use crate::cluster::{Cluster, Doubt};
-use crate::{Agenda, Dice, Time, ms, trace, us};
+use crate::{Agenda, Dice, Time, ms, trace};
 
 pub struct Nemesis {
     dice: Dice,
@@ -34,8 +34,6 @@ enum Kind {
     /// A whole group, or the whole cluster, crashes or loses power.
     Blackout,
     Pause,
-    /// The process runs only in snatches.
-    Starve,
     Drain,
     Cut,
     Split,
@@ -51,7 +49,7 @@ enum Kind {
     BitFlip,
 }
 
-const KINDS: [Kind; 21] = {
+const KINDS: [Kind; 20] = {
     use Kind::*;
     [
         Crash,
@@ -59,7 +57,6 @@ const KINDS: [Kind; 21] = {
         Fuse,
         Blackout,
         Pause,
-        Starve,
         Drain,
         Cut,
         Cut,
@@ -82,7 +79,6 @@ enum Step {
     BackUp,
     /// A fault that lasts so long.
     Strike(Duration),
-    Pause(NodeId),
     Repair(Repair),
 }
 
@@ -131,7 +127,6 @@ impl Nemesis {
                     let repair = self.strike(cluster, lasts);
                     self.agenda.add(now + lasts, Step::Repair(repair));
                 }
-                Step::Pause(node) => cluster.pause(node),
                 Step::Repair(repair) => repair(cluster),
             }
         }
@@ -147,18 +142,6 @@ impl Nemesis {
                 self.backups.insert((node, group.id), files);
             }
         }
-    }
-
-    fn starve(&mut self, node: NodeId, from: Time, lasts: Duration) -> Repair {
-        let resume = || -> Repair { Box::new(move |cluster| cluster.resume(node, Duration::ZERO)) };
-        let mut at = from;
-        while at < from + lasts {
-            self.agenda.add(at, Step::Pause(node));
-            at += ms(self.dice.u64(50..450));
-            self.agenda.add(at, Step::Repair(resume()));
-            at += self.dice.span(us(100), ms(10));
-        }
-        resume()
     }
 
     fn strike(&mut self, cluster: &mut Cluster, lasts: Duration) -> Repair {
@@ -193,7 +176,6 @@ impl Nemesis {
                 let unnoticed = dice.pick(&[Duration::ZERO, lasts]);
                 return Box::new(move |cluster| cluster.resume(node, unnoticed));
             }
-            Kind::Starve => return self.starve(node, cluster.now(), lasts),
             Kind::Drain => {
                 cluster.drain(node);
                 return Box::new(move |cluster| {

@@ -302,6 +302,23 @@ fn a_roll_call_waits_for_a_shard_only_briefly_and_still_hears_it_later() -> Resu
     Ok(())
 }
 
+#[test]
+fn the_successor_of_a_halted_leader_waits_for_the_shards() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let backup = script.back_up(group);
+    let id = script.sell_seat("1")?;
+    SEATS.iter().for_each(|&node| script.cluster.crash(node));
+    script.swap(group, backup, WITH_A_REBOOT);
+    script.run_for(ms(2_500));
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    ensure!(script.cluster.replica(C2, group).and_then(|it| it.halt()).is_some(), "{LOST_TRACK}");
+    script.cluster.crash(C2);
+    let response = script.call(C0, Ask::Resolve(id), ms(2_000));
+    ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+    Ok(())
+}
+
 /// The third replica lags, and has had no reason to doubt the log.
 #[test]
 fn a_decision_group_halts_when_the_only_two_disks_with_a_commit_go_back() -> Result<()> {
