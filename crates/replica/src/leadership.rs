@@ -44,6 +44,9 @@ pub struct Leadership {
     disk_lag: u32,
     /// Rises while ticks come late, and falls otherwise.
     lost_time: Duration,
+    /// For this long it stays if it is starved again: leading seems to be the cause, as under a quota,
+    /// and the group would only go round and round.
+    resigned_ticks: u32,
     /// The node's CPU time at the last tick.
     worked: Duration,
     doubtful_ticks: u32,
@@ -62,8 +65,10 @@ pub struct Leadership {
 pub enum Fitness {
     /// It has no table to serve from.
     Hollow,
-    /// It is not sound, is draining, has a stalled disk or too little CPU, or has not been heard from.
+    /// It is not sound, is draining, has a stalled disk, or has not been heard from.
     Unfit,
+    /// It is a follower that gets too little CPU time.
+    Hungry,
     /// It made a poor leader not long ago, which is still better than none.
     Doubtful,
     Fit,
@@ -206,11 +211,12 @@ impl Replica {
 
     pub(crate) fn fitness(&self) -> Fitness {
         let Leadership { draining, stalled_ticks, lost_time, doubtful_ticks, .. } = self.leadership;
-        let is_slow = stalled_ticks >= STALL_TICKS || lost_time >= HUNGRY && !self.is_raft_leader();
         if self.is_hollow() {
             Fitness::Hollow
-        } else if !self.standing.is_sound() || draining || is_slow {
+        } else if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
             Fitness::Unfit
+        } else if lost_time >= HUNGRY && !self.is_raft_leader() {
+            Fitness::Hungry
         } else if doubtful_ticks > 0 {
             Fitness::Doubtful
         } else {
@@ -261,6 +267,7 @@ impl Replica {
             if is_stalled { leadership.stalled_ticks.saturating_add(1) } else { 0 };
         leadership.haste_ticks = leadership.haste_ticks.saturating_sub(1);
         leadership.doubtful_ticks = leadership.doubtful_ticks.saturating_sub(1);
+        leadership.resigned_ticks = leadership.resigned_ticks.saturating_sub(1);
         if self.is_raft_leader() {
             self.tick_as_leader();
         } else {
@@ -273,6 +280,9 @@ impl Replica {
         // Otherwise it would be handed the group, and lose the election by being late with its vote.
         if self.leadership.stalled_ticks >= SLOW_TICKS || self.leadership.lost_time >= HUNGRY {
             self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
+        }
+        if self.leadership.lost_time >= STARVED {
+            self.leadership.resigned_ticks = 0;
         }
         let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
         if self.leader().is_some() {
@@ -331,13 +341,7 @@ impl Replica {
             }
         }
 
-        // It is never silent for long enough to be deposed, and would hold the group to its own pace.
-        if self.leadership.lost_time >= STARVED && self.heir_better_than(Fitness::Unfit).is_some() {
-            probe!("a leader finds itself starved");
-            tracing::warn!(group = self.group.name, "short of CPU time, so handing over");
-            self.hand_over();
-        }
-
+        self.hand_over_if_starved();
         if self.is_hollow() {
             probe!("a hollow replica is elected");
         }
@@ -348,6 +352,19 @@ impl Replica {
             let _ = self.raft.propose(Vec::new(), Vec::new());
         } else if !matches!(self.group.kind, GroupKind::Shard { .. }) {
             self.hand_back();
+        }
+    }
+
+    /// It may never be silent for long enough to be deposed, and would hold the group to its own pace.
+    fn hand_over_if_starved(&mut self) {
+        if self.leadership.lost_time >= STARVED
+            && self.leadership.resigned_ticks == 0
+            && let Some(heir) = self.heir_better_than(Fitness::Hungry)
+        {
+            probe!("a leader finds itself starved");
+            tracing::warn!(group = self.group.name, "short of CPU time, so handing over");
+            (self.leadership.lost_time, self.leadership.resigned_ticks) = (HUNGRY, DOUBTFUL_TICKS);
+            self.raft.transfer_leader(heir.raft_id());
         }
     }
 

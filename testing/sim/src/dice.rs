@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+#[derive(Clone)]
 pub struct Dice(fastrand::Rng);
 
 impl Dice {

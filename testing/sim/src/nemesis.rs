@@ -4,6 +4,7 @@
 //! disk at a time is rolled back, wiped or corrupted. A disk counts until it has been repaired.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId};
@@ -13,7 +14,7 @@ use crate::cluster::drive::Operation;
 use crate::cluster::network::{Link, Weather, both_ways, one_way};
 use crate::cluster::platter::Directory;
 use crate::cluster::{Cluster, Doubt};
-use crate::{Agenda, Dice, Time, ms, trace};
+use crate::{Agenda, Dice, Time, ms, trace, us};
 
 pub struct Nemesis {
     dice: Dice,
@@ -79,6 +80,7 @@ enum Step {
     BackUp,
     /// A fault that lasts so long.
     Strike(Duration),
+    Pause(NodeId),
     Repair(Repair),
 }
 
@@ -106,6 +108,9 @@ impl Nemesis {
         }
         let favourite = dice.pick(cluster.topology.groups()).id;
         let kinds = dice.swarm(&KINDS);
+        // With dice of its own, so that it adds to a seed's other faults and displaces none.
+        let members = cluster.topology.group(favourite).members;
+        plan_starvation(&mut agenda, members, start..end, &mut dice.clone().fork());
         trace!(start, "until {end:?}: {:?}, {kinds:?}", cluster.network.weather);
         Self { dice, kinds, favourite, agenda, moments, backups: BTreeMap::new() }
     }
@@ -127,6 +132,7 @@ impl Nemesis {
                     let repair = self.strike(cluster, lasts);
                     self.agenda.add(now + lasts, Step::Repair(repair));
                 }
+                Step::Pause(node) => cluster.pause(node),
                 Step::Repair(repair) => repair(cluster),
             }
         }
@@ -258,6 +264,26 @@ impl Nemesis {
                 _ => drop(cluster.swap_files(node, group.id, Directory::default())),
             }
         }
+    }
+}
+
+/// Sometimes one of these nodes runs only in snatches for a while.
+fn plan_starvation(
+    agenda: &mut Agenda<Step>,
+    nodes: [NodeId; 3],
+    storm: Range<Time>,
+    dice: &mut Dice,
+) {
+    if !dice.percent(25) {
+        return;
+    }
+    let (node, mut at) = (dice.pick(&nodes), storm.start + dice.within(storm.end - storm.start));
+    let (end, longest) = (at + dice.span(ms(1_000), ms(6_000)), dice.span(ms(100), ms(450)));
+    while at < end {
+        agenda.add(at, Step::Pause(node));
+        at += dice.span(ms(50), longest);
+        agenda.add(at, Step::Repair(Box::new(move |cluster| cluster.resume(node, Duration::ZERO))));
+        at += dice.span(us(100), ms(10));
     }
 }
 

@@ -15,6 +15,7 @@ mod leaders;
 mod losses;
 mod overload;
 mod reach;
+mod starved;
 mod takeover;
 
 use std::ops::{Deref, DerefMut};

@@ -1,0 +1,111 @@
+//! Nodes that run only in snatches, and so are neither dead nor well.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::NodeId;
+use ledgerline_sim::{clients::ops, ms};
+use ledgerline_storage::Lane;
+
+use crate::{C0, C1, C2, SEATS, Script};
+
+impl Script {
+    /// These nodes run for 10 ms at a time. With pauses over 170 ms, an idle leader is simply deposed.
+    fn starve(&mut self, nodes: &[NodeId], pause_ms: u64, pauses: usize) {
+        for _ in 0..pauses {
+            nodes.iter().for_each(|&node| self.cluster.pause(node));
+            self.run_for(ms(pause_ms));
+            nodes.iter().for_each(|&node| self.cluster.resume(node, ms(0)));
+            self.run_for(ms(10));
+        }
+    }
+}
+
+#[test]
+fn a_starved_leader_hands_over_and_returns_once_it_is_well() -> Result<()> {
+    goes_and_returns(120, [15, 330]).and_then(|()| goes_and_returns(200, [10, 200]))
+}
+
+fn goes_and_returns(pause_ms: u64, [to_go, to_stay_away]: [usize; 2]) -> Result<()> {
+    let mut script = Script::new();
+    let decision = script.setup.topology.decision_groups()[0].id;
+    for (node, group) in [(C2, decision), (SEATS[0], script.group_of(SEATS[0]))] {
+        script.starve(&[node], pause_ms, to_go);
+        let heir = script.cluster.leader(group).filter(|&heir| heir != node);
+        ensure!(heir.is_some(), "{node} has not handed over");
+        script.starve(&[node], pause_ms, to_stay_away);
+        ensure!(script.cluster.leader(group) == heir, "{node} was given its group again");
+        let is_back = |script: &mut Script| script.cluster.leader(group) == Some(node);
+        script.until(script.now() + ms(33_000), "it leads again", is_back)?;
+    }
+    script.finish()
+}
+
+#[test]
+fn a_starved_leader_hands_over_though_the_others_were_starved_before() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    for _ in SEATS {
+        let leader = script.await_leader(seats)?;
+        script.starve(&[leader], 120, 15);
+        ensure!(script.await_leader(seats)? != leader, "{leader} still leads");
+        script.run_for(ms(1_000));
+    }
+    script.finish()
+}
+
+#[test]
+fn a_leader_whose_own_turns_are_long_stays() -> Result<()> {
+    let mut script = Script::new();
+    for _ in 0..50 {
+        script.cluster.host(SEATS[0]).clocks.worked += ms(90);
+        script.starve(&SEATS[..1], 120, 1);
+    }
+    let seats = script.group_of(SEATS[0]);
+    ensure!(script.cluster.leader(seats) == Some(SEATS[0]), "it has handed over");
+    script.finish()
+}
+
+#[test]
+fn no_leader_moves_when_every_node_is_paused_or_starved_alike() -> Result<()> {
+    let mut script = Script::new();
+    let (nodes, seats) = (Vec::from_iter(script.setup.topology.nodes()), script.group_of(SEATS[0]));
+    let term = |script: &mut Script| script.cluster.replica(SEATS[0], seats).map(|it| it.term);
+    let before = term(&mut script);
+    script.starve(&nodes, 5_000, 2);
+    script.run_for(ms(1_000));
+    script.starve(&nodes, 200, 50);
+    script.run_for(ms(35_000));
+    ensure!(term(&mut script) == before, "there were elections");
+    script.finish()
+}
+
+#[test]
+fn a_broken_leader_hands_over_even_to_a_starved_follower() -> Result<()> {
+    let faults: [fn(&mut Script); 2] =
+        [|it| it.cluster.stall(C2, &[Lane::Log]), |it| it.cut(&[C2], &SEATS)];
+    for fault in faults {
+        let mut script = Script::new();
+        let decision = script.setup.topology.decision_groups()[0].id;
+        script.starve(&[C0, C1], 60, 60);
+        fault(&mut script);
+        script.begin(C2, vec![ops::put("block", "1", "")]);
+        script.starve(&[C0, C1], 60, 40);
+        ensure!(script.await_leader(decision)? != C2, "it still leads");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_group_does_not_go_round_and_round_when_whoever_leads_is_starved() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    let mut leaders = Vec::new();
+    for _ in 0..230 {
+        let leader = script.await_leader(seats)?;
+        script.starve(&[leader], 120, 1);
+        leaders.push(leader);
+    }
+    leaders.dedup();
+    ensure!(leaders.len() <= 4, "it has been led by {leaders:?}");
+    script.finish()
+}
