@@ -218,30 +218,12 @@ impl Node {
     fn route(&mut self, from: NodeId, message: protocol::Message) -> Result<(), Fault> {
         use protocol::Message::*;
         let sender_shard = self.shards[usize::from(from.0)];
-        let groups = self.topology.groups();
-        let sender_is_in = |id: GroupId| {
-            groups.get(usize::from(id.0)).is_some_and(|it| it.members.contains(&from))
-        };
+        let sender_is_in = |group| is_member(&self.topology, from, group);
         match (message, &mut self.role) {
-            (Shard(message), Role::Store(shard)) => {
-                let is_peer = sender_shard == Some(shard.replica.group());
-                let is_decider = |group| {
-                    sender_is_in(group)
-                        && self.topology.decision_groups().iter().any(|it| it.id == group)
-                };
-                let authorised = match &message {
-                    ToShard::Stage(stage) => is_decider(stage.attempt.group),
-                    ToShard::Finish(finish) => is_decider(finish.attempt.group) || is_peer,
-                    ToShard::Inquire(_) | ToShard::Fence(_) => is_peer,
-                    ToShard::Read(_) | ToShard::Superseded(_) => sender_shard.is_none(),
-                    ToShard::Survey(group) => is_decider(*group),
-                    ToShard::Page(page) => {
-                        sender_shard.is_none() && sender_is_in(page.group) || is_peer
-                    }
-                };
-                if authorised {
-                    shard.handle(from, message, &mut self.outbox)?;
-                }
+            (Shard(message), Role::Store(shard))
+                if may_tell_shard(&self.topology, from, shard.replica.group(), &message) =>
+            {
+                shard.handle(from, message, &mut self.outbox)?;
             }
             (Coordinator(message), Role::Coordinator(coordinator)) => {
                 if let (protocol::ToCoordinator::Reply(..), Some(shard)) = (&message, sender_shard)
@@ -285,6 +267,29 @@ impl Node {
                     tracing::error!(%error, "could not mark the directory as damaged");
                 }
             }
+        }
+    }
+}
+
+/// The group's id comes from a message, and may be anything.
+fn is_member(topology: &Topology, node: NodeId, group: GroupId) -> bool {
+    topology.groups().get(usize::from(group.0)).is_some_and(|it| it.members.contains(&node))
+}
+
+fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &ToShard) -> bool {
+    let is_peer = || is_member(topology, from, shard);
+    let is_decider = |group| {
+        is_member(topology, from, group)
+            && topology.decision_groups().iter().any(|it| it.id == group)
+    };
+    match message {
+        ToShard::Stage(stage) => is_decider(stage.attempt.group),
+        ToShard::Finish(finish) => is_decider(finish.attempt.group) || is_peer(),
+        ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
+        ToShard::Read(_) | ToShard::Superseded(_) => topology.is_coordinator(from),
+        ToShard::Survey(group) => is_decider(*group),
+        ToShard::Page(page) => {
+            topology.is_coordinator(from) && is_member(topology, from, page.group) || is_peer()
         }
     }
 }
