@@ -9,7 +9,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{Fence, Place, TxnKey, codec, probe};
-use ledgerline_storage::table::{Retention, Verdict, group_of};
+use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Table};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -121,15 +121,15 @@ impl State {
     }
 
     pub fn retention(&self) -> Retention {
-        let lowest_group = self.horizon.before_ms;
+        let lowest_family = self.horizon.before_ms;
         let sieve = move |key: &[u8], _: &[u8]| {
-            if group_of(key) < lowest_group { Verdict::Tombstone } else { Verdict::Keep }
+            if family_of(key) < lowest_family { Verdict::Tombstone } else { Verdict::Keep }
         };
-        Retention { sieve: Arc::new(sieve), lowest_group, filtered: false }
+        Retention { sieve: Arc::new(sieve), lowest_family, filtered: false }
     }
 
     pub fn digest(&self, table: &Table) -> Result<u64, Fault> {
-        let kept = |key: &[u8]| group_of(key) >= self.horizon.before_ms;
+        let kept = |key: &[u8]| family_of(key) >= self.horizon.before_ms;
         let outcomes = table.digest(|key, row| kept(key).then(|| row.to_vec()))?;
         Ok(xxh3_64_with_seed(&codec::encode(&self.feeds), outcomes))
     }
@@ -139,7 +139,7 @@ pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
     table.values(&key(txn), |row| ControlFlow::Break(codec::decode(row).expect("checksummed")))
 }
 
-/// An id begins with six bytes of milliseconds, so two zeros before it make those its group.
+/// An id begins with six bytes of milliseconds, so two zeros before it make those its family.
 fn key(txn: TxnKey) -> [u8; 26] {
     let mut key = [0; 26];
     key[2..18].copy_from_slice(&txn.id.to_bytes());

@@ -5,7 +5,7 @@ use std::ops::{Bound, Deref};
 
 use ledgerline_model::partition_hash;
 use ledgerline_protocol::HashMap;
-use ledgerline_storage::table::group_of;
+use ledgerline_storage::table::family_of;
 use smallvec::SmallVec;
 
 /// The partition's hash, the length of its name, its name, and then the name within it, which
@@ -131,12 +131,12 @@ impl<V> Default for KeyMap<V> {
 
 impl<V: Default> KeyMap<V> {
     pub fn get(&self, key: &[u8]) -> Option<&V> {
-        let keys = self.0.get(&group_of(key))?;
+        let keys = self.0.get(&family_of(key))?;
         search(keys, key).ok().map(|at| &keys[at].1)
     }
 
     pub fn entry(&mut self, key: &[u8]) -> &mut V {
-        let keys = self.0.entry(group_of(key)).or_default();
+        let keys = self.0.entry(family_of(key)).or_default();
         let at = search(keys, key).unwrap_or_else(|at| {
             keys.insert(at, (Key::from_bytes(key), V::default()));
             at
@@ -146,19 +146,21 @@ impl<V: Default> KeyMap<V> {
 
     /// The key must be there. It stays if `change` returns true.
     pub fn update(&mut self, key: &[u8], change: impl FnOnce(&mut V) -> bool) {
-        let Entry::Occupied(mut group) = self.0.entry(group_of(key)) else { panic!("no such key") };
-        let keys = group.get_mut();
+        let Entry::Occupied(mut family) = self.0.entry(family_of(key)) else {
+            panic!("no such key")
+        };
+        let keys = family.get_mut();
         let at = search(keys, key).expect("no such key");
         if !change(&mut keys[at].1) {
             keys.remove(at);
             if keys.is_empty() {
-                group.remove();
+                family.remove();
             }
         }
     }
 
     pub fn between(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = (&Key, &V)> {
-        let keys = self.0.get(&group_of(start)).map_or(&[][..], |keys| keys);
+        let keys = self.0.get(&family_of(start)).map_or(&[][..], |keys| keys);
         let (Ok(first) | Err(first)) = search(keys, start);
         keys[first..].iter().take_while(move |(key, _)| &key[..] < end).map(|(key, it)| (key, it))
     }

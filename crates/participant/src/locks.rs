@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::{AttemptId, HashMap, probe};
-use ledgerline_storage::table::group_of;
+use ledgerline_storage::table::family_of;
 
 use crate::effect::{Effect, Intent, Kind, Reservation, Starts};
 use crate::key::{Key, KeyMap, between};
@@ -19,7 +19,7 @@ pub type Ticket = u64;
 #[derive(Default)]
 pub struct Locks {
     keys: KeyMap<Lock>,
-    /// Checked ranges, by the group that they lie in.
+    /// Checked ranges, by the family that they lie in.
     ranges: HashMap<u64, Vec<CheckedRange>>,
     /// A waiter is in the queue of one key, the first that it found in its way.
     queues: BTreeMap<Bytes, BTreeSet<Ticket>>,
@@ -114,7 +114,7 @@ impl Locks {
     }
 
     pub fn is_in_checked_range(&self, key: &[u8]) -> bool {
-        let mut ranges = self.ranges.get(&group_of(key)).into_iter().flatten();
+        let mut ranges = self.ranges.get(&family_of(key)).into_iter().flatten();
         ranges.any(|CheckedRange { start, end, .. }| (&start[..]..&end[..]).contains(&key))
     }
 
@@ -134,7 +134,7 @@ impl Locks {
                 Kind::CheckUntil(end) => {
                     let [start, end] = [key, end].map(Bytes::copy_from_slice);
                     let range = CheckedRange { holder: attempt, start, end };
-                    self.ranges.entry(group_of(key)).or_default().push(range);
+                    self.ranges.entry(family_of(key)).or_default().push(range);
                 }
                 Kind::Append(..) => {}
             }
@@ -179,10 +179,10 @@ impl Locks {
     }
 
     fn release_ranges(&mut self, attempt: AttemptId, start: &[u8], end: &[u8]) {
-        if let Some(ranges) = self.ranges.get_mut(&group_of(start)) {
+        if let Some(ranges) = self.ranges.get_mut(&family_of(start)) {
             ranges.retain(|range| range.holder != attempt);
             if ranges.is_empty() {
-                self.ranges.remove(&group_of(start));
+                self.ranges.remove(&family_of(start));
             }
         }
         let queues = self.queues.range::<[u8], _>(between(start, end));

@@ -203,7 +203,7 @@ pub fn recover(
     rng: &mut fastrand::Rng,
 ) -> Result<Recovered, Fault> {
     let mut attempt = || {
-        let salt = directory::claim(&**disk, owner, rng.u64(..))?;
+        let salt = directory::occupy(&**disk, owner, rng.u64(..))?;
         replay(disk, salt, rng.u64(1..), tuning, spec)
     };
     match attempt() {

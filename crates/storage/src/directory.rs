@@ -23,7 +23,7 @@ struct Identity {
 
 /// Takes the directory for `owner`, starting it afresh unless it is in use. Returns its salt: a
 /// secret that keeps an application's data from ever passing for a frame of the log.
-pub fn claim(disk: &dyn Disk, owner: &str, fresh_salt: u64) -> Result<u64, Fault> {
+pub fn occupy(disk: &dyn Disk, owner: &str, fresh_salt: u64) -> Result<u64, Fault> {
     let names = disk.list()?;
     if names.iter().any(|name| name == IDENTITY) {
         let file = disk.open(IDENTITY, Access::Bulk)?;
@@ -56,7 +56,7 @@ pub fn claim(disk: &dyn Disk, owner: &str, fresh_salt: u64) -> Result<u64, Fault
     Ok(fresh_salt)
 }
 
-/// Marks the directory as damaged, so that the next [`claim`] starts afresh.
+/// Marks the directory as damaged, so that the next [`occupy`] starts afresh.
 pub fn condemn(disk: &dyn Disk) -> io::Result<()> {
     probe!("a directory is condemned");
     disk.rename(IDENTITY, &format!("{SET_ASIDE}{IDENTITY}"))?;

@@ -1,4 +1,4 @@
-//! A split-block Bloom filter: one cache line says that a run does not have a key or a group.
+//! A split-block Bloom filter: one cache line says that a run does not have a key or a family.
 
 use serde::{Deserialize, Serialize};
 

@@ -12,7 +12,7 @@ use std::{borrow::Cow, sync::OnceLock};
 use ledgerline_protocol::HashMap;
 use smallvec::SmallVec;
 
-use super::group_of;
+use super::family_of;
 
 /// A row is the lengths of its key and value, then those. It goes by its offset.
 const HEADER_BYTES: usize = 8;
@@ -26,12 +26,12 @@ pub struct Memtable {
     ahead: usize,
     index: OnceLock<Index>,
     /// What the last memtable's index grew to. Growing a large one would be a stall.
-    expected_groups: usize,
+    expected_families: usize,
 }
 
 struct Index {
     /// Each key's newest row, in order of key.
-    groups: HashMap<u64, SmallVec<[u32; 4]>>,
+    families: HashMap<u64, SmallVec<[u32; 4]>>,
     /// Each row that is not its key's first, with the row before it. In order.
     older: Vec<(u32, u32)>,
 }
@@ -39,9 +39,9 @@ struct Index {
 impl Memtable {
     /// A new one with room for as much as this holds. The rows that are ahead move to it.
     pub fn successor(&mut self) -> Self {
-        let expected_groups = self.index.get().map_or(0, |index| index.groups.len());
+        let expected_families = self.index.get().map_or(0, |index| index.families.len());
         let rows = Vec::with_capacity((self.rows.len() * 3 / 2).next_power_of_two());
-        let mut next = Self { rows, ahead: self.ahead, expected_groups, ..Self::default() };
+        let mut next = Self { rows, ahead: self.ahead, expected_families, ..Self::default() };
         next.append(self.ahead());
         self.retract();
         next
@@ -93,7 +93,7 @@ impl Memtable {
     /// Newest first.
     pub fn values<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let index = self.index();
-        let keys = index.group(key);
+        let keys = index.family(key);
         let newest = search(&self.rows, keys, key).ok().map(|found| keys[found]);
         // Lazily, since most callers stop at the first.
         let (mut previous, mut links) = (None, &index.older[..]);
@@ -104,10 +104,10 @@ impl Memtable {
         })
     }
 
-    /// The rest of `from`'s group.
+    /// The rest of `from`'s family.
     pub fn seek(&self, from: &[u8]) -> Rows<'_> {
         let index = self.index();
-        let keys = index.group(from);
+        let keys = index.family(from);
         let (Ok(first) | Err(first)) = search(&self.rows, keys, from);
         Rows::new(&self.rows, Cow::Borrowed(&keys[first..]), Some(index))
     }
@@ -117,21 +117,22 @@ impl Memtable {
         let key = |at| row(&self.rows, at).0;
         let mut sorted = Vec::with_capacity(self.count);
         sorted.extend(
-            offsets(&self.rows[..self.logged_bytes()], 0).map(|at| (group_of(key(at)), at)),
+            offsets(&self.rows[..self.logged_bytes()], 0).map(|at| (family_of(key(at)), at)),
         );
         sorted.sort_unstable();
-        for group in sorted.chunk_by_mut(|a, b| a.0 == b.0) {
+        for family in sorted.chunk_by_mut(|a, b| a.0 == b.0) {
             // A stable sort is quick on rows that came nearly in order.
-            group.reverse();
-            group.sort_by_key(|(_, at)| key(*at));
+            family.reverse();
+            family.sort_by_key(|(_, at)| key(*at));
         }
         Rows::new(&self.rows, sorted.into_iter().map(|(_, at)| at).collect(), None)
     }
 
     fn index(&self) -> &Index {
         self.index.get_or_init(|| {
-            let groups = HashMap::with_capacity_and_hasher(self.expected_groups, <_>::default());
-            let mut index = Index { groups, older: Vec::new() };
+            let families =
+                HashMap::with_capacity_and_hasher(self.expected_families, <_>::default());
+            let mut index = Index { families, older: Vec::new() };
             offsets(&self.rows, 0).for_each(|at| index.add(&self.rows, at));
             index
         })
@@ -164,7 +165,7 @@ fn offsets(rows: &[u8], mut next: usize) -> impl Iterator<Item = u32> {
 impl Index {
     fn add(&mut self, rows: &[u8], at: u32) {
         let (key, _) = row(rows, at);
-        let keys = self.groups.entry(group_of(key)).or_default();
+        let keys = self.families.entry(family_of(key)).or_default();
         match search(rows, keys, key) {
             Ok(found) => self.older.push((at, std::mem::replace(&mut keys[found], at))),
             Err(place) => keys.insert(place, at),
@@ -174,7 +175,7 @@ impl Index {
     /// The undo of the latest [`add`](Self::add).
     fn remove_last(&mut self, rows: &[u8], at: u32) {
         let (key, _) = row(rows, at);
-        let keys = self.groups.get_mut(&group_of(key)).expect("it was added");
+        let keys = self.families.get_mut(&family_of(key)).expect("it was added");
         let found = search(rows, keys, key).expect("it was added");
         match self.older.pop_if(|(newer, _)| *newer == at) {
             Some((_, older)) => keys[found] = older,
@@ -182,8 +183,8 @@ impl Index {
         }
     }
 
-    fn group(&self, key: &[u8]) -> &[u32] {
-        self.groups.get(&group_of(key)).map_or(&[], |keys| keys)
+    fn family(&self, key: &[u8]) -> &[u32] {
+        self.families.get(&family_of(key)).map_or(&[], |keys| keys)
     }
 }
 
@@ -197,7 +198,7 @@ fn older_than(newer: u32, links: &mut &[(u32, u32)]) -> Option<u32> {
     Some(older)
 }
 
-/// Each probe is likely a cache miss, so the two ends come first: in a large group, the key is
+/// Each probe is likely a cache miss, so the two ends come first: in a large family, the key is
 /// mostly a new one after all the others, or a summary before them.
 fn search(rows: &[u8], keys: &[u32], key: &[u8]) -> Result<usize, usize> {
     let compare = |&at: &u32| row(rows, at).0.cmp(key);

@@ -5,8 +5,8 @@
 //! like size are merged in the background, which is when the owner's [`Retention`] drops the
 //! values that nobody can need. A list of runs is a complete snapshot, cheap to keep and to send.
 //!
-//! A key's first eight bytes are its *group*. Keys of one group lie together, and a scan stays
-//! within one, which lets it skip every run that does not have the group.
+//! A key's first eight bytes are its *family*. Keys of one family lie together, and a scan stays
+//! within one, which lets it skip every run that does not have the family.
 
 mod block;
 mod cursor;
@@ -59,8 +59,8 @@ pub struct Table {
 pub struct Retention {
     /// Judges each key's values, newest first.
     pub sieve: Arc<Sieve>,
-    /// Runs with only groups below this one are dropped whole.
-    pub lowest_group: u64,
+    /// Runs with only families below this one are dropped whole.
+    pub lowest_family: u64,
     /// Whether runs need filters. They do not if lookups mostly fall outside their range of keys.
     pub filtered: bool,
 }
@@ -84,8 +84,8 @@ pub struct Written {
     replaces: Vec<u64>,
 }
 
-pub fn group_of(key: &[u8]) -> u64 {
-    u64::from_be_bytes(*key.first_chunk().expect("a key begins with its group"))
+pub fn family_of(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.first_chunk().expect("a key begins with its family"))
 }
 
 impl Table {
@@ -164,11 +164,11 @@ impl Table {
         Ok(None)
     }
 
-    /// A cursor at the first key not below `from`. It is only meaningful within that key's group.
+    /// A cursor at the first key not below `from`. It is only meaningful within that key's family.
     pub fn seek(&self, from: &[u8]) -> Result<Cursor<'_>, Fault> {
         self.lookups.update(|count| count + 1);
         let mut sources: Vec<_> = self.memtables().map(|m| Source::Memory(m.seek(from))).collect();
-        for run in self.runs.iter().rev().filter(|run| run.may_hold_group(from)) {
+        for run in self.runs.iter().rev().filter(|run| run.may_hold_family(from)) {
             sources.push(Source::Run(run.seek(from)?));
         }
         Ok(Cursor::new(sources))
@@ -250,10 +250,11 @@ impl Table {
         true
     }
 
-    /// Drops the runs that hold nothing but expired groups.
+    /// Drops the runs that hold nothing but expired families.
     pub fn expire(&mut self, retention: &Retention) {
         if !self.merging {
-            let expired = self.runs.extract_if(.., |run| run.last_group() < retention.lowest_group);
+            let expired =
+                self.runs.extract_if(.., |run| run.last_family() < retention.lowest_family);
             self.obsolete.extend(expired.map(|run| run.info.name));
         }
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::filter::{self, Filter};
-use super::{block, block::Packing, group_of};
+use super::{block, block::Packing, family_of};
 use crate::{Access, Disk, Fault, File, seal, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -42,8 +42,8 @@ struct Index {
     /// The blocks' last keys, end to end.
     #[serde(with = "serde_bytes")]
     last_keys: Vec<u8>,
-    first_group: u64,
-    /// Of keys and of groups, which number `names` together.
+    first_family: u64,
+    /// Of keys and of families, which number `names` together.
     filter: Option<Filter>,
     names: usize,
 }
@@ -51,7 +51,7 @@ struct Index {
 #[derive(Serialize, Deserialize)]
 struct Block {
     /// Repeated from the last key, so that a search seldom has to look at it.
-    last_group: u64,
+    last_family: u64,
     last_key: Range<usize>,
     end: u64,
 }
@@ -103,28 +103,28 @@ impl Run {
         self.index.names
     }
 
-    pub(super) fn last_group(&self) -> u64 {
-        self.index.blocks.last().map_or(0, |block| block.last_group)
+    pub(super) fn last_family(&self) -> u64 {
+        self.index.blocks.last().map_or(0, |block| block.last_family)
     }
 
     pub(super) fn may_hold(&self, key: &[u8], hash: u64) -> bool {
-        (self.index.first_group..=self.last_group()).contains(&group_of(key))
+        (self.index.first_family..=self.last_family()).contains(&family_of(key))
             && self.index.filter.as_ref().is_none_or(|filter| filter.may_hold(hash))
     }
 
-    pub(super) fn may_hold_group(&self, key: &[u8]) -> bool {
+    pub(super) fn may_hold_family(&self, key: &[u8]) -> bool {
         self.may_hold(key, filter::hash(&key[..8]))
     }
 
     /// The rows from the first key that is not below `from`.
     pub(super) fn seek(&self, from: &[u8]) -> Result<Rows<'_>, Fault> {
-        let group = group_of(from);
+        let family = family_of(from);
         let block = self.index.blocks.partition_point(|block| {
-            block.last_group < group || block.last_group == group && self.last_key(block) < from
+            block.last_family < family || block.last_family == family && self.last_key(block) < from
         });
         let mut rows = Rows { run: self, block, bytes: Vec::new(), key: 0..0, value: 0..0 };
         rows.load(block)?;
-        while rows.row().is_some_and(|(key, _)| (group_of(key), key) < (group, from)) {
+        while rows.row().is_some_and(|(key, _)| (family_of(key), key) < (family, from)) {
             rows.advance()?;
         }
         Ok(rows)
@@ -290,7 +290,7 @@ impl Writer {
         if key != self.last_key {
             assert!(key > &self.last_key[..]);
             if self.last_key.is_empty() {
-                self.index.first_group = group_of(key);
+                self.index.first_family = family_of(key);
             }
             if !self.last_key.starts_with(&key[..8]) {
                 self.note_name(&key[..8]);
@@ -353,7 +353,7 @@ impl Writer {
         let key_at = self.index.last_keys.len();
         self.index.last_keys.extend_from_slice(&self.last_key);
         self.index.blocks.push(Block {
-            last_group: group_of(&self.last_key),
+            last_family: family_of(&self.last_key),
             last_key: key_at..self.index.last_keys.len(),
             end: self.written + self.buffer.len() as u64,
         });
