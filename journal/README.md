@@ -10,7 +10,8 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Undo](undo.md)
 - [One order, without clocks](ordering.md)
 - [Reads without a confirmation](reads-without-a-confirmation.md)
-- [How many decision groups](decision-groups.md)
+- [Interactive transactions keep nothing on the servers](interactive-transactions.md)
+- [How many decision groups](decision-groups.md), and [a fixed topology](a-fixed-topology.md)
 
 **Replicas and disks**
 
@@ -20,7 +21,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Catching up without a pause](catching-up-without-a-pause.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
-- [A leader that is partly cut off](partly-cut-off.md), and [who leads](who-leads.md)
+- [A leader that is partly cut off](partly-cut-off.md), [one that is starved](a-starved-leader.md), and [who leads](who-leads.md)
 
 **Speed**
 

@@ -51,9 +51,7 @@ Two bugs were put into a scratch build by hand, and each failed `--seed 1 --seco
 | A new decision leader calls every attempt of an earlier term aborted, even a committed one | `serializable commits`: a later transfer overdrew its account |
 | A replica believes whatever disk it finds | a rolled-back coordinator never became sound |
 
-## A limit that no run has met yet
+## A limit that no run met
 
-A replica that is too far behind for the log copies a snapshot before it counts towards a majority.
-The simulator stops its clock for that; this run does not. The shard with the large values held about
-550 MB after four minutes, so a long run may well miss the five seconds when one replica of that
-shard is down and another is copying. `late-*.json` would show it, in `snapshot_bytes_received`.
+A replica that was too far behind for the log copied a snapshot before it counted towards a majority, so a long run
+could have missed the five seconds. [It now counts at once](catching-up-without-a-pause.md).

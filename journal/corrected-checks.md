@@ -316,7 +316,7 @@ now the stale read catches it.
 **`leaders_return`**, a new check in `testing/independent`, was read before it was final. It first gave a preferred leader
 10 s, and failed when one that had given way as the whole cluster started stayed away for 30. The brief promises no time, but
 the operations page said two seconds after a restart, so the check was right and the page has since been narrowed. The needless
-handover remains. Two seconds after a single restart is stricter than before. Otherwise it allowed 60 s, which was looser than
+handover was [dealt with later](partly-cut-off.md). Two seconds after a single restart is stricter than before. Otherwise it allowed 60 s, which was looser than
 the page's 30 and 2, and now allows 33. `true_staleness` was briefly weakened (`2694183`); then the system was fixed (`49dee48`)
 and the check restored (`8193ea5`).
 
@@ -344,3 +344,29 @@ No script reaches this excuse. The seed still does on `bd27843`, but will drift.
 
 The script for a leader whose disk stays slow could not fail at first: at 400 ms the disk counted as stalled, and
 the planted `slow-leader-stays` was missed. It now runs at 200 ms as well. An independent review found that stricter.
+
+## The checker that overloaded itself
+
+On `e21d002` the independent check stopped because a restarted node gave no answer for 60 s. A second process then asked the
+same nodes during the same fault:
+
+| checker | machine | it saw all 108 restarted nodes within | the second process did within |
+|---|---|--:|--:|
+| as it was | quiet | 20.9 s | 4.1 s |
+| as it was | 80 busy loops | **never: the failure again** | 6.9 s, and 5,511 answers to 5,511 questions afterwards |
+| repaired | 80 busy loops | 2.3 s | 2.4 s |
+
+So the test was wrong. TLS handshakes after timeouts saturated its one thread, and starting nodes by copying its process stalled it
+for up to 2.8 s. Each change below was reviewed by someone who wrote neither it nor the system.
+
+| change | as strict? |
+|---|---|
+| `bed854e`, `951a92e`: nodes are started without a copy, and TLS is done in other processes | Yes. No timeout, rate or seed changed, and the extra hop counts against the cluster. |
+| `8e9e4d6`, `8d42c9d`, `793a6af`, `1970af5`: overflow, `stale` with a limit, digests of secure nodes, a decision group on old disks | They add. The last reorders one new suite's faults. |
+| `d023ff3`: new faults, after the old ones in one run | **No.** They wipe two replicas in three, which hid any divergence from the digests at the end. `68923e1` gives them runs of their own. |
+| `1bc1dce`: starvation as one more kind of fault in the simulator | **No.** It changed the other faults of every seed. It now has dice of its own, and only adds. |
+| `415313a`: two new scripts' pauses cut from 200 to 120 ms | **In part.** One had covered something at 200 ms, and now runs at both. |
+| `c54e1ac`: a new script holds more, and for longer | Stricter. It had missed its planted bug. |
+
+The repaired check then found two faults in the system: [starved leaders](a-starved-leader.md), and
+[a new leader that gave way for nothing](partly-cut-off.md). Both were fixed there, and the failing runs repeated unchanged.
