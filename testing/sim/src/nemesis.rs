@@ -23,6 +23,8 @@ pub struct Nemesis {
     favourite: GroupId,
     agenda: Agenda<Step>,
     moments: Vec<Time>,
+    /// Paused by starvation alone, which must not cut any other pause short.
+    starving: Option<NodeId>,
     backups: BTreeMap<(NodeId, GroupId), Directory>,
 }
 
@@ -80,7 +82,9 @@ enum Step {
     BackUp,
     /// A fault that lasts so long.
     Strike(Duration),
-    Pause(NodeId),
+    /// The two ends of a pause that starves a node.
+    Withhold(NodeId),
+    Grant,
     Repair(Repair),
 }
 
@@ -112,7 +116,7 @@ impl Nemesis {
         let members = cluster.topology.group(favourite).members;
         plan_starvation(&mut agenda, members, start..end, &mut dice.clone().fork());
         trace!(start, "until {end:?}: {:?}, {kinds:?}", cluster.network.weather);
-        Self { dice, kinds, favourite, agenda, moments, backups: BTreeMap::new() }
+        Self { dice, kinds, favourite, agenda, moments, starving: None, backups: BTreeMap::new() }
     }
 
     /// When faults begin and end.
@@ -132,7 +136,17 @@ impl Nemesis {
                     let repair = self.strike(cluster, lasts);
                     self.agenda.add(now + lasts, Step::Repair(repair));
                 }
-                Step::Pause(node) => cluster.pause(node),
+                Step::Withhold(node) if cluster.host(node).paused => {}
+                Step::Withhold(node) => {
+                    cluster.pause(node);
+                    self.starving = Some(node);
+                }
+                Step::Grant => {
+                    self.starving
+                        .take()
+                        .into_iter()
+                        .for_each(|it| cluster.resume(it, Duration::ZERO));
+                }
                 Step::Repair(repair) => repair(cluster),
             }
         }
@@ -178,6 +192,7 @@ impl Nemesis {
                 return Box::new(|cluster| nodes.into_iter().for_each(|node| cluster.start(node)));
             }
             Kind::Pause => {
+                self.starving.take_if(|starving| *starving == node);
                 cluster.pause(node);
                 let unnoticed = dice.pick(&[Duration::ZERO, lasts]);
                 return Box::new(move |cluster| cluster.resume(node, unnoticed));
@@ -280,9 +295,9 @@ fn plan_starvation(
     let (node, mut at) = (dice.pick(&nodes), storm.start + dice.within(storm.end - storm.start));
     let (end, longest) = (at + dice.span(ms(1_000), ms(6_000)), dice.span(ms(100), ms(450)));
     while at < end {
-        agenda.add(at, Step::Pause(node));
+        agenda.add(at, Step::Withhold(node));
         at += dice.span(ms(50), longest);
-        agenda.add(at, Step::Repair(Box::new(move |cluster| cluster.resume(node, Duration::ZERO))));
+        agenda.add(at, Step::Grant);
         at += dice.span(us(100), ms(10));
     }
 }

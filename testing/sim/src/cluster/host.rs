@@ -24,7 +24,7 @@ pub struct Host {
     pub(super) process: Option<Process>,
     /// Counts starts and stops, so that events meant for an earlier state can be told.
     pub(super) life: u32,
-    pub(super) paused: bool,
+    pub paused: bool,
     pub(super) is_drained: bool,
     pub(super) was_sound: BTreeSet<GroupId>,
     /// The groups that it led when it was last asked.
