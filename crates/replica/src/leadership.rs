@@ -3,7 +3,7 @@
 use std::{mem, ops::Range, time::Duration};
 
 use ledgerline_model::{GroupKind, NodeId, Term};
-use ledgerline_protocol::probe;
+use ledgerline_protocol::{Moment, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, rejoin::Standing};
@@ -44,9 +44,9 @@ pub struct Leadership {
     disk_lag: u32,
     /// Rises while ticks come late, and falls otherwise.
     lost_time: Duration,
-    /// For this long it stays if it is starved again: leading seems to be the cause, as under a quota,
-    /// and the group would only go round and round.
-    resigned_ticks: u32,
+    /// The term that it last tried to leave for being starved, and when. Unless it goes on starving as a
+    /// follower, leading is the cause, as under a quota, and the group would only go round and round.
+    resigned: Option<(u64, Moment)>,
     /// The node's CPU time at the last tick.
     worked: Duration,
     doubtful_ticks: u32,
@@ -194,10 +194,10 @@ impl Replica {
 
     /// `None` while a handover is under way.
     fn heir_better_than(&self, fitness: Fitness) -> Option<Seat> {
-        let progress = |peer: &Seat| self.raft.raft.prs().get(peer.raft_id()).map(|p| p.matched);
+        let merit = |&peer: &Seat| (self.links[peer.0].fitness, self.progress(peer).matched);
         let better = self.me.others().into_iter().filter(|p| self.links[p.0].fitness > fitness);
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
-        let heir = better.filter(|&peer| self.keeps_up(peer)).max_by_key(progress);
+        let heir = better.filter(|&peer| self.keeps_up(peer)).max_by_key(merit);
         heir.filter(|_| self.raft.raft.lead_transferee.is_none())
     }
 
@@ -267,7 +267,6 @@ impl Replica {
             if is_stalled { leadership.stalled_ticks.saturating_add(1) } else { 0 };
         leadership.haste_ticks = leadership.haste_ticks.saturating_sub(1);
         leadership.doubtful_ticks = leadership.doubtful_ticks.saturating_sub(1);
-        leadership.resigned_ticks = leadership.resigned_ticks.saturating_sub(1);
         if self.is_raft_leader() {
             self.tick_as_leader();
         } else {
@@ -282,7 +281,7 @@ impl Replica {
             self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
         }
         if self.leadership.lost_time >= STARVED {
-            self.leadership.resigned_ticks = 0;
+            self.leadership.resigned = None;
         }
         let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
         if self.leader().is_some() {
@@ -357,13 +356,15 @@ impl Replica {
 
     /// It may never be silent for long enough to be deposed, and would hold the group to its own pace.
     fn hand_over_if_starved(&mut self) {
+        let (term, now) = (self.raft.raft.term, self.now);
+        let was_in_vain = |(left, at)| left < term && now - at < TICK * DOUBTFUL_TICKS;
         if self.leadership.lost_time >= STARVED
-            && self.leadership.resigned_ticks == 0
+            && !self.leadership.resigned.is_some_and(was_in_vain)
             && let Some(heir) = self.heir_better_than(Fitness::Hungry)
         {
             probe!("a leader finds itself starved");
             tracing::warn!(group = self.group.name, "short of CPU time, so handing over");
-            (self.leadership.lost_time, self.leadership.resigned_ticks) = (HUNGRY, DOUBTFUL_TICKS);
+            (self.leadership.lost_time, self.leadership.resigned) = (HUNGRY, Some((term, now)));
             self.raft.transfer_leader(heir.raft_id());
         }
     }

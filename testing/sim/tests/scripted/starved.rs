@@ -41,14 +41,30 @@ fn goes_and_returns(pause_ms: u64, [to_go, to_stay_away]: [usize; 2]) -> Result<
 
 #[test]
 fn a_starved_leader_hands_over_though_the_others_were_starved_before() -> Result<()> {
+    each_leader_in_turn_is_starved(120, 15).and_then(|()| each_leader_in_turn_is_starved(200, 10))
+}
+
+fn each_leader_in_turn_is_starved(pause_ms: u64, pauses: usize) -> Result<()> {
     let mut script = Script::new();
     let seats = script.group_of(SEATS[0]);
     for _ in SEATS {
         let leader = script.await_leader(seats)?;
-        script.starve(&[leader], 120, 15);
+        script.starve(&[leader], pause_ms, pauses);
         ensure!(script.await_leader(seats)? != leader, "{leader} still leads");
         script.run_for(ms(1_000));
     }
+    script.finish()
+}
+
+#[test]
+fn a_starved_leader_tries_again_if_its_handover_is_lost() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, message| message.contains("TimeoutNow"));
+    script.starve(&SEATS[..1], 120, 12);
+    script.lose_held();
+    script.starve(&SEATS[..1], 120, 40);
+    let seats = script.group_of(SEATS[0]);
+    ensure!(script.await_leader(seats)? != SEATS[0], "it still leads");
     script.finish()
 }
 
