@@ -34,11 +34,12 @@ every shard how far its feed went, waits for at most a second, and halts wheneve
 is more than a moment old is given away by almost any shard. The cost is that after a restart of a whole group,
 outcomes wait for the shards' elections, or for that second if a shard is down.
 
-- *Every new leader could wait*, but each failover would then wait for the slowest shard. So one that has heard its
-  predecessor serve in the last 2 s does not. A first draft excused one that had applied a new decision, which in an idle group is nobody.
+- *Every new leader could wait*, but each failover would then wait for the slowest shard. So a replica that has heard a
+  leader serve does not. A first draft excused one that had applied a new decision, which in an idle group is nobody.
 - *A second draft excused such a replica from asking at all.* A review showed that a change of leader then ended a halt
   that had come late, and that two old disks beside a lagging third were never found out. Now every leader asks.
-  A second review showed the successor of a halted leader answering before it had heard back, whence the 2 s.
+  A second review showed the successor of a halted leader answering before it had heard back. Letting that trust lapse after 2 s
+  only narrowed the gap, so a halted leader now tells its followers.
 - *A halted leader must keep its term to itself.* The first draft told the shards, as any new leader does. When the
   newer disks came back, with a lower term, the shards ignored them.
 - *A deposed leader sees the same gap*, and so may one whose disk is behind its followers'. So it confirms that it

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
+use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     Every, Fence, Finish, Inquiry, Leader, Message, Moment, Place, ToCoordinator, ToShard, codec,
@@ -68,10 +68,14 @@ impl Decider {
     }
 
     /// A leader, perhaps this one, says that it serves.
-    pub fn handle_leads(&mut self, leader: Leader, now: Moment) {
-        if !matches!(self.trust, Trust::Vouched) && self.replica.term() == Some(leader.term) {
-            self.trust = Trust::InUse(now);
+    pub fn handle_leads(&mut self, leader: Leader) {
+        if self.replica.term() == Some(leader.term) {
+            self.learn(Trust::InUse);
         }
+    }
+
+    pub fn handle_halted(&mut self, halt: Halt) {
+        self.learn(Trust::Broken(halt));
     }
 
     pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, shared: &mut Shared) {
@@ -148,6 +152,13 @@ impl Decider {
 
     pub fn digest(&self) -> Result<u64, Fault> {
         self.state.digest(self.replica.table())
+    }
+
+    /// An operator's word outranks any leader's.
+    fn learn(&mut self, trust: Trust) {
+        if !matches!(self.trust, Trust::Vouched) {
+            self.trust = trust;
+        }
     }
 
     fn is_serving(&self, now: Moment) -> bool {

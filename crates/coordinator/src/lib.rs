@@ -146,7 +146,7 @@ impl Coordinator {
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
         if let Some(decider) = find(&mut self.deciders, group) {
-            decider.handle_leads(leader, self.shared.clock.now);
+            decider.handle_leads(leader);
         }
         if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group, &mut self.shared);
@@ -203,6 +203,9 @@ impl Coordinator {
             }
             (ToCoordinator::Issued(issued), None) => {
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
+            }
+            (ToCoordinator::Halted(group, halt), None) => {
+                find(&mut self.deciders, group).into_iter().for_each(|it| it.handle_halted(halt));
             }
             // The sender has no business sending that.
             _ => {}

@@ -3,30 +3,30 @@
 //! After a reboot, nothing in the group can tell its disks from a backup. It would find no outcome for
 //! an id that has committed, and abort it. But the shards know how far its feeds once went, so every new
 //! leader asks them. If one has logged more than there is, the leader *halts*: it serves nobody until an
-//! operator vouches. That needs no record, since the next leader will find the same.
+//! operator vouches. It tells its followers, so that its successor does not serve even for a moment.
 //!
-//! It waits for the answers, unless it has only just heard its predecessor serve. But a shard that is
-//! down must not hold up every outcome, so after a moment it serves while it goes on asking.
+//! The first leader after a start waits for the answers. But a shard that is down must not hold up every
+//! outcome, so after a moment it serves while it goes on asking. Later leaders do so at once.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::{GroupId, status::Halt};
-use ledgerline_protocol::{Every, Moment, Place, ToShard};
+use ledgerline_protocol::{Every, Moment, Place, ToCoordinator, ToShard};
 use ledgerline_replica::{Replica, Round};
 
 use crate::{Shared, feeds::Feeds};
 
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Longer than an ordinary change of leader takes.
-const LATELY: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// What a replica has learnt of its group's log since it started.
 #[derive(Clone, Copy)]
 pub enum Trust {
     Unknown,
-    /// A leader last said at this moment that it serves. One that has halted says nothing.
-    InUse(Moment),
+    /// Some leader has served from it.
+    InUse,
+    /// A leader has halted since.
+    Broken(Halt),
     /// An operator has accepted whatever it lacks.
     Vouched,
 }
@@ -53,16 +53,17 @@ enum Finding {
 
 impl RollCall {
     pub fn begin(trust: Trust, shared: &Shared) -> Option<Self> {
-        let patience = match trust {
-            Trust::InUse(heard) if shared.clock.now - heard < LATELY => Duration::ZERO,
-            Trust::Unknown | Trust::InUse(_) => PATIENCE,
+        let (patience, finding) = match trust {
+            Trust::Unknown => (PATIENCE, None),
+            Trust::InUse => (Duration::ZERO, None),
+            Trust::Broken(halt) => (Duration::ZERO, Some(Finding::Loss(halt))),
             Trust::Vouched => return None,
         };
         Some(Self {
             waits_until: shared.clock.now + patience,
             asking: Every::new(ASK_AGAIN_AFTER),
             silent: shared.topology.shards().iter().map(|shard| shard.id).collect(),
-            finding: None,
+            finding,
         })
     }
 
@@ -96,8 +97,14 @@ impl RollCall {
                 let commits = logged.0.saturating_sub(feeds.of(shard).end.0);
                 let loss = Finding::Loss(Halt::Forgotten { shard, commits });
                 self.finding = (commits > 0).then_some(loss);
+                self.asking = Every::new(ASK_AGAIN_AFTER);
                 if let Some(why) = self.halt() {
                     tracing::error!(?why, "outcomes are lost: serving nobody until a vouch");
+                }
+            }
+            Some(Finding::Loss(halt)) if self.asking.is_due(shared.clock.now) => {
+                for member in shared.topology.group(replica.group()).members {
+                    shared.send(member, ToCoordinator::Halted(replica.group(), halt));
                 }
             }
             _ => {}

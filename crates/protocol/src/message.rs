@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp};
+use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey};
@@ -123,6 +123,8 @@ pub enum ToCoordinator {
     },
     /// To the catalog's replicas now and then, in case all their disks have gone back to before this.
     Issued(Timestamp),
+    /// From a decision group's leader to its followers, now and then, in place of [`Message::Leads`].
+    Halted(GroupId, Halt),
 }
 
 /// A batch's timestamps.

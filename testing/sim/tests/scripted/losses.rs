@@ -303,19 +303,26 @@ fn a_roll_call_waits_for_a_shard_only_briefly_and_still_hears_it_later() -> Resu
 }
 
 #[test]
-fn the_successor_of_a_halted_leader_waits_for_the_shards() -> Result<()> {
-    let (mut script, group) = (Script::new(), GroupId(1));
-    let backup = script.back_up(group);
-    let id = script.sell_seat("1")?;
-    SEATS.iter().for_each(|&node| script.cluster.crash(node));
-    script.swap(group, backup, WITH_A_REBOOT);
-    script.run_for(ms(2_500));
-    SEATS.iter().for_each(|&node| script.cluster.start(node));
-    script.run_for(ms(3_000));
-    ensure!(script.cluster.replica(C2, group).and_then(|it| it.halt()).is_some(), "{LOST_TRACK}");
-    script.cluster.crash(C2);
-    let response = script.call(C0, Ask::Resolve(id), ms(2_000));
-    ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+fn the_successor_of_a_halted_leader_serves_nobody_though_the_shard_is_gone_again() -> Result<()> {
+    for (halted_for, is_shard_gone) in
+        [30, 3_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut script, group) = (Script::new(), GroupId(1));
+        let backup = script.back_up(group);
+        let id = script.sell_seat("1")?;
+        SEATS.iter().for_each(|&node| script.cluster.crash(node));
+        script.swap(group, backup, WITH_A_REBOOT);
+        script.run_for(ms(2_500));
+        SEATS.iter().for_each(|&node| script.cluster.start(node));
+        let has_halted =
+            |it: &mut Script| it.cluster.replica(C2, group).and_then(|it| it.halt()).is_some();
+        script.until(script.now() + ms(3_000), "it has halted", has_halted)?;
+        script.run_for(ms(halted_for));
+        SEATS.iter().filter(|_| is_shard_gone).for_each(|&node| script.cluster.crash(node));
+        script.cluster.crash(C2);
+        let response = script.call(C0, Ask::Resolve(id), ms(3_000));
+        ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+    }
     Ok(())
 }
 
