@@ -103,14 +103,28 @@ impl Demand {
         }
         self.judge(sim).with_context(|| format!("at {deadline:?}"))?;
         self.try_leftovers(sim).with_context(|| format!("after {deadline:?}"))?;
+        self.note_late_takeovers(sim, deadline);
         while let Err(error) = self.all_keys_are_free(sim) {
             ensure!(sim.now() < deadline + BOUND, "at {:?}: {error}", sim.now());
             self.run_until(sim, (deadline + BOUND).min(sim.now() + POLL))?;
+            self.note_late_takeovers(sim, deadline);
         }
         if self.stuck.is_empty() {
             return Ok(Verdict::Met);
         }
         Ok(Verdict::MetElsewhere { rest_by: self.next_deadline(sim) })
+    }
+
+    /// A shard that loses its leader to damage after the deadline is as stuck as one that did before,
+    /// once its new leader holds no keys and awaits nothing but groups that were stuck by then.
+    fn note_late_takeovers(&mut self, sim: &mut Sim, deadline: Time) {
+        let mut late = sim.cluster.beheaded.clone();
+        late.retain(|&group, since| {
+            *since > deadline
+                && sim.cluster.leader(group).is_none()
+                && awaits_only(sim, group, &self.stuck)
+        });
+        self.stuck.extend(late.into_keys());
     }
 
     /// Five seconds from the operator's word, or else from the last stop. If this demand's own
@@ -304,15 +318,18 @@ fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
     let in_doubt =
         leaderless.iter().filter(|it| !awaiting_a_vouch(&mut sim.cluster, it).is_empty());
     let in_doubt = BTreeSet::from_iter(in_doubt.map(|group| group.id));
-    let mut waits_for_those = |node, group| match sim.cluster.replica(node, group).map(|it| it.work)
-    {
+    leaderless.retain(|it| awaits_only(sim, it.id, &in_doubt));
+    leaderless.iter().map(|shard| shard.id).chain(in_doubt).collect()
+}
+
+fn awaits_only(sim: &mut Sim, shard: GroupId, groups: &BTreeSet<GroupId>) -> bool {
+    let members = sim.setup.topology.group(shard).members;
+    members.into_iter().any(|node| match sim.cluster.replica(node, shard).map(|it| it.work) {
         Some(Work::Shard(stats)) if stats.holders + stats.waiters == 0 => {
-            !stats.awaited.is_empty() && stats.awaited.iter().all(|it| in_doubt.contains(it))
+            !stats.awaited.is_empty() && stats.awaited.iter().all(|it| groups.contains(it))
         }
         _ => false,
-    };
-    leaderless.retain(|it| it.members.into_iter().any(|node| waits_for_those(node, it.id)));
-    leaderless.iter().map(|shard| shard.id).chain(in_doubt).collect()
+    })
 }
 
 fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {
