@@ -112,7 +112,7 @@ impl Nemesis {
         }
         let favourite = dice.pick(cluster.topology.groups()).id;
         let kinds = dice.swarm(&KINDS);
-        // With dice of its own, so that it adds to a seed's other faults and displaces none.
+        // With dice of its own, so that a seed's other faults are planned as they would be without it.
         let members = cluster.topology.group(favourite).members;
         plan_starvation(&mut agenda, members, start..end, &mut dice.clone().fork());
         trace!(start, "until {end:?}: {:?}, {kinds:?}", cluster.network.weather);
@@ -133,6 +133,8 @@ impl Nemesis {
             match step {
                 Step::BackUp => self.back_up(cluster),
                 Step::Strike(lasts) => {
+                    // A paused node would miss an order to drain, and could not be found to lead.
+                    self.end_starved_pause(cluster);
                     let repair = self.strike(cluster, lasts);
                     self.agenda.add(now + lasts, Step::Repair(repair));
                 }
@@ -141,14 +143,15 @@ impl Nemesis {
                     cluster.pause(node);
                     self.starving = Some(node);
                 }
-                Step::Grant => {
-                    self.starving
-                        .take()
-                        .into_iter()
-                        .for_each(|it| cluster.resume(it, Duration::ZERO));
-                }
+                Step::Grant => self.end_starved_pause(cluster),
                 Step::Repair(repair) => repair(cluster),
             }
+        }
+    }
+
+    fn end_starved_pause(&mut self, cluster: &mut Cluster) {
+        if let Some(node) = self.starving.take() {
+            cluster.resume(node, Duration::ZERO);
         }
     }
 
@@ -192,7 +195,6 @@ impl Nemesis {
                 return Box::new(|cluster| nodes.into_iter().for_each(|node| cluster.start(node)));
             }
             Kind::Pause => {
-                self.starving.take_if(|starving| *starving == node);
                 cluster.pause(node);
                 let unnoticed = dice.pick(&[Duration::ZERO, lasts]);
                 return Box::new(move |cluster| cluster.resume(node, unnoticed));
