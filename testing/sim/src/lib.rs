@@ -41,6 +41,7 @@ pub fn run(seed: u64) -> Result<Sim> {
         clients.run_until(&mut sim, nemesis.next_due().min(calm_at));
         nemesis.act(&mut sim.cluster);
     }
+    nemesis.end_starved_pause(&mut sim.cluster);
     if dice.percent(5) {
         recovery::waits_with_two_disks_lost(&mut sim, &mut clients, &mut dice)
             .context("waiting while two disks are lost")?;

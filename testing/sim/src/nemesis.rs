@@ -149,7 +149,7 @@ impl Nemesis {
         }
     }
 
-    fn end_starved_pause(&mut self, cluster: &mut Cluster) {
+    pub fn end_starved_pause(&mut self, cluster: &mut Cluster) {
         if let Some(node) = self.starving.take() {
             cluster.resume(node, Duration::ZERO);
         }

@@ -116,13 +116,15 @@ impl Demand {
     }
 
     /// A shard that loses its leader to damage after the deadline is as stuck as one that did before,
-    /// once its new leader holds no keys and awaits nothing but groups that were stuck by then.
+    /// once its new leader holds no keys and awaits nothing but groups that have needed an operator
+    /// since then.
     fn note_late_takeovers(&mut self, sim: &mut Sim, deadline: Time) {
+        let waiting = &self.stuck & &stuck_groups(sim);
         let mut late = sim.cluster.beheaded.clone();
         late.retain(|&group, since| {
             *since > deadline
                 && sim.cluster.leader(group).is_none()
-                && awaits_only(sim, group, &self.stuck)
+                && awaits_only(sim, group, &waiting)
         });
         self.stuck.extend(late.into_keys());
     }
