@@ -284,6 +284,20 @@ fn a_decision_group_on_old_disks_halts_though_a_reboot_hides_them() -> Result<()
 }
 
 #[test]
+fn the_first_leader_after_a_start_answers_nobody_before_the_shards_have() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let backup = script.back_up(group);
+    let id = script.sell_seat("1")?;
+    script.hold(|_, message| message.contains("Surveyed"));
+    let newer = script.swap(group, backup, WITH_A_REBOOT);
+    let response = script.call(C0, Ask::Resolve(id), ms(900));
+    ensure!(matches!(response, Some(Response::Unavailable(_))), "{response:?}");
+    script.release();
+    script.swap(group, newer, WITH_A_REBOOT);
+    script.finish()
+}
+
+#[test]
 fn a_roll_call_waits_for_a_shard_only_briefly_and_still_hears_it_later() -> Result<()> {
     let (mut script, group) = (Script::new(), GroupId(1));
     let backup = script.back_up(group);
