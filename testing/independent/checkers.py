@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 import deadlines
 from client import final_outcome, hash_of
-from history import unless
+from history import serves_nobody, unless
 from model import addresses
 from workload import CANARY, POOR, POOR_FUNDS, SCRATCH
 
@@ -313,13 +313,7 @@ def old_disks_serve_nobody(history):
     halted, which also shows that `never_halts` can see a halt."""
     for mark in history.lines["old_disks"]:
         since, end = mark["since"], mark["at"]
-        for txn in history.transactions:
-            if txn.role == "old_disks" and since < txn.sent < end:
-                is_served = txn.outcome == "committed" and txn.known < end
-                yield unless(not is_served, f"{txn.id} committed on old disks")
-        for call in history.lines["read"]:
-            if call.get("role") == "old_disks" and since < call["sent"] < call["done"] < end:
-                yield unless(call["status"] != 200, f"old disks answered at {call['sent']:.3f}")
+        yield from serves_nobody(history, "old_disks", since, end)
         halted = {halt["shard"] for halt in history.lines["halt"] if since < halt["at"] <= end}
         for shard in mark["shards"] if mark["rebooted"] else []:
             yield unless(shard in halted, f"{shard} did not halt on its old disks")

@@ -4,7 +4,7 @@ import re
 from itertools import pairwise
 
 from client import final_outcome
-from history import unless
+from history import serves_nobody, unless
 from workload import LOCKS_LISTED
 
 BOUND_S = 5.0
@@ -221,14 +221,7 @@ def catalog_is_needed(history):
 def doubtful_groups_wait(history):
     """A group that cannot know the truth serves nobody before the vouch, and `status` says why."""
     for mark in history.lines["waiting"]:
-        since, end = mark["since"], mark["at"]
-        for txn in history.transactions:
-            if txn.role == "waiting" and since < txn.sent < end:
-                is_served = txn.outcome == "committed" and txn.known < end
-                yield unless(not is_served, f"{txn.id} committed before the vouch")
-        for call in history.lines["read"]:
-            if call.get("role") == "waiting" and since < call["sent"] < call["done"] < end:
-                yield unless(call["status"] != 200, f"a doubtful read at {call['sent']:.3f}")
+        yield from serves_nobody(history, "waiting", mark["since"], mark["at"])
         lines = [line for line in mark["said"].splitlines() if mark["reason"] in line]
         named = {word for line in lines for word in re.findall(r"[\w-]+", line)}
         for group in mark["groups"]:

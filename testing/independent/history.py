@@ -15,6 +15,17 @@ def unless(is_right, complaint):
     return None if is_right else complaint
 
 
+def serves_nobody(history, role, since, end):
+    """No commit or read that was sent in this role succeeds between the two times."""
+    for txn in history.transactions:
+        if txn.role == role and since < txn.sent < end:
+            is_served = txn.outcome == "committed" and txn.known < end
+            yield unless(not is_served, f"{role}: {txn.id} committed")
+    for call in history.lines["read"]:
+        if call.get("role") == role and since < call["sent"] < call["done"] < end:
+            yield unless(call["status"] != 200, f"{role}: a read was answered at {call['sent']:.3f}")
+
+
 class Transaction:
     """All the calls about one id."""
 
