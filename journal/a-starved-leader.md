@@ -16,16 +16,16 @@ to its host [made 540,000 and 917,000 buyers give up](../docs/scaling.md#bad-run
 
 | draft | what happened |
 |---|---|
-| Hand over only to a follower that has been well for 30 s | Two rounds passed. In the third both followers had been starved before, and the gap was 8.4 s. |
-| To any follower that is not starved now | 1.9 s. But on a shape of 60 nodes there were 23 to 28 handovers in a benchmark, those that we dated all in its audit: long scans make late ticks too. |
-| The node's own CPU time counts as time that it has had | No handover there, nor in three full runs at peak. A review then showed that starved followers pinned a leader whose disk had stalled, and that a group changed leader 18 times in 30 s if leading was itself the cause, as under a quota. |
-| Starved ranks above unfit, and a node that recovers as soon as it follows stays the next time | This is what is there. At most three handovers in those 30 s, in the simulator. At first a handover that was lost counted too, and those 30 s were counted in ticks, so a review kept a starved leader for 156 s. |
+| Hand over only to a follower that has been well for 30 s (not kept in the history) | Two rounds passed. In the third both followers had been starved before, and the gap was 8.4 s. |
+| To any follower that is not starved now (`1bc1dce`) | 1.9 s. But on a shape of 60 nodes there were 23 to 28 handovers in a benchmark, those that we dated all in its audit: long scans make late ticks too. |
+| The node's own CPU time counts as time that it has had (`415313a`) | No handover there, nor in three full runs at peak. A review then showed that starved followers pinned a leader whose disk had stalled, and that a group changed leader 18 times in 30 s if leading was itself the cause, as under a quota. |
+| Starved ranks above unfit, and a node that recovers as soon as it follows stays the next time | This is what is there. At most three handovers in those 30 s, in the simulator. In `b014da4` a handover that was lost counted too, and those 30 s were counted in ticks, so a review kept a starved leader for 156 s. |
 
 A follower calls itself starved at half the leader's threshold, so nobody moves when a whole machine is. One pause counts
 for at most 0.2 s, however long it was.
 
 **Wrong guess.** That a script with pauses of 200 ms tested the handover. An idle leader sends a heartbeat every three
-ticks, so it was simply deposed. The scripts now use 120 ms too, and a planted bug shows that they bite.
+ticks, so it was simply deposed. The new script for a busy leader failed for that reason, and was moved to 120 ms before it was committed. The others now use 120 ms too, and a planted bug shows that they bite.
 
 **What is left.** Pauses of under 50 ms go unseen, however many there are, and so does a CPU that is merely slow. We do
 not know whether the bad runs above would have been seen: they were not repeated. `ledgerline drain` is the remedy.

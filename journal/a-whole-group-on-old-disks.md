@@ -35,10 +35,10 @@ is more than a moment old is given away by almost any shard. The cost is that af
 outcomes wait for the shards' elections, or for that second if a shard is down.
 
 - *Every new leader could wait*, but each failover would then wait for the slowest shard. So a replica that has heard a
-  leader serve does not. A first draft excused one that had applied a new decision, which in an idle group is nobody.
-- *A second draft excused such a replica from asking at all.* A review showed that a change of leader then ended a halt
+  leader serve does not. A first draft, not kept in the history, excused one that had applied a new decision, which in an idle group is nobody.
+- *A second draft excused such a replica from asking at all* (`35311f8`). A review showed that a change of leader then ended a halt
   that had come late, and that two old disks beside a lagging third were never found out. Now every leader asks.
-  A second review showed the successor of a halted leader answering before it had heard back. Letting that trust lapse after 2 s
+  A second review showed the successor of a halted leader answering before it had heard back. Letting that trust lapse after 2 s (`a712c54`)
   only narrowed the gap, so a halted leader now tells its followers.
 - *A halted leader must keep its term to itself.* The first draft told the shards, as any new leader does. When the
   newer disks came back, with a lower term, the shards ignored them.

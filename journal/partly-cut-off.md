@@ -40,5 +40,5 @@ Now the count starts again whenever the leader has caught up with what the follo
 from the code: six starts of `brambleway` before the change did not show it again.
 
 **And just after a hand-back.** The check then saw a decision leader give way 0.47 s after it had got its group back, with no
-link cut. Answers count for three rounds, so the leader before it still had some that the new one had not had time to get.
+link cut. The cause is again inferred, and a script shows only that it is possible. Answers count for three rounds, so the leader before it still had some that the new one had not had time to get.
 Now nobody gives way in its first three rounds. A new decision leader that really is cut off stays half a second longer.
