@@ -11,6 +11,7 @@ pub mod probe;
 mod request;
 mod time;
 mod tuning;
+pub mod work;
 
 pub use feed::{Commit, Fence, Page, Place};
 pub use message::{

@@ -3,6 +3,8 @@
 //! Servers always use the defaults. They are values, not constants, so that the simulator can
 //! shrink them until checkpoints, snapshots and full queues happen all the time.
 
+use crate::work::{MICROSECOND, MILLISECOND, Work};
+
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// The size of one file of the write-ahead log: a multiple of 4,096.
@@ -38,6 +40,13 @@ pub struct Tuning {
     pub feed_bytes: usize,
     /// Requests that one coordinator may have taken and not yet answered.
     pub requests: usize,
+    /// A turn starts no more work once it has done this much. What is left waits for the next turn.
+    pub turn_work: Work,
+    /// A request that has had this much work in one go is set aside, and others get a share.
+    pub slice_work: Work,
+    /// A shard takes no new branch while a successor would need this much work to replay the
+    /// commits that are not in its log yet. Its undecided branches may come to as much again.
+    pub replay_work: Work,
 }
 
 impl Default for Tuning {
@@ -59,6 +68,9 @@ impl Default for Tuning {
             transaction_bytes: 128 << 20,
             feed_bytes: 48 << 20,
             requests: 100_000,
+            turn_work: 2 * MILLISECOND,
+            slice_work: 250 * MICROSECOND,
+            replay_work: 500 * MILLISECOND,
         }
     }
 }

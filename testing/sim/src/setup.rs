@@ -140,5 +140,6 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         block_bytes: dice.scale(64, 4 << 10) as usize,
         merge_runs: dice.usize(2..=5),
         chunk_bytes: dice.scale(1 << 10, 64 << 10) as usize,
+        ..usual
     }
 }
