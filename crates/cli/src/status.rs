@@ -178,6 +178,10 @@ impl View<'_> {
                  of. Put back newer disks",
                 name(shard)
             ),
+            Halt::Diverged { transaction } => format!(
+                "{transaction} has committed, and writes something else when it is run again. Unless \
+                 a decision group has lost data, that is a bug. Go back to the build that committed it"
+            ),
             Halt::Invalid { transaction } => format!(
                 "{transaction} has committed, and fails when it is run again. Unless a decision \
                  group has lost data, that is a bug. Go back to the build that committed it"

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Branch, Commit, Fence, Place, ToShard};
+use ledgerline_protocol::{Branch, Commit, Fence, Place, ToShard, WritesHash};
 use serde::{Deserialize, Serialize};
 
 /// At least what a commit takes besides its body.
@@ -117,10 +117,18 @@ impl Feeds {
 }
 
 impl Feed {
-    pub fn push(&mut self, term: Term, sequence: u64, txn: TxnId, at: Timestamp, body: Bytes) {
+    pub fn push(
+        &mut self,
+        term: Term,
+        sequence: u64,
+        txn: TxnId,
+        at: Timestamp,
+        body: Bytes,
+        writes: WritesHash,
+    ) {
         self.end = self.end.next();
         self.bytes += size(&body);
-        let commit = Commit { place: self.end, txn, at, body };
+        let commit = Commit { place: self.end, txn, at, body, writes };
         self.commits.push_back(Kept { term, sequence, commit });
     }
 

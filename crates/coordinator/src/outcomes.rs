@@ -8,7 +8,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
-use ledgerline_protocol::{Fence, Place, TxnKey, codec, probe};
+use ledgerline_protocol::{Fence, Place, TxnKey, WritesHash, codec, probe};
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Table};
 use serde::{Deserialize, Serialize};
@@ -26,9 +26,9 @@ pub enum Record<'a> {
         decided: Decided,
         /// Names the attempt, whose term is the entry's own.
         sequence: u64,
-        /// Empty unless it commits.
+        /// Each shard, its branch's body, and the hash that it voted with. Empty unless it commits.
         #[serde(borrow)]
-        branches: SmallVec<[(GroupId, &'a serde_bytes::Bytes); 4]>,
+        branches: SmallVec<[(GroupId, &'a serde_bytes::Bytes, WritesHash); 4]>,
     },
     /// No later record rests on the word of the shard's earlier leaders.
     Fence(Fence),
@@ -101,9 +101,9 @@ impl State {
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
                     self.newest = self.newest.max(at);
-                    for (shard, body) in branches {
+                    for (shard, body, writes) in branches {
                         let feed = self.feeds.of_mut(shard);
-                        feed.push(term, sequence, txn.id, at, entry.slice_ref(body));
+                        feed.push(term, sequence, txn.id, at, entry.slice_ref(body), writes);
                     }
                 }
                 return Applied::Decided(txn, Some(decided));

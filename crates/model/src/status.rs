@@ -160,7 +160,7 @@ pub struct ShardStats {
     pub hottest: Vec<(String, u64)>,
 }
 
-/// A sign that commits are lost. A shard's new leader finds all but the last in the feeds.
+/// A sign that commits are lost. A shard's new leader finds all but `Forgotten` in the feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Halt {
@@ -172,6 +172,8 @@ pub enum Halt {
     Invalid { transaction: TxnId },
     /// A decision group's leader has heard from this shard of commits that it knows nothing of.
     Forgotten { shard: GroupId, commits: u64 },
+    /// It has committed, and when it is run again it writes something other than was voted for.
+    Diverged { transaction: TxnId },
 }
 
 /// An attempt that holds keys of a shard, or waits for one.

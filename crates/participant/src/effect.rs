@@ -4,9 +4,10 @@
 //! release each of them. There is no before-image, because nothing has been changed.
 
 use ledgerline_model::{Timestamp, TxnId};
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{WritesHash, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Key;
 use crate::version::{Start, Value, Version};
@@ -59,6 +60,36 @@ impl Intent {
         self.effects().collect::<SmallVec<[_; 8]>>().into_iter().rev()
     }
 
+    /// Covers what must come out the same when a new leader runs the branch again.
+    ///
+    /// That leaves out checks, which a replay does not repeat. Of an addition it leaves only the
+    /// delta, because additions that were pending together may be replayed in another order.
+    pub fn writes_hash(&self) -> WritesHash {
+        let mut hash = 0;
+        for Effect { key, kind } in self.effects() {
+            // Each part is hashed by itself, so bytes cannot move unnoticed from one to the next.
+            let mut mix = |kind: &[u8], value: &[u8]| {
+                for part in [key, kind, value] {
+                    hash = xxh3_64_with_seed(part, hash);
+                }
+            };
+            match kind {
+                Kind::Check | Kind::CheckUntil(_) => {}
+                Kind::Write(None) => mix(b"d", &[]),
+                Kind::Write(Some(Value::Blob(bytes))) => mix(b"b", &bytes),
+                Kind::Write(Some(Value::Counter { total, tag })) => {
+                    mix(&[b'c', tag], &total.to_le_bytes());
+                }
+                Kind::Add(Reservation { delta, .. }) => mix(b"+", &delta.to_le_bytes()),
+                Kind::Append(number, row) => {
+                    let [high, low] = number.to_be_bytes();
+                    mix(&[b'a', high, low], row);
+                }
+            }
+        }
+        WritesHash(hash.to_le_bytes())
+    }
+
     /// What a commit `at` that time makes of it.
     pub fn versions(
         &self,
@@ -99,5 +130,59 @@ impl Effect<'_> {
                 Some(key().then(&at.0.to_be_bytes()).then(&number.to_be_bytes()))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn hash(effects: Vec<(&str, Kind)>) -> [u8; 8] {
+        let encode = |(key, kind): (&str, _)| codec::encode(&Effect { key: key.as_bytes(), kind });
+        let effects = effects.into_iter().flat_map(encode).collect();
+        Intent { txn: "01900000-0000-7000-8000-000000000000".parse().unwrap(), effects }
+            .writes_hash()
+            .0
+    }
+
+    fn put(text: &str) -> Kind<'_> {
+        Kind::Write(Some(Value::Blob(text.as_bytes().into())))
+    }
+
+    fn add(delta: i128, least: i128) -> Kind<'static> {
+        Kind::Add(Reservation { delta, least, most: 100 })
+    }
+
+    #[test]
+    fn the_hash_of_writes_leaves_out_checks_and_bounds() {
+        let checked = vec![("a", Kind::Check), ("b", add(1, 0)), ("c", Kind::CheckUntil(b"d"))];
+        assert_eq!(hash(checked), hash(vec![("b", add(1, 7))]));
+    }
+
+    #[test]
+    fn the_hash_of_writes_tells_any_two_writes_apart() {
+        let counter = |total, tag| Kind::Write(Some(Value::Counter { total, tag }));
+        let hashes = [
+            vec![],
+            vec![("a", put("bc"))],
+            vec![("a", put("bd"))],
+            vec![("b", put("bc"))],
+            vec![("ab", put("c"))],
+            vec![("a", put("bc")), ("b", put(""))],
+            vec![("a", put(""))],
+            vec![("a", Kind::Write(None))],
+            vec![("a", counter(1, 0))],
+            vec![("a", counter(1, 1))],
+            vec![("a", counter(2, 0))],
+            vec![("a", add(1, 0))],
+            vec![("a", add(2, 0))],
+            vec![("a", Kind::Append(0, b"bc"))],
+            vec![("a", Kind::Append(1, b"bc"))],
+            vec![("a", Kind::Append(0, b"bd"))],
+        ]
+        .map(hash);
+        assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
     }
 }

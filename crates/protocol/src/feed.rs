@@ -25,6 +25,14 @@ impl Place {
     }
 }
 
+/// A hash of what a branch writes. A vote carries it and the commit record keeps it, so that a new
+/// leader can tell whether running the branch again has given the writes that were voted for.
+///
+/// It guards against bugs and mixed builds, not against an attacker, so 64 bits of XXH3 are enough.
+/// They are kept as bytes because a random integer takes nine or ten in the variable-length encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WritesHash(pub [u8; 8]);
+
 /// One shard's part of a committed transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
@@ -33,6 +41,8 @@ pub struct Commit {
     pub at: Timestamp,
     /// An encoded [`BranchBody`](crate::BranchBody).
     pub body: Bytes,
+    /// From the vote that this commit rests on.
+    pub writes: WritesHash,
 }
 
 /// Decide nothing more on the word of this shard's earlier leaders, and then send its feed.

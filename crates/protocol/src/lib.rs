@@ -13,7 +13,7 @@ mod time;
 mod tuning;
 pub mod work;
 
-pub use feed::{Commit, Fence, Page, Place};
+pub use feed::{Commit, Fence, Page, Place, WritesHash};
 pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
     ShardRead, Stage, Stamps, ToCoordinator, ToShard,

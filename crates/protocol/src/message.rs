@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey};
+use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey, WritesHash};
 
 pub type Outbox = Vec<(NodeId, Message)>;
 
@@ -139,7 +139,7 @@ pub struct Stamps {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     /// A yes vote: the branch is valid, and this leader holds its keys until it hears a decision.
-    Voted,
+    Voted(WritesHash),
     /// Nothing is held.
     Refused {
         reason: Reason,

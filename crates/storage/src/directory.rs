@@ -12,7 +12,7 @@ use crate::{Access, Disk, Fault, seal, unseal};
 
 const IDENTITY: &str = "identity";
 const SET_ASIDE: &str = "damaged-";
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, Outcome, Reason, Term, Timestamp};
 use ledgerline_protocol::{
-    AttemptId, CommitPlan, Decision, Finish, Leader, Moment, Reply, Stage, ToShard, probe,
+    AttemptId, Branch, CommitPlan, Decision, Finish, Leader, Moment, Reply, Stage, ToShard,
+    WritesHash, probe,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -60,7 +61,8 @@ enum Progress {
     Idle,
     /// To or by the shard's leader of that term, and lost if that leader is.
     Sent(Term),
-    Voted(Term),
+    /// The hash is `None` for a branch whose `failure` counts as a vote.
+    Voted(Term, Option<WritesHash>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +77,7 @@ enum Phase {
 
 impl Progress {
     fn term(self) -> Option<Term> {
-        if let Self::Sent(term) | Self::Voted(term) = self { Some(term) } else { None }
+        if let Self::Sent(term) | Self::Voted(term, _) = self { Some(term) } else { None }
     }
 }
 
@@ -106,6 +108,14 @@ impl Attempt {
         awaited.map(|(branch, _)| branch.shard)
     }
 
+    /// What the commit record keeps: each branch, and the hash that its shard voted with.
+    pub fn voted_branches(&self) -> impl Iterator<Item = (&Branch, WritesHash)> {
+        self.plan.branches.iter().zip(&self.progress).map(|(branch, progress)| match progress {
+            Progress::Voted(_, Some(writes)) => (branch, *writes),
+            _ => unreachable!("an attempt commits only with a yes vote from every shard"),
+        })
+    }
+
     /// Which of the plan's branches is the shard's.
     fn branch_of(&self, shard: GroupId) -> Option<usize> {
         self.plan.branches.binary_search_by_key(&shard, |branch| branch.shard).ok()
@@ -113,7 +123,7 @@ impl Attempt {
 
     /// The branch that everything after it is held back for, if any is.
     fn front(&self) -> Option<usize> {
-        let awaited = |&at: &usize| !matches!(self.progress[at], Progress::Voted(_));
+        let awaited = |&at: &usize| !matches!(self.progress[at], Progress::Voted(..));
         match self.order {
             Order::Guessed => Some(self.plan.first).filter(awaited),
             Order::Learned(first) => Some(first).filter(awaited),
@@ -132,21 +142,28 @@ impl Attempt {
         shards.find(|(shard, it)| it.term().is_some_and(|term| term < fence(*shard))).map(|it| it.0)
     }
 
-    /// Returns what the reply counts as.
-    fn note_reply(&mut self, at: usize, term: Term, mut reply: Reply, cx: &mut Context) -> Reply {
-        if let Reply::Refused { reason, op } = reply
-            && self.plan.snapshot.is_some()
-            && !reason.is_transient()
-        {
-            self.failure.get_or_insert((reason, op));
-            reply = Reply::Voted;
-        }
-        self.progress[at] =
-            if reply == Reply::Voted { Progress::Voted(term) } else { Progress::Idle };
+    /// Returns the reply, unless it counts as a vote.
+    fn note_reply(
+        &mut self,
+        at: usize,
+        term: Term,
+        reply: Reply,
+        cx: &mut Context,
+    ) -> Option<Reply> {
+        self.progress[at] = match reply {
+            Reply::Voted(writes) => Progress::Voted(term, Some(writes)),
+            Reply::Refused { reason, op }
+                if self.plan.snapshot.is_some() && !reason.is_transient() =>
+            {
+                self.failure.get_or_insert((reason, op));
+                Progress::Voted(term, None)
+            }
+            _ => Progress::Idle,
+        };
         if self.phase == Phase::Validating {
             self.enter(Phase::Voting, cx);
         }
-        reply
+        (self.progress[at] == Progress::Idle).then_some(reply)
     }
 
     /// Chooses how the next attempt will go about it.
@@ -234,17 +251,17 @@ impl Driver {
             return self.restart(sequence, cx);
         }
         match attempt.note_reply(at, term, reply, cx) {
-            Reply::Refused { reason, op } => self.abort(sequence, reason, op, cx),
-            Reply::Expired => {
+            Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
+            Some(Reply::Expired) => {
                 let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
                 pending.is_outdated = true;
                 self.abort(sequence, Reason::Conflict, None, cx);
             }
-            Reply::Blocked => {
+            Some(Reply::Blocked) => {
                 attempt.note_blocked(at);
                 self.restart(sequence, cx);
             }
-            _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(_))) => {
+            _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(..))) => {
                 attempt.send(id, floor, false, cx);
             }
             _ => match attempt.failure {
@@ -285,7 +302,7 @@ impl Driver {
         });
         for (sequence, progress) in affected.collect::<Vec<_>>() {
             match progress {
-                Progress::Sent(term) | Progress::Voted(term) if term < leader.term => {
+                Progress::Sent(term) | Progress::Voted(term, _) if term < leader.term => {
                     probe!("an attempt loses a claim with a shard's leader");
                     self.restart(sequence, cx);
                 }

@@ -300,8 +300,8 @@ impl Driver {
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
         // Only an attempt that commits is still here.
         let Pending { sequence, is_outdated, .. } = *pending;
-        let branches = self.attempts.get(&sequence).map_or(&[][..], |it| &it.plan.branches);
-        let branches = branches.iter().map(|Branch { shard, body }| (*shard, body[..].into()));
+        let branches = self.attempts.get(&sequence).into_iter().flat_map(|it| it.voted_branches());
+        let branches = branches.map(|(it, writes)| (it.shard, it.body[..].into(), writes));
         let (decided, branches) = (Decided { outcome, digest, is_outdated }, branches.collect());
         codec::encode_into(&Record::Decide { txn, decided, sequence, branches }, &mut self.batch);
     }

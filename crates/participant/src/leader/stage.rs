@@ -53,7 +53,9 @@ impl Leader {
             }
             AttemptState::Open if !self.trusts(&stage, cx) => return Ok(()),
             AttemptState::Open if self.tickets.contains_key(&attempt) => return Ok(()),
-            AttemptState::Open => self.holders.contains_key(&attempt).then_some(Reply::Voted),
+            AttemptState::Open => {
+                self.holders.get(&attempt).map(|holder| Reply::Voted(holder.intent.writes_hash()))
+            }
         };
         if let Some(known) = known {
             reply(cx.out, from, attempt, known);
@@ -142,13 +144,14 @@ impl Leader {
         match validation {
             Validation::Valid(effects, starts) => {
                 let intent = Intent { txn: txn.id, effects };
+                let vote = Reply::Voted(intent.writes_hash());
                 self.locks.claim(attempt, &intent, &starts);
                 let (since, ask_at) = (cx.now, cx.now + inquiry::IN_DOUBT_AFTER);
                 let holder =
                     Holder { intent, above: self.issued, since, ask_at, readers: Vec::new() };
                 self.holders.insert(attempt, holder);
                 cx.stats.staged += 1;
-                reply(cx.out, coordinator, attempt, Reply::Voted);
+                reply(cx.out, coordinator, attempt, vote);
             }
             Validation::Refused(reason, op) => self.refuse(&arrival, reason, op, cx),
             Validation::Expired => {

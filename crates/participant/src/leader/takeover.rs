@@ -11,7 +11,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Term, TxnId, status::Halt};
+use ledgerline_model::{GroupId, NodeId, Term, status::Halt};
 use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
     ToShard, codec, probe,
@@ -19,9 +19,10 @@ use ledgerline_protocol::{
 use ledgerline_storage::Fault;
 
 use super::{ASK_FOR_HELP_AFTER, Context, Leader};
+use crate::Setup;
 use crate::draft::Validation;
+use crate::effect::{Intent, Starts};
 use crate::state::{Progress, State};
-use crate::{Setup, effect::Intent};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -154,8 +155,8 @@ impl Leader {
             for (&group, feed) in &takeover.feeds {
                 self.batches.pass_over(group, feed.start(), cx);
             }
-            let Some(txn) = self.replay(&mut takeover, cx)? else { break };
-            tracing::error!(%txn, "going on without this shard's part of a commit");
+            let Some(why) = self.replay(&mut takeover, cx)? else { break };
+            tracing::error!(?why, "going on without this shard's part of a commit");
         }
         self.issued = self.batches.progress.newest;
         Ok(())
@@ -163,9 +164,7 @@ impl Leader {
 
     fn take_over(&mut self, mut takeover: Takeover, cx: &mut Context) -> Result<(), Fault> {
         takeover.halt = match takeover.gap(&self.batches.progress) {
-            None => {
-                self.replay(&mut takeover, cx)?.map(|transaction| Halt::Invalid { transaction })
-            }
+            None => self.replay(&mut takeover, cx)?,
             gap => gap,
         };
         if let Some(why) = takeover.halt {
@@ -176,40 +175,42 @@ impl Leader {
         Ok(())
     }
 
-    /// Runs the feeds' commits again, up to the first that fails. It returns that one's id.
-    fn replay(
-        &mut self,
-        takeover: &mut Takeover,
-        cx: &mut Context,
-    ) -> Result<Option<TxnId>, Fault> {
+    /// Runs the feeds' commits again, up to the first that gives a reason to halt.
+    fn replay(&mut self, takeover: &mut Takeover, cx: &mut Context) -> Result<Option<Halt>, Fault> {
+        // A leader that has halted gets here again only if an operator has vouched for it.
+        let is_vouched = takeover.halt.is_some();
         while let Some((group, commit)) = takeover.next_commit() {
-            if !self.run_again(group, &commit, cx)? {
-                return Ok(Some(commit.txn));
+            let transaction = commit.txn;
+            let Some((intent, starts)) = self.run_again(&commit, cx)? else {
+                return Ok(Some(Halt::Invalid { transaction }));
+            };
+            if intent.writes_hash() != commit.writes {
+                if !is_vouched {
+                    let feed = takeover.feeds.get_mut(&group).expect("the commit came from it");
+                    feed.commits.push_front(commit);
+                    return Ok(Some(Halt::Diverged { transaction }));
+                }
+                // Its other branches have taken effect, so this is nearer the truth than nothing.
+                tracing::error!(%transaction, "going on with other writes than were voted for");
             }
+            let versions = intent.versions(commit.at, &starts);
+            self.batches.commit(group, commit.place, commit.at, versions, cx);
+            cx.stats.replayed += 1;
         }
         Ok(None)
     }
 
-    /// The branch finds what it found when it was voted for, or else counters that are within its
-    /// bounds, so it has the same effects. Returns false if it is not valid after all.
-    fn run_again(
-        &mut self,
-        group: GroupId,
-        commit: &Commit,
-        cx: &mut Context,
-    ) -> Result<bool, Fault> {
+    /// The branch should find what it found when it was voted for, or else counters that are within
+    /// its bounds, and so have the same writes. Returns `None` if it is not valid after all.
+    fn run_again(&self, commit: &Commit, cx: &Context) -> Result<Option<(Intent, Starts)>, Fault> {
         probe!("a new shard leader runs a committed branch again");
         // Its reads were confirmed then, and their snapshot may have expired since.
         let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
         let validation = body.ok().map(|body| self.validate(commit.txn, &body, 0, cx));
         let Some(Validation::Valid(effects, starts)) = validation.transpose()? else {
-            return Ok(false);
+            return Ok(None);
         };
-        let intent = Intent { txn: commit.txn, effects };
-        let versions = intent.versions(commit.at, &starts);
-        self.batches.commit(group, commit.place, commit.at, versions, cx);
-        cx.stats.replayed += 1;
-        Ok(true)
+        Ok(Some((Intent { txn: commit.txn, effects }, starts)))
     }
 }
 
