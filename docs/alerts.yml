@@ -69,6 +69,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes {{ $value | humanizeDuration }} to sync its log."
 
+      - alert: LedgerlineLongTurns
+        # A node answers nobody during a turn. One should take a few milliseconds at most.
+        expr: ledgerline_turn_recent_max_seconds > 0.1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: >
+            {{ $labels.instance }} keeps stalling for {{ $value | humanizeDuration }}. If
+            ledgerline_turn_cpu_recent_max_seconds is much lower, its machine or disk is to blame.
+
       - alert: LedgerlineNodeDown
         expr: up{job="ledgerline"} == 0
         for: 2m

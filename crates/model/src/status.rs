@@ -14,6 +14,18 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// How long snapshot reads took, on a coordinator.
     pub reads: Histogram,
+    pub turns: TurnStats,
+}
+
+/// How long the node's core thread worked each time that it woke. It answers nobody meanwhile.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TurnStats {
+    pub wall: Histogram,
+    /// Without the time for which the thread was kept from running. Up to 0.5 ms too high.
+    pub cpu: Histogram,
+    /// The longest turn of the last 30 to 60 seconds.
+    pub recent_max_us: u64,
+    pub recent_max_cpu_us: u64,
 }
 
 /// Far above any real count, and so far below the largest number that no sum can overflow.
@@ -26,7 +38,8 @@ impl NodeStatus {
             return false;
         };
         let counts = [stats.holders, stats.in_doubt, stats.waiters, stats.staged];
-        let times = [&self.reads, &storage.log_syncs, &stats.held, &stats.waited];
+        let TurnStats { wall, cpu, .. } = &self.turns;
+        let times = [&self.reads, wall, cpu, &storage.log_syncs, &stats.held, &stats.waited];
         counts.iter().all(|&count| count < PLAUSIBLE) && times.iter().all(|it| it.is_plausible())
     }
 }

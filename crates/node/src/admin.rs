@@ -54,6 +54,12 @@ impl Node {
         };
         let is_led = |it: &ReplicaStatus| it.serving || it.leader.is_some_and(|it| it != self.me);
         let well = replicas.iter().all(|it| it.standing == Standing::Sound && is_led(it));
-        NodeStatus { node: self.me, ready: routes && well, replicas, reads }
+        NodeStatus {
+            node: self.me,
+            ready: routes && well,
+            replicas,
+            reads,
+            turns: self.turns.stats(),
+        }
     }
 }

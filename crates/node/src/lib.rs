@@ -8,6 +8,7 @@ mod admin;
 mod hand_back;
 mod reach;
 mod role;
+mod turns;
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -22,7 +23,7 @@ use ledgerline_replica::{Envelope, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
-use self::{hand_back::Checks, reach::Reach, role::Role};
+use self::{hand_back::Checks, reach::Reach, role::Role, turns::TurnLog};
 
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +52,7 @@ pub struct Node {
     shards: Vec<Option<GroupId>>,
     reach: Reach,
     checks: Checks,
+    turns: TurnLog,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -88,9 +90,10 @@ impl Node {
         for shard in topology.shards() {
             shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
         }
-        let (checks, outbox, responses) = Default::default();
+        let (checks, turns, outbox, responses) = Default::default();
         let (now, reach) = (clock.now, Reach::new(&topology));
-        let mut node = Self { topology, me, now, role, shards, reach, checks, outbox, responses };
+        let mut node =
+            Self { topology, me, now, role, shards, reach, checks, turns, outbox, responses };
         node.set_clock(clock);
         Ok(node)
     }
@@ -175,6 +178,11 @@ impl Node {
             next_turn = next_turn.min(due);
         }
         Ok(next_turn)
+    }
+
+    /// Notes, for the node's status, how long the driver took over the turn that has just ended.
+    pub fn record_turn(&mut self, wall: Duration, cpu: Duration) {
+        self.turns.record(self.now, wall, cpu);
     }
 
     /// Works until the node has nothing more to say to itself.

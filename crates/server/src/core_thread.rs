@@ -5,7 +5,7 @@ use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
 
 use crate::network::{Arrival, Network, Urgency};
-use crate::{edge::Edge, lanes::Lanes, sleep::Sleeper};
+use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper, stopwatch::Stopwatch};
 
 pub struct CoreThread {
     /// Dropped first, so that peers hear at once that this node is gone.
@@ -14,6 +14,7 @@ pub struct CoreThread {
     node: Node,
     lanes: Lanes<Done>,
     sleeper: Sleeper,
+    stopwatch: Stopwatch,
     output: Output,
 }
 
@@ -25,7 +26,8 @@ impl CoreThread {
         edge: Edge,
         sleeper: Sleeper,
     ) -> Self {
-        Self { node, network, lanes, edge, sleeper, output: Output::default() }
+        let stopwatch = Stopwatch::new(os::monotonic(), os::cpu_time());
+        Self { node, network, lanes, edge, sleeper, stopwatch, output: Output::default() }
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -38,7 +40,7 @@ impl CoreThread {
 
     /// Returns when the next turn is due.
     fn turn(&mut self, due: Moment) -> Result<Moment> {
-        let Self { node, network, lanes, edge, sleeper, output } = self;
+        let Self { node, network, lanes, edge, sleeper, stopwatch, output } = self;
         let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
         node.set_clock(clock);
 
@@ -69,6 +71,9 @@ impl CoreThread {
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));
         let network_due = network.flush(clock.now);
+
+        let (wall, cpu) = stopwatch.lap(clock.now, os::monotonic(), os::cpu_time);
+        node.record_turn(wall, cpu);
         Ok(due.min(network_due))
     }
 }

@@ -17,6 +17,7 @@ mod lanes;
 mod network;
 mod os;
 mod sleep;
+mod stopwatch;
 
 use std::net::{IpAddr, TcpListener, ToSocketAddrs};
 use std::time::{Duration, Instant};

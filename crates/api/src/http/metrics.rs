@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use ledgerline_model::status::{
-    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, Work,
+    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, TurnStats, Work,
 };
 use ledgerline_model::{Reason, Topology};
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -30,6 +30,7 @@ fn render(topology: &Topology, status: &NodeStatus) -> String {
     let mut families = Families::default();
     let mut node = Labelled { families: &mut families, labels: Vec::new() };
     node.gauge("ready", "Whether this node can do its work", status.ready.into());
+    node.turns(&status.turns);
     if topology.is_coordinator(status.node) {
         node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
     }
@@ -43,6 +44,15 @@ fn render(topology: &Topology, status: &NodeStatus) -> String {
 }
 
 impl Labelled<'_> {
+    fn turns(&mut self, turns: &TurnStats) {
+        self.histogram("turn_seconds", "Turns of the core thread", &turns.wall);
+        self.histogram("turn_cpu_seconds", "The same turns, in CPU time", &turns.cpu);
+        let longest = Sample::Microseconds(turns.recent_max_us);
+        self.add("turn_recent_max_seconds", "The longest turn of the last 30 to 60 s", longest);
+        let longest = Sample::Microseconds(turns.recent_max_cpu_us);
+        self.add("turn_cpu_recent_max_seconds", "The same, in CPU time", longest);
+    }
+
     fn replica(&mut self, replica: &ReplicaStatus) {
         let ReplicaStatus { storage, standing, .. } = replica;
         let (is_sound, is_halted) = (*standing == Standing::Sound, replica.halt().is_some());
@@ -126,6 +136,8 @@ struct Family {
 #[derive(Debug)]
 enum Sample {
     Gauge(u64),
+    /// A gauge that is shown in seconds.
+    Microseconds(u64),
     Counter(u64),
     Histogram(Histogram),
 }
@@ -178,7 +190,7 @@ impl Collector for Families {
 impl Sample {
     fn kind(&self) -> MetricType {
         match self {
-            Self::Gauge(_) => MetricType::Gauge,
+            Self::Gauge(_) | Self::Microseconds(_) => MetricType::Gauge,
             Self::Counter(_) => MetricType::Counter,
             Self::Histogram(_) => MetricType::Histogram,
         }
@@ -187,6 +199,7 @@ impl Sample {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         match self {
             Self::Gauge(value) => encoder.encode_gauge(value),
+            Self::Microseconds(us) => encoder.encode_gauge(&(*us as f64 / 1e6)),
             Self::Counter(value) => encoder.encode_counter::<NoLabelSet, _, u64>(value, None),
             Self::Histogram(histogram) => {
                 let (sum, count) = (histogram.sum().as_secs_f64(), histogram.count());

@@ -119,8 +119,8 @@ async fn no_answer_from_a_store_node_stops_a_coordinator() {
                     storage: Default::default(),
                     work: Work::Shard(told.lock().unwrap().clone().into()),
                 };
-                let (replicas, reads) = (vec![replica], Default::default());
-                Response::Status(NodeStatus { node, ready: true, replicas, reads }.into())
+                let (replicas, (reads, turns)) = (vec![replica], Default::default());
+                Response::Status(NodeStatus { node, ready: true, replicas, reads, turns }.into())
             }
             _ => reading("{\"unclosed"),
         });
