@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "{{ $labels.group }} holds keys with no known decision. See `ledgerline locks`."
 
+      - alert: LedgerlineOldLocks
+        # Unlike a count of transactions in doubt, one reading is enough to break the promise.
+        expr: max by (group) (ledgerline_oldest_lock_ms) > 5000
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.group }} has held a key for {{ $value }} ms. See `ledgerline locks`."
+
       - alert: LedgerlineSheddingLoad
         expr: sum by (group) (rate(ledgerline_shed_total[1m])) > 0
         for: 1m

@@ -19,6 +19,7 @@ pub enum Rule {
     Balances,
     TrueRefusals,
     UnsoldSeats,
+    LocksClear,
     Readable,
 }
 
@@ -33,6 +34,7 @@ impl Rule {
             Self::Balances => "Balances and counters add up, and were never overdrawn",
             Self::TrueRefusals => "Refusals were true",
             Self::UnsoldSeats => "Unsold seats can be bought",
+            Self::LocksClear => "No lock is older than 5 s while everything is healthy",
             Self::Readable => "The audit can read everything",
         }
     }

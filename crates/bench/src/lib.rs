@@ -20,6 +20,7 @@ pub mod report;
 mod run;
 mod sale;
 mod target;
+mod watch;
 mod workload;
 
 pub use findings::{Rule, Violations};
@@ -30,4 +31,5 @@ pub use report::Report;
 pub use run::{Bench, Servers};
 pub use sale::{Account, Places, Sale, Section, Ticket, Venue};
 pub use target::{Payment, Seat, Sold, StoredOrder, Target, Trace};
+pub use watch::Look;
 pub use workload::{Overrides, Workload};

@@ -1,7 +1,7 @@
 //! One run, from loading to the report.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
@@ -18,6 +18,7 @@ use crate::meter::{Machine, Meter, Process, Usage};
 use crate::progress::Progress;
 use crate::record::{Clock, Log, Record, Wait};
 use crate::report::{AuditPass, Measured, Report};
+use crate::watch::{Look, Watch};
 use crate::{Overrides, Part, Target, Venue, Workload, load};
 
 /// From agreeing to start until the first arrival: time for every lane to connect.
@@ -48,6 +49,11 @@ pub trait Servers: Sync {
     /// Ledgerline's own figures. Asked between phases.
     fn status(&self) -> Option<ClusterStatus> {
         None
+    }
+
+    /// Looks at locks and elections again and again, until the load has ended and settled.
+    fn watch(&self, _clock: &Clock, _is_over: &dyn Fn() -> bool) -> Result<Vec<Look>> {
+        Ok(Vec::new())
     }
 
     /// Injects faults while the load runs, telling `note` of each, and then undoes them all.
@@ -111,7 +117,16 @@ impl Bench {
         let clock = Clock::starting_at(start, xxh3_64(self.run.as_bytes()) as u32);
         let findings = Arc::new(Findings::default());
         let generator = Generator::new(workload, &venue, self.part, clock, findings.clone());
-        let (record, mine) = self.drive::<T>(address, servers, generator, clock, &mut measured)?;
+        let is_over = AtomicBool::new(false);
+        let (driven, looks) = thread::scope(|scope| {
+            let looks = scope.spawn(|| servers.watch(&clock, &|| is_over.load(Relaxed)));
+            let driven = self.drive::<T>(address, servers, generator, clock, &mut measured);
+            is_over.store(true, Relaxed);
+            (driven, looks.join().expect("a panic ends the process"))
+        });
+        let (record, mine) = driven?;
+        measured.watch = Watch::new(looks.context("watching the servers")?);
+        measured.watch.audit(&findings);
         measured.disk_bytes = servers.disk_bytes();
 
         if let Err(error) =

@@ -4,7 +4,7 @@ use std::{io::Write, time::Duration};
 
 use anyhow::{Result, bail};
 use ledgerline_model::overview::{ClusterStatus, GroupStatus};
-use ledgerline_model::status::{Halt, ReplicaStatus, Standing, Work};
+use ledgerline_model::status::{Halt, LOCKS_CLEAR_WITHIN, ReplicaStatus, Standing, Work};
 use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
@@ -57,8 +57,8 @@ impl View<'_> {
 
     fn table(&self) -> String {
         let rows = self.groups().map(|(group, status)| {
-            let troubles: Vec<_> =
-                group.members.iter().flat_map(|&m| self.trouble(group, m)).collect();
+            let troubles = group.members.iter().flat_map(|&m| self.trouble(group, m));
+            let troubles: Vec<_> = troubles.chain(old_lock(status)).collect();
             [
                 status.name.clone(),
                 status.leader.clone().unwrap_or("-".into()),
@@ -205,4 +205,12 @@ impl View<'_> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+/// Sound replicas are no comfort to those who wait for a key.
+fn old_lock(status: &GroupStatus) -> Option<String> {
+    let age = Duration::from_millis(status.oldest_lock_ms);
+    (age > LOCKS_CLEAR_WITHIN).then(|| {
+        format!("a key has been LOCKED for {:.1} s: see `ledgerline locks`", age.as_secs_f64())
+    })
 }

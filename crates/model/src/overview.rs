@@ -27,6 +27,8 @@ pub struct GroupStatus {
     /// How many entries the slowest member that answered has applied fewer than the fastest.
     pub lag: u64,
     pub in_doubt: u64,
+    /// The age of the oldest lock that a shard's leader holds. Zero if there is none.
+    pub oldest_lock_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +88,10 @@ impl GroupStatus {
         let applied = || replicas().map(|(_, replica)| replica.applied_index);
         // A deposed leader may not know it yet, so the latest term has the say.
         let leader = replicas().filter(|(_, r)| r.serving).max_by_key(|(_, r)| r.term);
+        let shard = leader.and_then(|(_, replica)| match &replica.work {
+            Work::Shard(stats) => Some(stats),
+            _ => None,
+        });
         let name_of = |node| topology.node(node).name.clone();
         let kind = match group.kind {
             GroupKind::Catalog => "catalog",
@@ -99,10 +105,8 @@ impl GroupStatus {
             members: group.members.map(name_of).into(),
             term: replicas().map(|(_, replica)| replica.term).max().unwrap_or_default(),
             lag: applied().max().unwrap_or(0) - applied().min().unwrap_or(0),
-            in_doubt: match leader.map(|(_, replica)| &replica.work) {
-                Some(Work::Shard(stats)) => stats.in_doubt,
-                _ => 0,
-            },
+            in_doubt: shard.map_or(0, |stats| stats.in_doubt),
+            oldest_lock_ms: shard.map_or(0, |stats| stats.oldest_lock_ms),
         }
     }
 }

@@ -28,6 +28,9 @@ pub struct TurnStats {
     pub recent_max_cpu_us: u64,
 }
 
+/// The promise: once every group can reach a majority, no key stays locked for longer than this.
+pub const LOCKS_CLEAR_WITHIN: Duration = Duration::from_secs(5);
+
 /// Far above any real count, and so far below the largest number that no sum can overflow.
 const PLAUSIBLE: u64 = 1 << 47;
 
@@ -149,6 +152,8 @@ pub struct ShardStats {
     pub holders: u64,
     /// Those of them that have gone so long without a decision that the shard is asking.
     pub in_doubt: u64,
+    /// How long the oldest of the holders has held its keys. Zero if there is none.
+    pub oldest_lock_ms: u64,
     pub waiters: u64,
     /// Stage requests and finishes received from coordinators.
     pub messages: u64,

@@ -107,6 +107,7 @@ impl Labelled<'_> {
     fn shard(&mut self, stats: &ShardStats) {
         self.gauge("holders", "Attempts that hold keys now", stats.holders);
         self.gauge("in_doubt", "Holders that the shard is asking about", stats.in_doubt);
+        self.gauge("oldest_lock_ms", "The age of the oldest holder", stats.oldest_lock_ms);
         self.gauge("waiters", "Branches that wait for keys now", stats.waiters);
         self.counter("shard_messages", "Stage requests and finishes received", stats.messages);
         self.counter("staged", "Branches voted for", stats.staged);

@@ -10,9 +10,10 @@ use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::{StoreKind, Topology};
 
 use super::fault::{Fault, Saboteur, stopped};
+use super::watcher::{self, Watcher};
 use super::{Address, Connection, meeting, schema};
 use crate::crew::block_on;
-use crate::{Bench, Clock, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
+use crate::{Bench, Clock, Look, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
 
 pub struct Cluster<'a> {
     topology: Arc<Topology>,
@@ -144,6 +145,19 @@ impl Servers for Cluster<'_> {
             Ok(self.address().client().survey().await.into_iter().map(Result::ok).collect())
         });
         Some(ClusterStatus::new(&self.topology, statuses.ok()?))
+    }
+
+    fn watch(&self, clock: &Clock, is_over: &dyn Fn() -> bool) -> Result<Vec<Look>> {
+        block_on(async {
+            let mut watcher = Watcher::new(&self.address().client(), self.local);
+            let mut looks = Vec::new();
+            while !is_over() {
+                let at = clock.now();
+                looks.push(watcher.look(at).await);
+                clock.sleep_until(at + watcher::INTERVAL).await;
+            }
+            Ok(looks)
+        })
     }
 
     fn disturb(&self, clock: &Clock, until: Duration, note: &dyn Fn(String)) -> Result<()> {

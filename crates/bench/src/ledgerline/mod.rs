@@ -5,6 +5,7 @@ mod fault;
 mod meeting;
 mod schema;
 mod target;
+mod watcher;
 
 pub use cluster::Cluster;
 pub use fault::Fault;

@@ -32,6 +32,7 @@ impl Report {
                 }
                 h2 { "The run" }
                 @for line in self.closing() { p.line { (line) } }
+                p.line { (self.verdict()) }
             }
         };
         page.into_string()

@@ -4,6 +4,7 @@
 mod html;
 mod inside;
 mod plot;
+mod summary;
 mod table;
 mod waits;
 
@@ -19,6 +20,7 @@ pub use self::waits::{Class, INFINITE_MS, Second, Waits};
 use crate::findings::ByRule;
 use crate::meter::{Machine, Usage};
 use crate::record::{Log, Wait};
+use crate::watch::Watch;
 use crate::{Bench, Overrides};
 
 /// A timed phase whose generator was later than this, at the 99th percentile, flags the run.
@@ -44,6 +46,8 @@ pub struct Report {
     pub generator_peak_memory_bytes: u64,
     pub disk_bytes: Option<u64>,
     pub faults: Vec<Fault>,
+    /// From the end of loading until the system had settled after the last phase.
+    pub elections: Option<u64>,
     pub phases: Vec<Phase>,
 }
 
@@ -75,6 +79,10 @@ pub struct Phase {
     pub length_s: f64,
     #[serde(flatten)]
     pub waits: Waits,
+    /// The oldest lock that any shard's leader reported. They are asked four times a second.
+    pub oldest_lock_ms: Option<u64>,
+    /// New terms in all groups, whether a leader was lost or handed over.
+    pub elections: Option<u64>,
     /// By role.
     pub cores: BTreeMap<String, f64>,
     /// The servers that used the most cores, busiest first.
@@ -93,6 +101,7 @@ pub(crate) struct Measured {
     pub usage: Vec<Usage>,
     /// At the start, and at the end of each phase.
     pub statuses: Vec<Option<ClusterStatus>>,
+    pub watch: Watch,
     pub faults: Vec<(Duration, String)>,
     pub disk_bytes: Option<u64>,
     pub audits: Vec<AuditPass>,
@@ -120,6 +129,8 @@ impl Report {
                 start_s: start.as_secs_f64(),
                 length_s,
                 waits: Waits::new(&measured.waits, start, end),
+                oldest_lock_ms: measured.watch.oldest_lock_ms(start, end),
+                elections: measured.watch.elections(start, end),
                 cores: cores(&usage.cpu_s).into_iter().collect(),
                 busiest,
                 servers_peak_memory_bytes: usage.servers_peak_bytes,
@@ -149,6 +160,7 @@ impl Report {
             generator_peak_memory_bytes: usage.generator_peak_bytes,
             disk_bytes: measured.disk_bytes,
             faults: measured.faults.into_iter().map(fault).collect(),
+            elections: measured.watch.elections(Duration::ZERO, Duration::MAX),
             phases,
         }
     }

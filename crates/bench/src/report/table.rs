@@ -22,7 +22,8 @@ impl Display for Report {
             }
         }
         writeln!(f)?;
-        self.closing().iter().try_for_each(|line| writeln!(f, "{line}"))
+        let lines = [self.closing(), vec![String::new()], self.summary(), vec![self.verdict()]];
+        lines.iter().flatten().try_for_each(|line| writeln!(f, "{line}"))
     }
 }
 
@@ -77,15 +78,21 @@ impl Report {
             lines.push(format!("VIOLATED {} times: {}.", count(violations.count), rule.promise()));
             lines.extend(violations.examples.iter().map(|example| format!("    {example}")));
         }
+        lines
+    }
+
+    pub(super) fn verdict(&self) -> String {
         let passes = self.audits.iter().map(|pass| {
             let when = if pass.after_restart { "again after killing every node" } else { "once" };
             format!("{when} ({} ids, {:.1} s)", count(pass.ids), pass.seconds)
         });
-        lines.push(match self.passed() {
+        let broken = self.violations.keys().map(|rule| rule.promise());
+        match self.passed() {
             true => format!("Audit passed: {}.", passes.format(", and ")),
-            false => "Audit FAILED. The figures above are void.".into(),
-        });
-        lines
+            false => {
+                format!("Audit FAILED, so the figures are void. Broken: {}.", broken.format("; "))
+            }
+        }
     }
 }
 
@@ -139,6 +146,10 @@ impl Phase {
             (
                 "worst second".into(),
                 format!("p99 {worst} ms, in second {second}; generator late p99 {late} ms"),
+            ),
+            (
+                "locks".into(),
+                format!("the oldest was {} ms old", ms(self.oldest_lock_ms.map(|ms| ms as f64))),
             ),
             ("cores".into(), self.cores.iter().map(cores).join(", ")),
         ];

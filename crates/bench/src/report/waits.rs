@@ -90,6 +90,7 @@ pub struct Waits {
     /// Counted from the start of the phase.
     pub worst_second: Option<usize>,
     pub worst_second_p99_ms: Option<f64>,
+    pub worst_second_reads_p99_ms: Option<f64>,
     pub generator_late_p99_ms: Option<f64>,
     pub seconds: Vec<Second>,
 }
@@ -103,6 +104,8 @@ pub struct Second {
     /// The worse of the winners' and the losers'.
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
+    pub reads_p99_ms: Option<f64>,
+    pub generator_late_p99_ms: Option<f64>,
 }
 
 impl Waits {
@@ -126,7 +129,7 @@ impl Waits {
         }
 
         let mut by_second = vec![Vec::new(); (end_ms - start_ms).div_ceil(1_000) as usize];
-        for wait in checkouts() {
+        for wait in all() {
             by_second[(wait.intended_ms - start_ms) as usize / 1_000].push(wait);
         }
         let seconds: Vec<_> = by_second.par_iter().map(|waits| Second::new(waits)).collect();
@@ -154,6 +157,10 @@ impl Waits {
             distribution_ms: each(&classes, Sorted::distribution),
             worst_second: worst.map(|(at, _)| at),
             worst_second_p99_ms: worst.map(|(_, p99_ms)| p99_ms),
+            worst_second_reads_p99_ms: seconds
+                .iter()
+                .filter_map(|second| second.reads_p99_ms)
+                .reduce(f64::max),
             generator_late_p99_ms: Sorted::new(all().map(|wait| wait.late_us)).quantile(0.99),
             seconds,
         }
@@ -161,15 +168,20 @@ impl Waits {
 }
 
 impl Second {
-    fn new(checkouts: &[&Wait]) -> Self {
+    fn new(waits: &[&Wait]) -> Self {
+        let is_checkout = |wait: &&&Wait| matches!(wait.errand, Errand::Checkout { .. });
+        let checkouts: Vec<_> = waits.iter().filter(is_checkout).collect();
         let all = Sorted::new(checkouts.iter().map(|wait| wait.wait_us));
-        let p99_of = |class| Sorted::of(class, checkouts.iter().copied()).quantile(0.99);
+        let p99_of = |class| Sorted::of(class, waits.iter().copied()).quantile(0.99);
         Self {
             offered: checkouts.len(),
             bought: checkouts.iter().filter(|wait| wait.answer == Answer::Done).count(),
             p50_ms: all.quantile(0.5),
             p99_ms: [Class::Bought, Class::Refused].into_iter().filter_map(p99_of).reduce(f64::max),
             max_ms: all.quantile(1.0),
+            reads_p99_ms: p99_of(Class::Reads),
+            generator_late_p99_ms: Sorted::new(waits.iter().map(|wait| wait.late_us))
+                .quantile(0.99),
         }
     }
 }

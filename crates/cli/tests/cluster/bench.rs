@@ -52,6 +52,7 @@ fn the_smoke_workload_passes_both_audits_and_reports_every_kind_of_visitor() {
     assert_eq!(warmup["p99_ms"].get("racers"), Some(&Value::Null));
     assert_eq!(timed["count"]["racers"], 100);
     assert_eq!(timed["gave_up"], 0);
+    assert!(timed["oldest_lock_ms"].is_u64() && timed["elections"].is_u64());
     for key in ["bought_per_s", "taken", "funds", "worst_second_p99_ms", "generator_late_p99_ms"] {
         assert!(number(&timed[key]) > 0.0, "{key}");
     }
@@ -75,6 +76,7 @@ fn a_sold_out_counter_is_audited_through_a_pause_and_a_lost_disk() {
     assert_eq!(report["faults"].as_array().unwrap().len(), 4, "{}", report["faults"]);
     assert!(report["faults"][0]["what"].as_str().unwrap().contains("seats-0"));
     let phase = &report["phases"][0];
+    assert!(number(&phase["elections"]) >= 2.0, "two leaders were lost");
     assert!(number(&phase["taken"]) > number(&phase["bought"]));
 }
 

@@ -83,6 +83,29 @@ async fn status_answers_while_nodes_are_down_or_paused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_does_not_call_a_shard_sound_while_it_has_an_old_lock() {
+    let cluster = Cluster::small().await;
+    // The seat is locked while the order waits, and then nobody is left to decide.
+    cluster.group("orders-0").members.iter().for_each(|&node| cluster.pause(node));
+    let seat = seats().put("A", "1", "x").if_absent();
+    let checkout = vec![seat.into(), orders().put("A", "1", Value::Null).into()];
+    let client = cluster.client.clone();
+    tokio::spawn(async move { client.commit(checkout).await });
+    until("the seat to be locked", async || {
+        cluster.holders(cluster.group("seats-0")).await > Some(0)
+    })
+    .await;
+    cluster.topology().coordinators().iter().for_each(|&node| cluster.kill(node));
+
+    until("the lock to be reported", async || {
+        let status = cluster.run(&["status"]).unwrap();
+        let row = status.lines().find(|line| line.starts_with("seats-0")).unwrap();
+        row.contains("has been LOCKED") && !row.contains("all sound")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bootstrap_does_not_form_a_group_that_lost_every_disk() {
     let cluster = Cluster::small().await;
     let refusal = || cluster.run(&["bootstrap"]).unwrap_err().to_string();

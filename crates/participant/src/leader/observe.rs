@@ -15,6 +15,8 @@ impl Leader {
     pub fn measure(&self, stats: &mut ShardStats, now: Moment) {
         let in_doubt = self.holders.values().filter(|holder| now - holder.since >= IN_DOUBT_AFTER);
         stats.in_doubt = in_doubt.count() as u64;
+        let oldest = self.holders.values().map(|holder| holder.since).min();
+        stats.oldest_lock_ms = oldest.map_or(0, |since| (now - since).as_millis() as u64);
         stats.holders = self.holders.len() as u64;
         stats.awaited = self.awaited().collect();
         stats.halt = self.halt();

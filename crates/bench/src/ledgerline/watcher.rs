@@ -1,0 +1,117 @@
+//! Asks the groups' leaders about their locks and terms, a few times a second.
+//!
+//! While all is well only the leaders are asked. The other nodes are asked when a leader has
+//! changed, or when a lock is old enough that the audit may need to know of a fault.
+
+use std::{fs, time::Duration};
+
+use futures_util::future::join_all;
+use ledgerline_client::{Client, Error};
+use ledgerline_local::LocalCluster;
+use ledgerline_model::overview::ClusterStatus;
+use ledgerline_model::status::{NodeStatus, Standing};
+use ledgerline_model::{NodeId, Term};
+
+use crate::Look;
+
+/// The audit is sure to see a lock that outlives its limit by this much.
+pub const INTERVAL: Duration = Duration::from_millis(250);
+/// A paused node delays a look by this much.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// Far above the age of a lock under ordinary load, and far below the limit.
+const SUSPICIOUS_LOCK_MS: u64 = 250;
+
+pub struct Watcher<'a> {
+    client: Client,
+    local: Option<&'a LocalCluster>,
+    /// Whom to ask next. It is empty if everybody must be asked.
+    leaders: Vec<NodeId>,
+    /// The highest seen, by group.
+    terms: Vec<Option<Term>>,
+    elections: u64,
+}
+
+impl<'a> Watcher<'a> {
+    pub fn new(client: &Client, local: Option<&'a LocalCluster>) -> Self {
+        let terms = vec![None; client.topology().groups().len()];
+        let client = client.with_timeout(TIMEOUT);
+        Self { client, local, leaders: Vec::new(), terms, elections: 0 }
+    }
+
+    pub async fn look(&mut self, at: Duration) -> Look {
+        let asks_all = self.leaders.is_empty();
+        let statuses = match asks_all {
+            true => self.client.survey().await.into_iter().map(Result::ok).collect(),
+            false => self.ask_leaders().await,
+        };
+        let status = ClusterStatus::new(self.client.topology(), statuses);
+        self.count_elections(&status);
+        self.choose_whom_to_ask(&status);
+
+        let shards = status.groups.iter().filter(|it| it.kind == "shard" && it.leader.is_some());
+        let oldest = shards.max_by_key(|shard| shard.oldest_lock_ms);
+        Look {
+            at,
+            oldest_lock: oldest
+                .map(|shard| (Duration::from_millis(shard.oldest_lock_ms), shard.name.clone())),
+            elections: self.elections,
+            has_fault: self.has_fault(&status, asks_all),
+        }
+    }
+
+    async fn ask_leaders(&self) -> Vec<Option<NodeStatus>> {
+        let ask = async |node| match self.leaders.contains(&node) {
+            true => self.client.node(node).status().await.map(Some),
+            false => Ok(None),
+        };
+        // A secure cluster's store nodes answer only to the root token, so a coordinator asks.
+        let topology = self.client.topology();
+        if topology.file().security.is_some()
+            && let Ok(all) = self.client.status().await
+        {
+            return all.nodes.into_iter().map(|node| node.status).collect();
+        }
+        let answers = join_all(topology.nodes().map(ask)).await;
+        answers.into_iter().map(|answer: Result<_, Error>| answer.ok().flatten()).collect()
+    }
+
+    fn count_elections(&mut self, status: &ClusterStatus) {
+        for (highest, group) in self.terms.iter_mut().zip(&status.groups) {
+            // The term is zero if no member answered.
+            if group.term > highest.unwrap_or_default() {
+                self.elections += highest.map_or(0, |highest| group.term.0 - highest.0);
+                *highest = Some(group.term);
+            }
+        }
+    }
+
+    fn choose_whom_to_ask(&mut self, status: &ClusterStatus) {
+        let leaders = status.groups.iter().map(|group| {
+            let leader =
+                group.leader.as_ref().filter(|_| group.oldest_lock_ms < SUSPICIOUS_LOCK_MS);
+            self.client.topology().node_named(leader?)
+        });
+        self.leaders = leaders.collect::<Option<_>>().unwrap_or_default();
+    }
+
+    /// On this machine a fault can be told from overload: a node that is running, but is too busy
+    /// to answer or to keep its leadership, is no excuse. Elsewhere the two look alike.
+    fn has_fault(&self, status: &ClusterStatus, asked_all: bool) -> bool {
+        let answers = || status.nodes.iter().map(|node| node.status.as_ref());
+        let mut replicas = answers().flatten().flat_map(|node| &node.replicas);
+        let is_recovering = replicas.any(|replica| replica.standing != Standing::Sound);
+        let is_broken = match self.local {
+            Some(local) => local.topology().nodes().any(|it| local.pid(it).is_none_or(is_paused)),
+            None => {
+                status.groups.iter().any(|group| group.leader.is_none())
+                    || asked_all && answers().any(|node| node.is_none_or(|node| !node.ready))
+            }
+        };
+        is_recovering || is_broken
+    }
+}
+
+fn is_paused(pid: u32) -> bool {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('T'))
+}
