@@ -211,9 +211,11 @@ impl Gateway {
             }
             Err(ReadFailure::SnapshotExpired) => Response::Rejected(Rejection::SnapshotExpired),
             Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Overloaded),
-            Err(ReadFailure::TooLarge) => {
-                let problem = "ask too much of one shard; split them, and use one snapshot for all";
-                Response::Rejected(Invalid::new("reads", problem).into())
+            Err(ReadFailure::ExaminesTooMuch) => {
+                too_large(shared.topology.limits().examined_bytes, "examined")
+            }
+            Err(ReadFailure::AnswerTooLarge) => {
+                too_large(shared.topology.limits().answer_bytes, "returned")
             }
         };
         self.end(number, response, shared);
@@ -339,4 +341,10 @@ impl Call {
             }
         }
     }
+}
+
+/// Tells a read request which limit on one shard's work it has exceeded.
+fn too_large(most: usize, verb: &str) -> Response {
+    let unit = format!("bytes {verb} by one shard; split the reads, and use one snapshot for all");
+    Response::Rejected(Invalid::too_large("reads", most, &unit).into())
 }

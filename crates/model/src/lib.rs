@@ -20,6 +20,7 @@ mod transaction;
 
 pub use id::{AppId, GroupId, NodeId, Term, Timestamp, TxnId};
 pub use json::Json;
+pub use limits::Limits;
 pub use outcome::{Invalid, Outcome, Reason, Rejection};
 pub use read::{Answer, Page, Query, Read, ReadRequest, ReadResponse, Versioned};
 pub use text::Text;

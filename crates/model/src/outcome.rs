@@ -34,10 +34,13 @@ pub enum Reason {
     Unavailable,
     /// The id was resolved before it had an outcome.
     Cancelled,
+    /// The transaction would make one shard examine or write more than one transaction may. It says
+    /// nothing about whether its conditions hold or its reads are still good.
+    TooLarge,
 }
 
 impl Reason {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::ConditionFailed,
         Self::InsufficientFunds,
         Self::OutOfBounds,
@@ -47,9 +50,11 @@ impl Reason {
         Self::Busy,
         Self::Unavailable,
         Self::Cancelled,
+        Self::TooLarge,
     ];
 
-    /// Whether a new try, under a new id, is worth it. The other reasons are true of committed data.
+    /// Whether a new try, under a new id, is worth it. The other reasons are true of committed
+    /// data, or of the transaction's size.
     pub fn is_transient(self) -> bool {
         matches!(self, Self::Conflict | Self::Busy | Self::Unavailable | Self::Cancelled)
     }
@@ -65,6 +70,7 @@ impl Reason {
             Self::Busy => "busy",
             Self::Unavailable => "unavailable",
             Self::Cancelled => "cancelled",
+            Self::TooLarge => "too_large",
         }
     }
 }

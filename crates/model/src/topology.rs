@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
-use crate::{GroupId, Invalid, NodeId, StoreKind, TxnId};
+use crate::{GroupId, Invalid, Limits, NodeId, StoreKind, TxnId};
 
 /// Partitions hash to this many slots, and a store's shards share the slots evenly.
 const SLOTS: u64 = 1 << 14;
@@ -17,6 +17,7 @@ pub struct Topology {
     groups: Vec<Group>,
     stores: Vec<Store>,
     coordinators: Vec<NodeId>,
+    limits: Limits,
 }
 
 #[derive(Clone, Debug)]
@@ -87,7 +88,16 @@ impl Topology {
             stores.push(Store { name: entry.name.clone(), kind: entry.kind, shards });
         }
         let groups = builder.groups;
-        Ok(Self { file, groups, stores, coordinators })
+        Ok(Self { file, groups, stores, coordinators, limits: Limits::DEFAULT })
+    }
+
+    /// For the simulator. The cluster file cannot set limits, so servers always have the defaults.
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
     }
 
     pub fn file(&self) -> &ClusterFile {

@@ -5,7 +5,7 @@
 //! undecided attempts end: "taken" is never said of a seat that then goes unsold.
 
 use bytes::Bytes;
-use ledgerline_model::{Query, Reason, Timestamp, TxnId, limits};
+use ledgerline_model::{Limits, Query, Reason, Timestamp, TxnId};
 use ledgerline_protocol::{BranchBody, codec, probe};
 use ledgerline_storage::Fault;
 
@@ -13,10 +13,7 @@ use crate::effect::{Effect, Kind, Reservation, Starts};
 use crate::key::FewKeys;
 use crate::locks::{Locks, Ticket};
 use crate::version::{self, Start, Value};
-use crate::{Key, Span, Stop, Store, View};
-
-/// Patches can make a branch's effects larger than its request, but not without limit.
-const EFFECTS_BYTES: usize = 2 * limits::REQUEST_BYTES;
+use crate::{Key, Span, Stop, Store, View, view};
 
 pub enum Validation {
     /// The effects, and what each counter that is added to holds now.
@@ -97,7 +94,7 @@ impl<'a> Draft<'a> {
             // A later operation may still fail for certain, and then there is no need to wait.
             Ok(()) | Err(Stop::Blocked) => Ok(None),
             Err(Stop::Refused(reason)) => Ok(Some(Validation::Refused(reason, op))),
-            Err(Stop::TooLarge) => Ok(Some(Validation::Refused(Reason::OutOfBounds, op))),
+            Err(Stop::TooLarge) => Ok(Some(Validation::Refused(Reason::TooLarge, op))),
             Err(Stop::Fault(fault)) => Err(fault),
         };
         if let Some(snapshot) = body.snapshot.filter(|_| !body.reads.is_empty()) {
@@ -105,9 +102,10 @@ impl<'a> Draft<'a> {
                 probe!("a transaction's snapshot has expired");
                 return Ok(Validation::Expired);
             }
-            let then = self.view.at(snapshot);
+            let (then, now) = (self.view.at(snapshot), self.view.at(Timestamp::MAX));
             for query in &body.reads {
-                if let Some(refused) = refusal(self.confirm_read(store, query, &then), None)? {
+                if let Some(refused) = refusal(self.confirm_read(store, query, &then, &now), None)?
+                {
                     return Ok(refused);
                 }
             }
@@ -122,6 +120,10 @@ impl<'a> Draft<'a> {
             }
         }
         Ok(self.conclude())
+    }
+
+    pub fn limits(&self) -> &Limits {
+        self.view.limits()
     }
 
     /// Reads a key, and has it stay that way until the attempt is decided.
@@ -215,9 +217,15 @@ impl<'a> Draft<'a> {
     }
 
     /// Checks that an earlier read would answer the same now, and has it stay so.
-    fn confirm_read(&mut self, store: &dyn Store, query: &Query, then: &View) -> Result<(), Stop> {
+    fn confirm_read(
+        &mut self,
+        store: &dyn Store,
+        query: &Query,
+        then: &View,
+        now: &View,
+    ) -> Result<(), Stop> {
         let answer = store.read(query, then)?;
-        if then.take_saw_newer() && answer != store.read(query, &self.view)? {
+        if then.take_saw_newer() && view::has_changed(store, query, &answer, now)? {
             return Err(Reason::Conflict.into());
         }
         let span = store.span(query);
@@ -266,8 +274,8 @@ impl<'a> Draft<'a> {
                 Change::None | Change::Unknown => {}
             }
         }
-        if effects.len() > EFFECTS_BYTES {
-            return Validation::Refused(Reason::OutOfBounds, None);
+        if effects.len() > self.view.limits().effects_bytes {
+            return Validation::Refused(Reason::TooLarge, None);
         }
         Validation::Valid(self.effects, starts)
     }

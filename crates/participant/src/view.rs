@@ -2,11 +2,11 @@
 
 use std::cell::Cell;
 
-use ledgerline_model::{Timestamp, limits};
+use ledgerline_model::{Answer, Limits, Query, Timestamp, limits};
 use ledgerline_storage::{Fault, Table};
 
-use crate::version::{AsOf, Found, Version};
-use crate::{Key, Span, Stop, key};
+use crate::version::{AsOf, Found, Value, Version};
+use crate::{Key, Span, Stop, Store, key};
 
 fn look_up(table: &Table, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
     let mut as_of = AsOf::new(at);
@@ -17,7 +17,9 @@ fn look_up(table: &Table, key: &[u8], at: Timestamp) -> Result<AsOf, Fault> {
 pub struct View<'a> {
     table: &'a Table,
     snapshot: Timestamp,
+    limits: Limits,
     examined_bytes: Cell<usize>,
+    returned_bytes: Cell<usize>,
     saw_newer: Cell<bool>,
 }
 
@@ -28,12 +30,22 @@ pub struct RawPage<T> {
 }
 
 impl<'a> View<'a> {
-    pub(crate) fn new(table: &'a Table, snapshot: Timestamp) -> Self {
-        Self { table, snapshot, examined_bytes: Cell::new(0), saw_newer: Cell::new(false) }
+    pub(crate) fn new(table: &'a Table, snapshot: Timestamp, limits: Limits) -> Self {
+        let (examined_bytes, returned_bytes, saw_newer) = Default::default();
+        Self { table, snapshot, limits, examined_bytes, returned_bytes, saw_newer }
     }
 
+    /// A view of the same table that has examined nothing yet.
     pub(crate) fn at(&self, snapshot: Timestamp) -> Self {
-        Self::new(self.table, snapshot)
+        Self::new(self.table, snapshot, self.limits)
+    }
+
+    pub(crate) fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    pub(crate) fn returned_bytes(&self) -> usize {
+        self.returned_bytes.get()
     }
 
     /// Whether anything looked at since the last call has a version after the snapshot.
@@ -46,29 +58,29 @@ impl<'a> View<'a> {
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Found>, Stop> {
-        self.account(key, look_up(self.table, key, self.snapshot)?)
+        let Some(found) = self.visible(look_up(self.table, key, self.snapshot)?) else {
+            return Ok(None);
+        };
+        let bytes = self.examine(key, &found)?;
+        self.returned_bytes.update(|returned| returned + bytes);
+        Ok(Some(found))
     }
 
     /// Up to `limit` of the span's keys, in order, that `select` makes an item of. It is given each
-    /// key's name within the partition.
+    /// key's name within the partition. Where the page ends depends on visible rows alone.
     pub fn page<T>(
         &self,
         span: &Span,
         limit: u32,
         mut select: impl FnMut(&[u8], Found) -> Option<T>,
     ) -> Result<RawPage<T>, Stop> {
-        let byte_limit = self.examined_bytes.get() + limits::PAGE_BYTES;
         let mut rows = self.table.seek(&span.start)?;
-        let (mut items, mut previous) = (Vec::new(), None::<Key>);
+        let (mut items, mut cursor, mut page_bytes) = (Vec::new(), None::<Key>, 0);
         loop {
             let Some((key, _)) = rows.row().filter(|(key, _)| *key < &span.end[..]) else {
                 return Ok(RawPage { items, next: None });
             };
             let key = Key::from_bytes(key);
-            if self.examined_bytes.get() > byte_limit {
-                break;
-            }
-
             let mut as_of = AsOf::new(self.snapshot);
             while let Some((_, row)) = rows.row().filter(|(next, _)| *next == &key[..])
                 && as_of.visit(Version::decode(row)).is_continue()
@@ -77,26 +89,58 @@ impl<'a> View<'a> {
             }
             rows.skip(&key)?;
 
-            match self.account(&key, as_of)?.and_then(|found| select(key::split(&key).1, found)) {
-                Some(_) if items.len() == limit as usize => break,
-                Some(item) => items.push(item),
-                // Only what is visible may move the cursor of a full page.
-                None if items.len() == limit as usize => continue,
+            let Some(found) = self.visible(as_of) else { continue };
+            if page_bytes > self.limits.page_bytes {
+                break;
+            }
+            let bytes = self.examine(&key, &found)?;
+            page_bytes += bytes;
+            let is_full = items.len() == limit as usize;
+            match select(key::split(&key).1, found) {
+                Some(_) if is_full => break,
+                Some(item) => {
+                    items.push(item);
+                    self.returned_bytes.update(|returned| returned + bytes);
+                }
+                // The cursor of a full page stays at its last item.
+                None if is_full => continue,
                 None => {}
             }
-            previous = Some(key);
+            cursor = Some(key);
         }
-        Ok(RawPage { items, next: previous.map(|key| key::split(&key).1.to_vec()) })
+        Ok(RawPage { items, next: cursor.map(|key| key::split(&key).1.to_vec()) })
     }
 
-    fn account(&self, key: &[u8], as_of: AsOf) -> Result<Option<Found>, Stop> {
+    fn visible(&self, as_of: AsOf) -> Option<Found> {
         self.saw_newer.update(|saw| saw || as_of.saw_newer);
-        let found = as_of.finish();
-        let bytes = key.len() + found.as_ref().map_or(0, |found| found.value.bytes());
+        as_of.finish()
+    }
+
+    /// Counts a visible row towards the request's limit, and returns what it counted as.
+    fn examine(&self, key: &[u8], found: &Found) -> Result<usize, Stop> {
+        let value = match &found.value {
+            Value::Blob(bytes) => bytes.len(),
+            Value::Counter { .. } => limits::COUNTER_BYTES,
+        };
+        let bytes = limits::row_bytes(key::split(key).1.len(), value);
         self.examined_bytes.update(|examined| examined + bytes);
-        if self.examined_bytes.get() > limits::EXAMINED_BYTES {
+        if self.examined_bytes.get() > self.limits.examined_bytes {
             return Err(Stop::TooLarge);
         }
-        Ok(found)
+        Ok(bytes)
+    }
+}
+
+/// Whether `query` has an answer in the view `now` other than the one it had earlier. Reads that
+/// have outgrown the limit count as changed, since a transaction could no longer be based on them.
+pub(crate) fn has_changed(
+    store: &dyn Store,
+    query: &Query,
+    earlier: &Answer,
+    now: &View,
+) -> Result<bool, Stop> {
+    match store.read(query, now) {
+        Err(Stop::TooLarge) => Ok(true),
+        answer => Ok(answer? != *earlier),
     }
 }

@@ -17,6 +17,7 @@ impl From<Reason> for pb::Reason {
             Reason::Busy => Self::Busy,
             Reason::Unavailable => Self::Unavailable,
             Reason::Cancelled => Self::Cancelled,
+            Reason::TooLarge => Self::TooLarge,
         }
     }
 }

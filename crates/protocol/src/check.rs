@@ -1,41 +1,43 @@
 //! Everything that can be wrong with a request on its face. Fields have their names in the API.
 
 use ledgerline_model::{
-    Action, Condition, Invalid, Json, Op, Query, Read, Store, StoreKind, Text, Topology, doc, kv,
-    ledger, limits,
+    Action, Condition, Invalid, Json, Limits, Op, Query, Read, Store, StoreKind, Text, Topology,
+    doc, kv, ledger,
 };
 
 type Checked<T = ()> = Result<T, Invalid>;
 
 pub fn op<'a>(topology: &'a Topology, op: &Op) -> Checked<&'a Store> {
+    let limits = topology.limits();
     let store = store(topology, &op.store, op.action.kind())?;
     match &op.action {
-        Action::Kv(op) => kv_op(op)?,
-        Action::Ledger(op) => ledger_op(op)?,
-        Action::Doc(op) => doc_op(op)?,
+        Action::Kv(op) => kv_op(limits, op)?,
+        Action::Ledger(op) => ledger_op(limits, op)?,
+        Action::Doc(op) => doc_op(limits, op)?,
     }
     Ok(store)
 }
 
 pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
+    let limits = topology.limits();
     let store = store(topology, &read.store, read.query.kind())?;
     let is_ledger = store.kind == StoreKind::Ledger;
-    name(if is_ledger { "account" } else { "partition" }, read.query.partition())?;
+    name(limits, if is_ledger { "account" } else { "partition" }, read.query.partition())?;
     match &read.query {
         Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
-            name("key", key)?;
+            name(limits, "key", key)?;
         }
-        Query::Kv(kv::Query::Scan { after, limit, .. }) => page(after, *limit)?,
+        Query::Kv(kv::Query::Scan { after, limit, .. }) => page(limits, after, *limit)?,
         Query::Doc(doc::Query::Scan { after, limit, filter, .. }) => {
-            page(after, *limit)?;
+            page(limits, after, *limit)?;
             if let Some(filter) = filter {
-                json("where", filter)?;
+                json(limits, "where", filter)?;
                 require(filter.as_str().trim().starts_with('{'), "where", "must be an object")?;
             }
         }
         Query::Ledger(ledger::Query::Balance { .. }) => {}
         Query::Ledger(ledger::Query::Entries { after, limit, .. }) => {
-            page(after, *limit)?;
+            page(limits, after, *limit)?;
             let is_cursor = |after: &Text| {
                 matches!(after.len(), 16 | 20) && after.bytes().all(|b| b.is_ascii_hexdigit())
             };
@@ -53,8 +55,8 @@ pub fn count(field: &str, count: usize, least: usize, most: usize) -> Checked {
     require(count >= least, field, "must not be empty")
 }
 
-pub fn size(field: &str, bytes: usize) -> Checked {
-    length(field, bytes, limits::REQUEST_BYTES)
+pub fn size(limits: &Limits, field: &str, bytes: usize) -> Checked {
+    length(field, bytes, limits.request_bytes)
 }
 
 fn store<'a>(topology: &'a Topology, name: &str, kind: StoreKind) -> Checked<&'a Store> {
@@ -66,11 +68,11 @@ fn store<'a>(topology: &'a Topology, name: &str, kind: StoreKind) -> Checked<&'a
     Err(Invalid::new("store", problem))
 }
 
-fn kv_op(op: &kv::Op) -> Checked {
-    name("partition", &op.partition)?;
-    name("key", &op.key)?;
+fn kv_op(limits: &Limits, op: &kv::Op) -> Checked {
+    name(limits, "partition", &op.partition)?;
+    name(limits, "key", &op.key)?;
     match &op.change {
-        kv::Change::Put(value) => length("value", value.len(), limits::VALUE_BYTES),
+        kv::Change::Put(value) => length("value", value.len(), limits.value_bytes),
         kv::Change::Add { min: Some(min), max: Some(max), .. } => {
             require(min <= max, "min", "must not be above `max`")
         }
@@ -78,47 +80,47 @@ fn kv_op(op: &kv::Op) -> Checked {
     }
 }
 
-fn ledger_op(op: &ledger::Op) -> Checked {
+fn ledger_op(limits: &Limits, op: &ledger::Op) -> Checked {
     match op {
-        ledger::Op::Open { account, .. } => name("account", account),
+        ledger::Op::Open { account, .. } => name(limits, "account", account),
         ledger::Op::Transfer { from, to, amount, memo } => {
-            name("from", from)?;
-            name("to", to)?;
+            name(limits, "from", from)?;
+            name(limits, "to", to)?;
             require(from != to, "to", "must differ from `from`")?;
             require(*amount > 0, "amount", "must be positive")?;
-            length("memo", memo.as_deref().map_or(0, str::len), limits::MEMO_BYTES)
+            length("memo", memo.as_deref().map_or(0, str::len), limits.memo_bytes)
         }
     }
 }
 
-fn doc_op(op: &doc::Op) -> Checked {
-    name("partition", &op.partition)?;
-    name("key", &op.key)?;
+fn doc_op(limits: &Limits, op: &doc::Op) -> Checked {
+    name(limits, "partition", &op.partition)?;
+    name(limits, "key", &op.key)?;
     if let Some(Condition::Equals(body)) = &op.condition {
-        json("if.equals", body)?;
+        json(limits, "if.equals", body)?;
     }
     match &op.change {
-        doc::Change::Put(body) | doc::Change::Patch(body) => json("body", body),
+        doc::Change::Put(body) | doc::Change::Patch(body) => json(limits, "body", body),
         doc::Change::Delete | doc::Change::Check => Ok(()),
     }
 }
 
-fn page(after: &Option<Text>, limit: u32) -> Checked {
-    length("after", after.as_deref().map_or(0, str::len), limits::NAME_BYTES)?;
-    if (1..=limits::PAGE_ITEMS).contains(&limit) {
+fn page(limits: &Limits, after: &Option<Text>, limit: u32) -> Checked {
+    length("after", after.as_deref().map_or(0, str::len), limits.name_bytes)?;
+    if (1..=limits.page_items).contains(&limit) {
         return Ok(());
     }
-    Err(Invalid::new("limit", format!("must be from 1 to {}", limits::PAGE_ITEMS)))
+    Err(Invalid::new("limit", format!("must be from 1 to {}", limits.page_items)))
 }
 
-fn json(field: &str, json: &Json) -> Checked {
-    length(field, json.as_str().len(), limits::VALUE_BYTES)?;
+fn json(limits: &Limits, field: &str, json: &Json) -> Checked {
+    length(field, json.as_str().len(), limits.value_bytes)?;
     json.check().map_err(|problem| Invalid::new(field, problem))
 }
 
-fn name(field: &str, name: &str) -> Checked {
+fn name(limits: &Limits, field: &str, name: &str) -> Checked {
     require(!name.is_empty(), field, "must not be empty")?;
-    length(field, name.len(), limits::NAME_BYTES)
+    length(field, name.len(), limits.name_bytes)
 }
 
 fn length(field: &str, bytes: usize, most: usize) -> Checked {

@@ -191,7 +191,10 @@ pub struct Readings {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ReadFailure {
     SnapshotExpired,
-    TooLarge,
+    /// Over the limit `examined_bytes`.
+    ExaminesTooMuch,
+    /// Over the limit `answer_bytes`.
+    AnswerTooLarge,
     Overloaded,
 }
 

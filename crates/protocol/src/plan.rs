@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Query, Read, ReadRequest, Timestamp, Topology, Transaction,
-    TxnId, doc, kv, ledger, limits,
+    TxnId, doc, kv, ledger,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -65,8 +65,8 @@ impl CommitPlan {
     pub fn new(topology: &Topology, app: AppId, txn: &Transaction) -> Result<Self, Invalid> {
         let snapshot = txn.basis.as_ref().map(|basis| basis.snapshot);
         let reads = txn.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
-        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits::OPS)?;
-        check::count("reads", reads.len(), 0, limits::READS)?;
+        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), topology.limits().ops)?;
+        check::count("reads", reads.len(), 0, topology.limits().reads)?;
 
         let mut bodies = ByShard::new();
         let empty = || BranchBody { snapshot, reads: Vec::new(), steps: SmallVec::<[_; 8]>::new() };
@@ -98,7 +98,7 @@ impl CommitPlan {
         let (first, _) = likeliest.expect("there is an operation or a read");
         let first = branches.partition_point(|branch| branch.shard < first);
         let plan = Self { key: TxnKey { id: txn.id, app }, digest, snapshot, branches, first };
-        check::size("ops", plan.bytes())?;
+        check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)
     }
 
@@ -163,7 +163,7 @@ pub struct ReadPart {
 impl ReadPlan {
     /// A request without reads is allowed: it just takes a snapshot.
     pub fn new(topology: &Topology, request: &ReadRequest) -> Result<Self, Invalid> {
-        check::count("reads", request.reads.len(), 0, limits::READS)?;
+        check::count("reads", request.reads.len(), 0, topology.limits().reads)?;
         let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::new();
         for (index, read) in request.reads.iter().enumerate() {
             let (indexes, queries) =
@@ -177,7 +177,7 @@ impl ReadPlan {
             queries: codec::encode(&queries).into(),
         });
         let parts: Vec<_> = parts.collect();
-        check::size("reads", parts.iter().map(|part| part.queries.len()).sum())?;
+        check::size(topology.limits(), "reads", parts.iter().map(|part| part.queries.len()).sum())?;
         Ok(Self { snapshot: request.snapshot, parts })
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_model::doc::{self, Change, Item};
-use ledgerline_model::{Action, Answer, Json, Query, Reason, TxnId, Versioned, limits};
+use ledgerline_model::{Action, Answer, Json, Query, Reason, TxnId, Versioned};
 use ledgerline_participant::{Draft, Found, Key, Span, Stop, Store, Value, View};
 use ledgerline_protocol::Step;
 use serde_json::value::RawValue;
@@ -26,7 +26,7 @@ impl Store for Documents {
             Change::Patch(patch) => {
                 let target = draft.get(&key)?.map(|current| decode(current.value));
                 let body = merge(target.as_ref().map_or("null", Json::as_str), patch.as_str());
-                if body.len() > limits::VALUE_BYTES {
+                if body.len() > draft.limits().value_bytes {
                     return Err(Reason::OutOfBounds.into());
                 }
                 draft.write(&key, Some(Value::Blob(body.into_bytes().into())))

@@ -134,7 +134,8 @@ fn an_abort_that_left_its_payment_behind() {
 fn a_page_that_ends_early_unless_it_is_full_and_says_where_to_go_on() {
     let broken_by_page = |count: usize, next: Option<&str>| {
         broken_by(|script, _| {
-            let (seats, text) = (Kv::new("seats"), "x".repeat(limits::PAGE_BYTES / 4));
+            let (seats, text) =
+                (Kv::new("seats"), "x".repeat(limits::Limits::DEFAULT.page_bytes / 4));
             let keys = ["a", "b", "c", "d", "e"];
             let puts = keys.map(|key| seats.put("B", key, &text).into());
             script.send(Transaction::new(puts.into()), committed(3));

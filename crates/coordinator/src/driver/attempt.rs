@@ -155,7 +155,11 @@ impl Attempt {
             Reply::Refused { reason, op }
                 if self.plan.snapshot.is_some() && !reason.is_transient() =>
             {
-                self.failure.get_or_insert((reason, op));
+                // A branch that is too large may have left reads unchecked, and then no operation
+                // can be blamed for what it found.
+                if self.failure.is_none() || reason == Reason::TooLarge {
+                    self.failure = Some((reason, op));
+                }
                 Progress::Voted(term, None)
             }
             _ => Progress::Idle,

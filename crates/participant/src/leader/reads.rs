@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 use ledgerline_storage::Fault;
 
 use super::{Context, Leader};
-use crate::{Stop, View, locks::Ticket};
+use crate::{Stop, View, locks::Ticket, view};
 
 /// By now the coordinator has asked again, if it still cares.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
@@ -69,9 +69,9 @@ impl Leader {
             Err(ReadFailure::Overloaded)
         } else {
             match self.answer(&read, cx) {
-                Ok(readings) => Ok(readings),
+                Ok(result) => result,
                 Err(Stop::Fault(fault)) => return Err(fault),
-                Err(_) => Err(ReadFailure::TooLarge),
+                Err(_) => Err(ReadFailure::ExaminesTooMuch),
             }
         };
         cx.out.push((read.from, ToCoordinator::Readings { read: read.number, result }.into()));
@@ -110,18 +110,22 @@ impl Leader {
         read.queries.iter().filter_map(in_span).max_by_key(|attempt| self.holders[attempt].since)
     }
 
-    fn answer(&self, read: &Read, cx: &Context) -> Result<Readings, Stop> {
-        let then = View::new(cx.replica.table(), read.snapshot);
+    fn answer(&self, read: &Read, cx: &Context) -> Result<Result<Readings, ReadFailure>, Stop> {
+        let limits = *cx.setup.topology.limits();
+        let then = View::new(cx.replica.table(), read.snapshot, limits);
         let now = then.at(Timestamp::MAX);
         let mut readings =
             Readings { answers: Vec::with_capacity(read.queries.len()), stale: false };
         for query in &read.queries {
             let answer = cx.setup.store.read(query, &then)?;
+            if then.returned_bytes() > limits.answer_bytes {
+                return Ok(Err(ReadFailure::AnswerTooLarge));
+            }
             if then.take_saw_newer() && read.snapshot < read.now && !readings.stale {
-                readings.stale = answer != cx.setup.store.read(query, &now)?;
+                readings.stale = view::has_changed(cx.setup.store, query, &answer, &now)?;
             }
             readings.answers.push(answer);
         }
-        Ok(readings)
+        Ok(Ok(readings))
     }
 }

@@ -122,14 +122,14 @@ impl Leader {
         arrival
     }
 
-    pub(super) fn validate(
+    fn validate(
         &self,
         txn: TxnId,
         body: &BranchBody,
         ticket: Ticket,
         cx: &Context,
     ) -> Result<Validation, Fault> {
-        let view = View::new(cx.replica.table(), Timestamp::MAX);
+        let view = View::new(cx.replica.table(), Timestamp::MAX, *cx.setup.topology.limits());
         Draft::new(view, &self.locks, ticket).validate(cx.setup.store, txn, body, cx.state.horizon)
     }
 

@@ -11,7 +11,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Term, status::Halt};
+use ledgerline_model::{GroupId, Limits, NodeId, Term, Timestamp, status::Halt};
 use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
     ToShard, codec, probe,
@@ -19,10 +19,10 @@ use ledgerline_protocol::{
 use ledgerline_storage::Fault;
 
 use super::{ASK_FOR_HELP_AFTER, Context, Leader};
-use crate::Setup;
 use crate::draft::Validation;
 use crate::effect::{Intent, Starts};
 use crate::state::{Progress, State};
+use crate::{Draft, Setup, View};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -206,7 +206,14 @@ impl Leader {
         probe!("a new shard leader runs a committed branch again");
         // Its reads were confirmed then, and their snapshot may have expired since.
         let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
-        let validation = body.ok().map(|body| self.validate(commit.txn, &body, 0, cx));
+        // A counter that did not exist at the vote may count now, and no limit may fail a commit.
+        let (examined_bytes, effects_bytes) = (usize::MAX, usize::MAX);
+        let limits = Limits { examined_bytes, effects_bytes, ..*cx.setup.topology.limits() };
+        let validation = body.ok().map(|body| {
+            let draft =
+                Draft::new(View::new(cx.replica.table(), Timestamp::MAX, limits), &self.locks, 0);
+            draft.validate(cx.setup.store, commit.txn, &body, cx.state.horizon)
+        });
         let Some(Validation::Valid(effects, starts)) = validation.transpose()? else {
             return Ok(None);
         };

@@ -13,6 +13,7 @@ Reason = Literal[
     "busy",
     "unavailable",
     "cancelled",
+    "too_large",
 ]
 
 
@@ -40,7 +41,7 @@ class Aborted(Error):
 
     @property
     def transient(self) -> bool:
-        """Whether a new try is worth it. The other reasons are true of committed data."""
+        """Whether a new try is worth it. The other reasons are true of the data, or of its size."""
         return self.reason in ("conflict", "busy", "unavailable", "cancelled")
 
     def __str__(self) -> str:

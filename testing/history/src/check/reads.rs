@@ -4,7 +4,7 @@
 //! left a trace, and that every counter is the sum of its committed additions.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Answer, Query, Timestamp, kv, limits};
+use ledgerline_model::{Answer, Limits, Query, Timestamp, kv};
 use ledgerline_protocol::codec;
 
 use super::model::Model;
@@ -37,7 +37,7 @@ fn as_far_as_answered(query: &Query, answer: &Answer) -> Query {
     let mut query = query.clone();
     if let (Query::Kv(kv::Query::Scan { limit, .. }), Answer::Values(page)) = (&mut query, answer)
         && page.next.as_ref() == page.items.last().map(|last| &last.key)
-        && codec::encode(page).len() >= limits::PAGE_BYTES
+        && codec::encode(page).len() >= Limits::DEFAULT.page_bytes
     {
         *limit = (page.items.len() as u32).min(*limit);
     }
