@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, time::Duration};
 
-use ledgerline_protocol::{Request, RequestId, Response, Unavailable, codec};
+use ledgerline_protocol::{Request, RequestId, Response, Unavailable};
 use slab::Slab;
 
 /// What may wait for the node's next turn. The node bounds what it has taken.
@@ -82,7 +82,7 @@ impl NodeHandle {
         self.submit(&mailbox, [Letter { tag: 0, request, timeout }]);
         let arrival = poll_fn(|context| mailbox.poll_take(context, &mut responses));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
-            Ok(()) => responses.pop_front().expect("it has arrived").1,
+            Ok(()) => responses.pop_front().expect("it has arrived").1.decoded(),
             Err(_) => Response::Unavailable(Unavailable::TimedOut),
         }
     }
@@ -197,10 +197,10 @@ impl Mailbox {
     fn deliver(&self, tag: u64, mut response: Response) -> Option<Waker> {
         let mut mail = lock(&self.0);
         match &response {
-            Response::Read(_) if mail.read_bytes >= UNTAKEN_BYTES => {
+            Response::Gathered(_) if mail.read_bytes >= UNTAKEN_BYTES => {
                 response = Response::Unavailable(Unavailable::Overloaded);
             }
-            Response::Read(read) => mail.read_bytes += codec::encoded_len(read),
+            Response::Gathered(read) => mail.read_bytes += read.bytes(),
             _ => {}
         }
         mail.responses.push((tag, response));
@@ -217,7 +217,8 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
     use std::task::Wake;
 
-    use ledgerline_model::{Answer, Json, ReadResponse, Timestamp, Versioned};
+    use ledgerline_model::Timestamp;
+    use ledgerline_protocol::{Gathered, Readings};
 
     use super::*;
 
@@ -263,15 +264,16 @@ mod tests {
 
     #[test]
     fn reads_that_nobody_takes_are_not_kept_without_bound() {
-        let (value, version) = (Json("1".repeat(UNTAKEN_BYTES / 2)), Timestamp(1));
-        let results = vec![Answer::Document(Some(Versioned { value, version }))];
-        let read = Response::Read(ReadResponse { snapshot: version, results, stale: false });
+        let mut gathered = Gathered::new(Timestamp(1));
+        gathered
+            .add(vec![0], Readings { answers: vec![0; UNTAKEN_BYTES / 2].into(), stale: false });
+        let read = Response::Gathered(gathered);
         let mailbox = Mailbox::default();
         for _ in 0..2 {
             (0..3).for_each(|tag| drop(mailbox.deliver(tag, read.clone())));
             let mut taken = VecDeque::new();
             let _ = mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut taken);
-            let kept = taken.iter().map(|(_, response)| matches!(response, Response::Read(_)));
+            let kept = taken.iter().map(|(_, response)| matches!(response, Response::Gathered(_)));
             assert!(kept.eq([true, true, false]));
         }
     }

@@ -6,12 +6,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::status::Histogram;
-use ledgerline_model::{
-    Answer, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology, TxnId, limits,
-};
+use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::{
-    CommitPlan, Every, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
-    RequestId, Response, ShardRead, ToShard, Unavailable, probe,
+    CommitPlan, Every, Gathered, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings,
+    Request, RequestId, Response, ShardRead, ToShard, Unavailable, probe,
 };
 
 use crate::{Shared, stamper::Purpose};
@@ -58,10 +56,8 @@ enum Work {
     /// The plan has only the parts that are still unanswered.
     Read {
         plan: ReadPlan,
-        snapshot: Timestamp,
         fresh: Timestamp,
-        answers: Vec<(u16, Answer)>,
-        stale: bool,
+        gathered: Gathered,
     },
 }
 
@@ -172,16 +168,9 @@ impl Gateway {
             let invalid = Invalid::new("snapshot", "has not been issued yet");
             self.end(number, Response::Rejected(invalid.into()), shared);
         } else if plan.parts.is_empty() {
-            let response = ReadResponse { snapshot, results: Vec::new(), stale: false };
-            self.end(number, Response::Read(response), shared);
+            self.end(number, Response::Gathered(Gathered::new(snapshot)), shared);
         } else {
-            call.work = Work::Read {
-                plan: plan.clone(),
-                snapshot,
-                fresh,
-                answers: Vec::new(),
-                stale: false,
-            };
+            call.work = Work::Read { plan: plan.clone(), fresh, gathered: Gathered::new(snapshot) };
             call.send(number, shared);
         }
     }
@@ -194,20 +183,15 @@ impl Gateway {
         shared: &Shared,
     ) {
         let work = self.calls.get_mut(&number).map(|call| &mut call.work);
-        let Some(Work::Read { plan, snapshot, answers, stale, .. }) = work else { return };
+        let Some(Work::Read { plan, gathered, .. }) = work else { return };
         let Some(at) = plan.parts.iter().position(|part| part.shard == shard) else { return };
         let response = match result {
-            Ok(readings) if readings.answers.len() != plan.parts[at].indexes.len() => return,
             Ok(readings) => {
-                answers
-                    .extend(plan.parts.swap_remove(at).indexes.into_iter().zip(readings.answers));
-                *stale |= readings.stale;
+                gathered.add(plan.parts.swap_remove(at).indexes, readings);
                 if !plan.parts.is_empty() {
                     return;
                 }
-                answers.sort_by_key(|(index, _)| *index);
-                let results = answers.drain(..).map(|(_, answer)| answer).collect();
-                Response::Read(ReadResponse { snapshot: *snapshot, results, stale: *stale })
+                Response::Gathered(gathered.clone())
             }
             Err(ReadFailure::SnapshotExpired) => Response::Rejected(Rejection::SnapshotExpired),
             Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Overloaded),
@@ -271,7 +255,7 @@ impl Gateway {
 
     fn end(&mut self, number: u64, response: Response, shared: &Shared) {
         let call = self.calls.remove(&number).expect("it is under way");
-        if matches!(response, Response::Read(_)) {
+        if matches!(response, Response::Gathered(_)) {
             self.read_times.record(shared.clock.now - call.began);
         }
         self.responses.push((call.client, response));
@@ -330,12 +314,13 @@ impl Call {
                 shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
             Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
-            &Work::Read { ref plan, snapshot, fresh, .. } => {
+            &Work::Read { ref plan, fresh, ref gathered } => {
+                let (snapshot, patience) = (gathered.snapshot(), self.deadline - now);
                 for part in &plan.parts {
                     let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
                     let (fence, queries) =
                         (shared.stamper.fence_of(part.shard), part.queries.clone());
-                    let read = ShardRead { number, snapshot, now: fresh, fence, queries };
+                    let read = ShardRead { number, snapshot, now: fresh, fence, queries, patience };
                     shared.send(leader.node, ToShard::Read(read));
                 }
             }

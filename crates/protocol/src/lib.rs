@@ -5,6 +5,7 @@
 mod check;
 pub mod codec;
 mod feed;
+mod gathered;
 mod message;
 mod plan;
 pub mod probe;
@@ -14,6 +15,7 @@ mod tuning;
 pub mod work;
 
 pub use feed::{Commit, Fence, Page, Place, WritesHash};
+pub use gathered::Gathered;
 pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
     ShardRead, Stage, Stamps, ToCoordinator, ToShard,

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{Answer, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
+use ledgerline_model::{GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey, WritesHash};
@@ -150,6 +150,9 @@ pub enum Reply {
     /// It would have to wait and may not, or it was turned away before. Nothing is held.
     Blocked,
     Freed,
+    /// The branch waits for a key, and another reply will follow. This tells the coordinator that
+    /// the delay is contention, and that the shard is neither overloaded nor away.
+    Queued,
 }
 
 /// What became of these attempts?
@@ -180,11 +183,14 @@ pub struct ShardRead {
     pub fence: Term,
     /// An encoded `Vec<Query>`.
     pub queries: Bytes,
+    /// How much longer the sender will wait. After that the read is not worth doing.
+    pub patience: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Readings {
-    pub answers: Vec<Answer>,
+    /// One encoded [`Answer`](ledgerline_model::Answer) for each query, end to end.
+    pub answers: Bytes,
     pub stale: bool,
 }
 

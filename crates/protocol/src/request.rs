@@ -8,7 +8,7 @@ use ledgerline_model::status::{LockHolder, NodeStatus};
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitPlan, ReadPlan, TxnKey};
+use crate::{CommitPlan, Gathered, ReadPlan, TxnKey};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub enum Request {
     Lookup(TxnKey),
     /// Cancels the id if it has no outcome. Answered with [`Response::Decided`].
     Resolve(TxnKey),
-    /// Answered with [`Response::Read`].
+    /// Answered with [`Response::Gathered`].
     Read(ReadPlan),
     /// Answered with [`Response::Registry`], as of some instant after the request.
     Registry,
@@ -77,6 +77,21 @@ pub enum Response {
     Rejected(Rejection),
     /// ...or go without an answer. That says nothing about a transaction's outcome.
     Unavailable(Unavailable),
+    /// How a node answers a read. [`Response::decoded`] turns it into [`Response::Read`].
+    Gathered(Gathered),
+}
+
+impl Response {
+    /// The response as a client gets it. Decoding a read's answers may take milliseconds, so this
+    /// is not for a node's core thread.
+    pub fn decoded(self) -> Self {
+        match self {
+            Self::Gathered(gathered) => {
+                gathered.decode().map_or(Self::Unavailable(Unavailable::TimedOut), Self::Read)
+            }
+            other => other,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +100,8 @@ pub enum Unavailable {
     Overloaded,
     /// The catalog is out of reach, so nobody here knows whether the caller's token is in force.
     Unverified,
+    /// A group that the request needs is not answering, and too many are waiting for it already.
+    Stalled,
 }
 
 impl fmt::Display for Unavailable {
@@ -92,6 +109,7 @@ impl fmt::Display for Unavailable {
         f.write_str(match self {
             Self::TimedOut => "no answer came before the timeout",
             Self::Overloaded => "too many requests are in flight",
+            Self::Stalled => "a part of the cluster that this request needs is not answering",
             Self::Unverified => "the token cannot be checked while the catalog is out of reach",
         })
     }

@@ -130,15 +130,15 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
 
 fn reply_with(response: Response) -> reply::Response {
     let unavailable = |cause: pb::Unavailable| reply::Response::Unavailable(cause.into());
-    match response {
+    match response.decoded() {
         Response::Decided(outcome) => reply::Response::Outcome(outcome.into()),
         Response::Undecided => reply::Response::Outcome(pb::Outcome::unknown(UNDECIDED)),
         Response::Read(response) => reply::Response::Read(response.into()),
         Response::Leaders(leaders) => reply::Response::Leaders(leaders.into()),
         Response::Rejected(rejection) => reply::Response::Rejected(rejection.into()),
-        Response::Unavailable(Unavailable::TimedOut | Unavailable::Unverified) => {
-            unavailable(pb::Unavailable::TimedOut)
-        }
+        Response::Unavailable(
+            Unavailable::TimedOut | Unavailable::Unverified | Unavailable::Stalled,
+        ) => unavailable(pb::Unavailable::TimedOut),
         Response::Unavailable(Unavailable::Overloaded) => unavailable(pb::Unavailable::Overloaded),
         other => unreachable!("the node answered another kind of request: {other:?}"),
     }

@@ -33,7 +33,9 @@ impl Problem {
 pub fn status_of(cause: Unavailable) -> StatusCode {
     match cause {
         Unavailable::TimedOut => StatusCode::GATEWAY_TIMEOUT,
-        Unavailable::Overloaded | Unavailable::Unverified => StatusCode::SERVICE_UNAVAILABLE,
+        Unavailable::Overloaded | Unavailable::Unverified | Unavailable::Stalled => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
     }
 }
 

@@ -239,7 +239,7 @@ impl Driver {
 
     pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
         let (floor, sequence) = (self.floor(), id.sequence);
-        if id.term != self.term {
+        if id.term != self.term || reply == Reply::Queued {
             return;
         } else if reply == Reply::Freed {
             let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);

@@ -37,7 +37,7 @@ impl Leader {
         read: ShardRead,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        let ShardRead { number, snapshot, now, fence, queries } = read;
+        let ShardRead { number, snapshot, now, fence, queries, .. } = read;
         if self.term < fence {
             probe!("a fenced leader is asked to read");
             return Ok(());
@@ -114,18 +114,17 @@ impl Leader {
         let limits = *cx.setup.topology.limits();
         let then = View::new(cx.replica.table(), read.snapshot, limits);
         let now = then.at(Timestamp::MAX);
-        let mut readings =
-            Readings { answers: Vec::with_capacity(read.queries.len()), stale: false };
+        let (mut answers, mut stale) = (Vec::new(), false);
         for query in &read.queries {
             let answer = cx.setup.store.read(query, &then)?;
             if then.returned_bytes() > limits.answer_bytes {
                 return Ok(Err(ReadFailure::AnswerTooLarge));
             }
-            if then.take_saw_newer() && read.snapshot < read.now && !readings.stale {
-                readings.stale = view::has_changed(cx.setup.store, query, &answer, &now)?;
+            if then.take_saw_newer() && read.snapshot < read.now && !stale {
+                stale = view::has_changed(cx.setup.store, query, &answer, &now)?;
             }
-            readings.answers.push(answer);
+            codec::encode_into(&answer, &mut answers);
         }
-        Ok(Ok(readings))
+        Ok(Ok(Readings { answers: answers.into(), stale }))
     }
 }

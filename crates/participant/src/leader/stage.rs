@@ -167,6 +167,9 @@ impl Leader {
                 self.refuse(&arrival, Reason::Busy, None, cx);
             }
             Validation::Blocked(key) => {
+                if arrival.since == cx.now {
+                    reply(cx.out, coordinator, attempt, Reply::Queued);
+                }
                 self.locks.enqueue(key.clone(), ticket);
                 self.tickets.insert(attempt, ticket);
                 self.waiters.insert(ticket, Waiter { arrival, key });

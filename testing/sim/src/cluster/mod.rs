@@ -239,7 +239,7 @@ impl Cluster {
             self.send((node, to), &message);
         }
         for (id, response) in output.responses.drain(..) {
-            if let Some(response) = self.inspector.intercept(id, response) {
+            if let Some(response) = self.inspector.intercept(id, response.decoded()) {
                 let owed = self.process(node).and_then(|process| process.owed.remove(&id));
                 assert!(owed.is_some(), "node {node} owed no response to {id:?}: {response:?}");
                 self.replies.push_back((id, Some(response)));

@@ -1,0 +1,87 @@
+//! The answers to a read, still encoded as the shards sent them.
+//!
+//! Decoding a page of answers allocates for every item in it. A coordinator's core thread therefore
+//! only collects the bytes, and the API layer decodes them on its own threads.
+
+use bytes::Bytes;
+use ledgerline_model::{Answer, ReadResponse, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gathered {
+    snapshot: Timestamp,
+    stale: bool,
+    /// For each shard: where its answers belong among the results, and the encoded answers.
+    parts: Vec<(Vec<u16>, Bytes)>,
+    bytes: usize,
+}
+
+impl Gathered {
+    pub fn new(snapshot: Timestamp) -> Self {
+        Self { snapshot, stale: false, parts: Vec::new(), bytes: 0 }
+    }
+
+    /// Adds one shard's answers. `indexes` are those of its [`ReadPart`](crate::ReadPart).
+    pub fn add(&mut self, indexes: Vec<u16>, readings: crate::Readings) {
+        self.stale |= readings.stale;
+        self.bytes += readings.answers.len();
+        self.parts.push((indexes, readings.answers));
+    }
+
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// `None` if a shard did not send exactly one answer for each of its queries.
+    pub fn decode(self) -> Option<ReadResponse> {
+        let mut results = Vec::new();
+        for (indexes, encoded) in self.parts {
+            let mut answers = codec::decode_each::<Answer>(&encoded);
+            for index in indexes {
+                results.push((index, answers.next()?.ok()?));
+            }
+            if answers.next().is_some() {
+                return None;
+            }
+        }
+        results.sort_by_key(|(index, _)| *index);
+        let results = results.into_iter().map(|(_, answer)| answer).collect();
+        Some(ReadResponse { snapshot: self.snapshot, results, stale: self.stale })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Readings;
+
+    fn readings(answers: &[Answer], stale: bool) -> Readings {
+        Readings { answers: answers.iter().flat_map(codec::encode).collect(), stale }
+    }
+
+    #[test]
+    fn answers_return_to_the_order_of_their_queries() {
+        let (value, document) = (Answer::Value(None), Answer::Document(None));
+        let mut gathered = Gathered::new(Timestamp(7));
+        gathered.add(vec![1], readings(std::slice::from_ref(&document), true));
+        gathered.add(vec![0, 2], readings(&[value.clone(), value.clone()], false));
+        let results = vec![value.clone(), document, value];
+        let expected = ReadResponse { snapshot: Timestamp(7), results, stale: true };
+        assert_eq!(gathered.decode(), Some(expected));
+    }
+
+    #[test]
+    fn too_few_or_too_many_answers_are_no_answer() {
+        for count in [1, 3] {
+            let mut gathered = Gathered::new(Timestamp(7));
+            gathered.add(vec![0, 1], readings(&vec![Answer::Value(None); count], false));
+            assert_eq!(gathered.decode(), None);
+        }
+    }
+}
