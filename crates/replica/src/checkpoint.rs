@@ -187,7 +187,8 @@ impl Replica {
         let runs = self.table.runs().to_vec();
         let manifest =
             Manifest { position, runs: runs.iter().map(|run| run.info).collect(), state };
-        self.checkpoints.latest = Checkpoint { manifest: manifest.clone(), runs };
+        let latest = Checkpoint { manifest: manifest.clone(), runs };
+        self.table.drop_later(mem::replace(&mut self.checkpoints.latest, latest));
         let (frame, entries) = (self.log.open_frame(), self.raft.store());
         let base = entries.position_of(self.dispensable_index());
         let first_frame = entries.frame_of(base.index + 1).unwrap_or(frame);

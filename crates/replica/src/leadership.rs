@@ -224,6 +224,13 @@ impl Replica {
         }
     }
 
+    /// It has been elected and has applied its predecessors' entries, but its owner has not heard.
+    pub(crate) fn is_about_to_lead(&self) -> bool {
+        self.leadership.reign.is_none()
+            && self.is_raft_leader()
+            && self.applied.term == self.raft.raft.term
+    }
+
     pub(crate) fn poll_leadership(&mut self) -> Option<Event> {
         let term = self.raft.raft.term;
         match self.leadership.reign {
@@ -232,7 +239,12 @@ impl Replica {
                 self.leadership.reign = None;
                 Some(Event::Yield)
             }
-            None if self.is_raft_leader() && self.applied.term == term => {
+            None if self.is_about_to_lead() => {
+                let allowance = self.allowance();
+                if !self.table.prepare_for_lookups(allowance) {
+                    probe!("a new leader needs another turn to index its table");
+                    return None;
+                }
                 tracing::info!(group = self.group.name, term, "leading");
                 self.stats.elections_won += 1;
                 self.leadership.reign = Some(term);

@@ -28,6 +28,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Topology};
+use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Clock, Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{
@@ -44,8 +45,6 @@ use self::{entries::Entries, link::Link, message::Message, rejoin::Standing};
 /// reads what has arrived before it concludes that nothing has.
 const TICK: Duration = Duration::from_millis(25);
 
-/// A long backlog is applied over several turns, so that messages are answered meanwhile.
-const APPLIED_BYTES_PER_TURN: usize = 4 << 20;
 /// How many entries, and how many rounds of confirmation, may be under way at once.
 const WINDOW: u64 = 3;
 
@@ -61,9 +60,10 @@ pub struct Replica {
     disk: Arc<dyn Disk>,
     log: Log,
     table: Table,
-    /// The last entry handed to the owner, and how much it has been handed in this turn.
+    /// The last entry handed to the owner.
     applied: Position,
-    applied_bytes: usize,
+    /// See [`Self::allowance`].
+    allowance: Option<Allowance>,
     to_restore: Option<Bytes>,
 
     links: [Link; 3],
@@ -182,7 +182,7 @@ impl Replica {
             raft: RawNode::new(&config, found.entries, &silence).expect("a valid configuration"),
             log: found.log,
             applied,
-            applied_bytes: 0,
+            allowance: None,
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
             links: [Link::new(rng.u64(1..)); 3],
             standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
@@ -268,12 +268,17 @@ impl Replica {
             if let Some(state) = self.to_restore.take() {
                 return Some(Event::Restore(state));
             } else if let Some(change) = self.poll_leadership() {
+                if let Event::Yield = change {
+                    self.table.expect_no_lookups();
+                }
                 return Some(change);
-            } else if let Some((position, data)) = self.next_to_apply() {
+            } else if let Some((position, data)) = self.next_to_apply()
+                && !self.allowance().is_spent()
+            {
                 self.applied = position;
                 if !data.is_empty() {
                     let entry = codec::decompress(&data);
-                    self.applied_bytes += entry.len();
+                    work::charge(entry.len() as u64 / 2);
                     return Some(Event::Apply(Term(position.term), entry.into()));
                 }
             } else if self.raft.has_ready() {
@@ -286,10 +291,14 @@ impl Replica {
 
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
     pub fn flush(&mut self) -> (&mut Output, Moment) {
-        self.applied_bytes = 0;
+        self.allowance = None;
         self.send_confirm();
         self.write_frame();
-        let due = if self.next_to_apply().is_some() { self.now } else { self.next_tick };
+        if let Some(job) = self.table.drop_garbage() {
+            self.spawn(job.map(Ok::<(), Fault>), |()| Finished::Chore);
+        }
+        let has_more = self.next_to_apply().is_some() || self.is_about_to_lead();
+        let due = if has_more { self.now } else { self.next_tick };
         (&mut self.output, due)
     }
 
@@ -379,12 +388,16 @@ impl Replica {
         self.raft.raft.raft_log.applied
     }
 
-    /// A hollow replica does not have it.
+    /// How much this turn may spend on applying entries and on indexing the table, counted from
+    /// the first of those. A backlog takes several turns, so that messages are answered meanwhile.
+    fn allowance(&mut self) -> Allowance {
+        *self.allowance.get_or_insert_with(|| Allowance::of(self.tuning.turn_work))
+    }
+
+    /// The next replicated entry. A hollow replica does not have it.
     fn next_to_apply(&self) -> Option<(Position, Bytes)> {
         let index = self.applied.index + 1;
-        let is_due =
-            index <= self.replicated_index() && self.applied_bytes < APPLIED_BYTES_PER_TURN;
-        let entry = self.raft.store().entry(index).filter(|_| is_due)?;
+        let entry = self.raft.store().entry(index).filter(|_| index <= self.replicated_index())?;
         Some((Position { term: entry.term, index }, entry.data.clone()))
     }
 

@@ -6,6 +6,8 @@
 pub mod directory;
 mod disk;
 mod log;
+#[cfg(test)]
+mod memory_disk;
 pub mod table;
 
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES};

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, work};
 use zstd::bulk::{Compressor, Decompressor};
 
 /// A block's last byte.
@@ -36,9 +36,12 @@ pub fn compress(rows: &[u8], packing: Packing, file: &mut Vec<u8>) {
 pub fn decompress(block: &[u8]) -> Vec<u8> {
     let (&packing, packed) = block.split_last().expect("checksummed");
     if packing == Packing::Quick as u8 {
-        return codec::decompress(packed);
+        let rows = codec::decompress(packed);
+        work::charge(rows.len() as u64 / 2);
+        return rows;
     }
     let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
     let bytes = bytes.expect("checksummed") as usize;
+    work::charge(2_000 + 2 * bytes as u64);
     DECOMPRESSOR.with_borrow_mut(|it| it.decompress(packed, bytes)).expect("checksummed")
 }

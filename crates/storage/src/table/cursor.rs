@@ -1,69 +1,122 @@
 //! Several sorted sources, read as one.
 
-use super::{memtable, run};
+use ledgerline_protocol::work;
+
+use super::memtable::{self, Row};
+use super::{cost, run};
 use crate::Fault;
 
 /// Rows in order of key, and each key's newest first.
 pub struct Cursor<'a> {
     /// Newest first.
     sources: Vec<Source<'a>>,
-    /// The newest of the sources whose next key is lowest.
-    current: Option<usize>,
+    /// The sources that have rows left, by their next key and then by age. The first is current.
+    order: Vec<usize>,
 }
 
 pub(super) enum Source<'a> {
-    Memory(memtable::Rows<'a>),
+    Indexed(memtable::Rows<'a>),
+    Sorted(memtable::Sorted<'a>),
     Run(run::Rows<'a>),
 }
 
 impl Source<'_> {
-    fn row(&self) -> Option<(&[u8], &[u8])> {
+    fn row(&self) -> Option<Row<'_>> {
         match self {
-            Self::Memory(rows) => rows.row(),
+            Self::Indexed(rows) => rows.row(),
+            Self::Sorted(rows) => rows.row(),
             Self::Run(rows) => rows.row(),
         }
+    }
+
+    fn advance(&mut self) -> Result<(), Fault> {
+        match self {
+            Self::Indexed(rows) => rows.advance(),
+            Self::Sorted(rows) => rows.advance(),
+            Self::Run(rows) => rows.advance()?,
+        }
+        Ok(())
+    }
+
+    /// The source must be at `key`.
+    fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
+        match self {
+            Self::Indexed(rows) => rows.skip_key(),
+            Self::Sorted(_) => self.skip_values(key, |_| true)?,
+            Self::Run(rows) => rows.skip_key(key)?,
+        }
+        Ok(())
+    }
+
+    /// The source must be at `key`.
+    fn skip_values(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+        match self {
+            Self::Indexed(rows) => rows.skip_values(skip),
+            // Whoever had the rows sorted has paid more than this walk costs.
+            Self::Sorted(rows) => {
+                while rows.row().is_some_and(|(next, value)| next == key && skip(value)) {
+                    rows.advance();
+                }
+            }
+            Self::Run(rows) => rows.skip_values(key, skip)?,
+        }
+        Ok(())
     }
 }
 
 impl<'a> Cursor<'a> {
     pub(super) fn new(sources: Vec<Source<'a>>) -> Self {
-        let mut cursor = Self { sources, current: None };
-        cursor.settle();
-        cursor
+        let key = |at: &usize| sources[*at].row().map(|(key, _)| key);
+        let mut order: Vec<_> = (0..sources.len()).filter(|at| key(at).is_some()).collect();
+        order.sort_by_key(key);
+        Self { sources, order }
     }
 
     /// The key and value under the cursor.
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
-        self.sources[self.current?].row()
+        self.sources[*self.order.first()?].row()
     }
 
     /// Moves to this key's next older value, or else to the next key.
     pub fn advance(&mut self) -> Result<(), Fault> {
-        match self.current.map(|index| &mut self.sources[index]) {
-            Some(Source::Memory(rows)) => rows.advance(),
-            Some(Source::Run(rows)) => rows.advance()?,
-            None => {}
+        if let Some(&current) = self.order.first() {
+            self.sources[current].advance()?;
+            self.settle();
         }
-        self.settle();
         Ok(())
     }
 
     /// Moves past what is left of `key`, however many values that is.
     pub fn skip(&mut self, key: &[u8]) -> Result<(), Fault> {
-        for source in &mut self.sources {
-            if source.row().is_some_and(|(next, _)| next == key) {
-                match source {
-                    Source::Memory(rows) => rows.skip_key(key),
-                    Source::Run(rows) => rows.skip_key(key)?,
-                }
-            }
+        while self.row().is_some_and(|(next, _)| next == key) {
+            self.sources[self.order[0]].skip_key(key)?;
+            self.settle();
         }
-        self.settle();
         Ok(())
     }
 
+    /// Moves to `key`'s first value for which `skip` is false, or else to the next key. As in
+    /// [`Table::values_from`](super::Table::values_from), the values to skip must be the newest.
+    pub fn skip_values(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+        while self.row().is_some_and(|(next, value)| next == key && skip(value)) {
+            self.sources[self.order[0]].skip_values(key, &skip)?;
+            self.settle();
+        }
+        Ok(())
+    }
+
+    /// Puts the current source, which has moved, in its new place.
     fn settle(&mut self) {
-        let keys = self.sources.iter().enumerate().filter_map(|(at, s)| Some((s.row()?.0, at)));
-        self.current = keys.min_by_key(|(key, _)| *key).map(|(_, at)| at);
+        let rank = |at: usize| self.sources[at].row().map(|(key, _)| (key, at));
+        let Some(moved) = rank(self.order[0]) else {
+            self.order.remove(0);
+            return;
+        };
+        let is_before = |&other: &usize| rank(other) < Some(moved);
+        if self.order.get(1).is_some_and(is_before) {
+            work::charge(cost::PROBE);
+            let passed = 1 + self.order[2..].partition_point(is_before);
+            self.order[..=passed].rotate_left(1);
+        }
     }
 }

@@ -9,20 +9,25 @@
 //! within one, which lets it skip every run that does not have the family.
 
 mod block;
+mod cost;
 mod cursor;
 mod filter;
 mod memtable;
 mod run;
+#[cfg(test)]
+mod tests;
 
 use std::{cell::Cell, io, mem, ops::ControlFlow, ops::Range, sync::Arc};
 
+use bytes::Bytes;
+use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Tuning, probe};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::block::Packing;
 pub use self::cursor::Cursor;
 use self::cursor::Source;
-use self::memtable::Memtable;
+use self::memtable::{Frozen, Indexed, Memtable, Sorted};
 use self::run::Filtering;
 pub use self::run::{Run, RunInfo, Verification};
 use crate::{Disk, Fault, Job, Lane, directory};
@@ -40,7 +45,7 @@ pub struct Table {
     merge_runs: usize,
     active: Memtable,
     /// Being written as the next run.
-    frozen: Option<Arc<Memtable>>,
+    frozen: Option<Frozen>,
     /// Oldest first.
     runs: Vec<Arc<Run>>,
     merging: bool,
@@ -52,6 +57,8 @@ pub struct Table {
     next_name: u64,
     /// Files that are no longer part of the table, but that the last checkpoint may name.
     obsolete: Vec<u64>,
+    /// Things that take too long to drop on the owner's thread.
+    garbage: Vec<Box<dyn Send>>,
 }
 
 /// What the table's owner still needs.
@@ -97,11 +104,12 @@ impl Table {
         for name in names.iter().filter(|&&name| runs.iter().all(|run| run.info.name != name)) {
             disk.remove(&Run::file_name(*name))?;
         }
+        let memtable_bytes = 4 * tuning.checkpoint_table_bytes + tuning.backlog_bytes;
         Ok(Self {
             disk,
             block_bytes: tuning.block_bytes,
             merge_runs: tuning.merge_runs,
-            active: Memtable::default(),
+            active: Memtable::new(memtable_bytes),
             frozen: None,
             runs,
             merging: false,
@@ -110,6 +118,7 @@ impl Table {
             generation: 0,
             next_name: names.iter().max().map_or(0, |last| last + 1),
             obsolete: Vec::new(),
+            garbage: Vec::new(),
         })
     }
 
@@ -136,25 +145,60 @@ impl Table {
 
     /// Takes back the rows that are ahead of the log.
     pub fn retract(&mut self) {
-        self.active.retract();
+        let index = self.active.retract();
+        self.drop_later(index);
+    }
+
+    /// Indexes the rows that are in memory, for as long as the allowance lasts. Once it has
+    /// returned true, the indexes are kept up to date. A lookup before then would build them in
+    /// one go, which can take a tenth of a second.
+    pub fn prepare_for_lookups(&mut self, allowance: Allowance) -> bool {
+        self.frozen.as_mut().is_none_or(|frozen| frozen.build_index(allowance))
+            && self.active.build_index(allowance)
+    }
+
+    /// Saves the cost of indexing, for a replica that no longer leads.
+    pub fn expect_no_lookups(&mut self) {
+        let indexes = (self.active.take_index(), self.frozen.as_mut().map(Frozen::take_index));
+        self.drop_later(indexes);
     }
 
     /// Shows the key's values to `visit`, newest first, until it breaks.
     pub fn values<T>(
         &self,
         key: &[u8],
+        visit: impl FnMut(&[u8]) -> ControlFlow<T>,
+    ) -> Result<Option<T>, Fault> {
+        self.values_from(key, |_| false, visit)
+    }
+
+    /// Like [`values`](Self::values), but begins at the first value for which `skip` is false.
+    /// If `skip` is true of a value, it must be true of all newer ones. In each memtable and run,
+    /// the search takes time that is logarithmic in the number of the key's values.
+    pub fn values_from<T>(
+        &self,
+        key: &[u8],
+        skip: impl Fn(&[u8]) -> bool,
         mut visit: impl FnMut(&[u8]) -> ControlFlow<T>,
     ) -> Result<Option<T>, Fault> {
-        for value in self.memtables().flat_map(|memtable| memtable.values(key)) {
-            if let ControlFlow::Break(found) = visit(value) {
-                return Ok(Some(found));
+        let mut has_begun = false;
+        for mut values in self.memtables().map(|memtable| memtable.values(key)) {
+            values.skip_values(|value| !has_begun && skip(value));
+            while let Some((_, value)) = values.row() {
+                has_begun = true;
+                if let ControlFlow::Break(found) = visit(value) {
+                    return Ok(Some(found));
+                }
+                values.advance();
             }
         }
         self.lookups.update(|count| count + 1);
         let hash = filter::hash(key);
         for run in self.runs.iter().rev().filter(|run| run.may_hold(key, hash)) {
             let mut rows = run.seek(key)?;
+            rows.skip_values(key, |value| !has_begun && skip(value))?;
             while let Some((_, value)) = rows.row().filter(|(found, _)| *found == key) {
+                has_begun = true;
                 if let ControlFlow::Break(found) = visit(value) {
                     return Ok(Some(found));
                 }
@@ -167,7 +211,9 @@ impl Table {
     /// A cursor at the first key not below `from`. It is only meaningful within that key's family.
     pub fn seek(&self, from: &[u8]) -> Result<Cursor<'_>, Fault> {
         self.lookups.update(|count| count + 1);
-        let mut sources: Vec<_> = self.memtables().map(|m| Source::Memory(m.seek(from))).collect();
+        work::charge(cost::FAMILY);
+        let in_memory = self.memtables().filter_map(|memtable| memtable.seek(from));
+        let mut sources: Vec<_> = in_memory.map(Source::Indexed).collect();
         for run in self.runs.iter().rev().filter(|run| run.may_hold_family(from)) {
             sources.push(Source::Run(run.seek(from)?));
         }
@@ -178,7 +224,8 @@ impl Table {
     pub fn digest(&self, essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>>) -> Result<u64, Fault> {
         // The cursor passes over blocks that hold only older values, and so over their damage.
         self.runs.iter().try_for_each(|run| run.verify())?;
-        let mut cursor = everything(self.memtables(), &self.runs)?;
+        let frozen = self.frozen.as_ref().map(Frozen::logged).unwrap_or_default();
+        let mut cursor = everything(&[self.active.logged(), &frozen], &self.runs)?;
         let mut digest = Xxh3::new();
         while let Some((key, value)) = cursor.row() {
             let key = key.to_vec();
@@ -198,7 +245,7 @@ impl Table {
 
     /// What is logged but in no run, and not yet being written to one.
     pub fn unflushed_bytes(&self) -> usize {
-        self.active.logged_bytes()
+        self.active.logged().len()
     }
 
     pub fn runs(&self) -> &[Arc<Run>] {
@@ -209,12 +256,10 @@ impl Table {
     /// hold exactly that.
     pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
         assert!(self.frozen.is_none(), "one flush at a time");
-        self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.active.logged_bytes();
-        let successor = self.active.successor();
-        let frozen = Arc::new(mem::replace(&mut self.active, successor));
-        self.frozen = Some(frozen.clone());
+        self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
+        let rows = self.frozen.insert(self.active.freeze()).logged();
         let end = self.runs.len();
-        self.write(Lane::Checkpoint, Some(frozen), end..end, retention)
+        self.write(Lane::Checkpoint, Some(rows), end..end, retention)
     }
 
     /// A job that merges some runs, if there are enough of like size and none is under way.
@@ -235,7 +280,8 @@ impl Table {
         }
         let at = match replaces.first() {
             None => {
-                self.frozen = None;
+                let frozen = self.frozen.take();
+                self.drop_later(frozen);
                 self.runs.len()
             }
             Some(&first) => {
@@ -245,7 +291,9 @@ impl Table {
             }
         };
         let empty = run.is_empty().then_some(run.info.name);
-        self.runs.splice(at..at + replaces.len(), empty.is_none().then(|| Arc::new(run)));
+        let output = empty.is_none().then(|| Arc::new(run));
+        let inputs: Vec<_> = self.runs.splice(at..at + replaces.len(), output).collect();
+        self.drop_later(inputs);
         self.obsolete.extend(replaces.into_iter().chain(empty));
         true
     }
@@ -261,9 +309,12 @@ impl Table {
 
     /// Becomes a copy of another replica's table, which may share runs with this one.
     pub fn replace(&mut self, runs: Vec<Arc<Run>>) {
-        let old = mem::replace(&mut self.runs, runs).into_iter().map(|run| run.info.name);
-        self.obsolete.extend(old.filter(|&name| self.runs.iter().all(|run| run.info.name != name)));
-        (self.active, self.frozen, self.merging) = (Memtable::default(), None, false);
+        let old = mem::replace(&mut self.runs, runs);
+        let is_gone = |&name: &u64| self.runs.iter().all(|run| run.info.name != name);
+        self.obsolete.extend(old.iter().map(|run| run.info.name).filter(is_gone));
+        let memtables = (self.active.take(), self.frozen.take());
+        self.drop_later((old, memtables));
+        self.merging = false;
         self.generation += 1;
     }
 
@@ -287,15 +338,27 @@ impl Table {
         })
     }
 
+    /// Keeps something for [`drop_garbage`](Self::drop_garbage). To free an index takes
+    /// milliseconds, and to close the last handle of a removed file frees its blocks on the disk.
+    pub fn drop_later(&mut self, garbage: impl Send + 'static) {
+        self.garbage.push(Box::new(garbage));
+    }
+
+    /// A job that drops what the table no longer needs, if there is any.
+    pub fn drop_garbage(&mut self) -> Option<Job<()>> {
+        let garbage = mem::take(&mut self.garbage);
+        (!garbage.is_empty()).then(|| Job::new(Lane::Checkpoint, move || drop(garbage)))
+    }
+
     /// Newest first.
-    fn memtables(&self) -> impl Iterator<Item = &Memtable> {
-        std::iter::once(&self.active).chain(self.frozen.as_deref())
+    fn memtables(&self) -> impl Iterator<Item = Indexed<'_>> {
+        std::iter::once(self.active.indexed()).chain(self.frozen.iter().map(Frozen::indexed))
     }
 
     fn write(
         &mut self,
         lane: Lane,
-        memtable: Option<Arc<Memtable>>,
+        memtable: Option<Bytes>,
         inputs: Range<usize>,
         retention: &Retention,
     ) -> Job<Result<Written, Fault>> {
@@ -311,7 +374,7 @@ impl Table {
                 None => Filtering::AtMost { names: inputs.iter().map(|run| run.names()).sum() },
             };
             let mut writer = run::Writer::create(&*disk, name, block_bytes, packing, filtering)?;
-            let mut cursor = everything(memtable.as_deref().into_iter(), &inputs)?;
+            let mut cursor = everything(memtable.as_deref().as_slice(), &inputs)?;
             let mut finished_key = Vec::new();
             while let Some((key, value)) = cursor.row() {
                 let verdict = (retention.sieve)(key, value);
@@ -333,11 +396,9 @@ impl Table {
     }
 }
 
-fn everything<'a>(
-    memtables: impl Iterator<Item = &'a Memtable>,
-    runs: &'a [Arc<Run>],
-) -> Result<Cursor<'a>, Fault> {
-    let memory = memtables.map(|memtable| Ok(Source::Memory(memtable.all())));
+/// The memtables are given as their logged rows, newest first. The runs are oldest first.
+fn everything<'a>(memtables: &[&'a [u8]], runs: &'a [Arc<Run>]) -> Result<Cursor<'a>, Fault> {
+    let memory = memtables.iter().map(|rows| Ok(Source::Sorted(Sorted::new(rows))));
     let disk = runs.iter().rev().map(|run| run.seek(&[0; 8]).map(Source::Run));
     Ok(Cursor::new(memory.chain(disk).collect::<Result<_, _>>()?))
 }
@@ -355,16 +416,4 @@ fn like_sized(sizes: &[u64], enough: usize) -> Option<Range<usize>> {
         largest = largest.max(size);
     }
     (end >= enough).then_some(0..end)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::like_sized;
-
-    #[test]
-    fn merges_leave_much_larger_runs_alone() {
-        assert_eq!(like_sized(&[80, 10, 12], 3), None);
-        assert_eq!(like_sized(&[80, 10, 12, 9], 3), Some(1..4));
-        assert_eq!(like_sized(&[80, 1, 70, 10], 3), Some(0..3));
-    }
 }

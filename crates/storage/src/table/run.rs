@@ -6,12 +6,12 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, ops::Range, sync::Arc};
 
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, work};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::filter::{self, Filter};
-use super::{block, block::Packing, family_of};
+use super::{block, block::Packing, cost, family_of};
 use crate::{Access, Disk, Fault, File, seal, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -108,6 +108,7 @@ impl Run {
     }
 
     pub(super) fn may_hold(&self, key: &[u8], hash: u64) -> bool {
+        work::charge(cost::FILTER);
         (self.index.first_family..=self.last_family()).contains(&family_of(key))
             && self.index.filter.as_ref().is_none_or(|filter| filter.may_hold(hash))
     }
@@ -122,11 +123,16 @@ impl Run {
         let block = self.index.blocks.partition_point(|block| {
             block.last_family < family || block.last_family == family && self.last_key(block) < from
         });
-        let mut rows = Rows { run: self, block, bytes: Vec::new(), key: 0..0, value: 0..0 };
-        rows.load(block)?;
+        let mut rows = self.rows_from(block)?;
         while rows.row().is_some_and(|(key, _)| (family_of(key), key) < (family, from)) {
             rows.advance()?;
         }
+        Ok(rows)
+    }
+
+    fn rows_from(&self, block: usize) -> Result<Rows<'_>, Fault> {
+        let mut rows = Rows { run: self, block, bytes: Vec::new(), key: 0..0, value: 0..0 };
+        rows.load(block)?;
         Ok(rows)
     }
 
@@ -186,6 +192,7 @@ impl Rows<'_> {
     }
 
     pub fn advance(&mut self) -> Result<(), Fault> {
+        work::charge(cost::ROW);
         if self.value.end < self.bytes.len() {
             self.parse(self.value.end);
             return Ok(());
@@ -193,16 +200,54 @@ impl Rows<'_> {
         self.load(self.block + 1)
     }
 
+    /// Moves past what is left of `key`. Its values can fill many blocks, which are not read.
     pub fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
-        // A hot key's values can fill many blocks, which need not be read.
-        let rest = &self.run.index.blocks[self.block..];
-        if self.run.last_key(&rest[0]) == key {
-            self.load(self.block + rest.partition_point(|block| self.run.last_key(block) == key))?;
+        if self.run.last_key(&self.run.index.blocks[self.block]) == key {
+            self.load(self.blocks_ending_with(key).end)?;
         }
-        while self.row().is_some_and(|(next, _)| next == key) {
+        self.skip_in_order(key, |_| true)
+    }
+
+    /// Moves to `key`'s first value for which `skip` is false, or else to the next key. It reads
+    /// a number of blocks that is logarithmic in the number that the key's values fill.
+    pub fn skip_values(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+        if !self.row().is_some_and(|(next, value)| next == key && skip(value)) {
+            return Ok(());
+        }
+        // The place is in the last block that begins with a value to skip, or just after it. The
+        // blocks after one that ends with the key may begin with it, and no others do.
+        let (mut low, mut high) = (self.block, self.blocks_ending_with(key).end + 1);
+        high = high.min(self.run.index.blocks.len());
+        // An old snapshot skips whole runs, so the far end is tried first.
+        let mut middle = high - 1;
+        while low + 1 < high {
+            let probe = self.run.rows_from(middle)?;
+            if probe.row().is_some_and(|(first, value)| first == key && skip(value)) {
+                (*self, low) = (probe, middle);
+            } else {
+                high = middle;
+            }
+            middle = low.midpoint(high);
+        }
+        self.skip_in_order(key, skip)
+    }
+
+    fn skip_in_order(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+        while self.row().is_some_and(|(next, value)| next == key && skip(value)) {
             self.advance()?;
         }
         Ok(())
+    }
+
+    /// From the present block on. The position must be at `key`.
+    fn blocks_ending_with(&self, key: &[u8]) -> Range<usize> {
+        let rest = &self.run.index.blocks[self.block..];
+        let ends_with_key = |block: &Block| self.run.last_key(block) == key;
+        if !ends_with_key(&rest[0]) {
+            return self.block..self.block;
+        }
+        cost::search(rest.len());
+        self.block..self.block + rest.partition_point(ends_with_key)
     }
 
     fn load(&mut self, block: usize) -> Result<(), Fault> {
@@ -215,6 +260,7 @@ impl Rows<'_> {
         };
         let start = block.checked_sub(1).map_or(0, |previous| blocks[previous].end);
         self.bytes.resize((end - start) as usize, 0);
+        work::charge(cost::BLOCK + (end - start) / 4);
         let run = self.run;
         run.file.read_at(start, &mut self.bytes).map_err(|error| run.note(error.into()))?;
         let rows =
@@ -287,6 +333,10 @@ impl Writer {
 
     /// Keys must come in order.
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        // A large value gets a block of its own, so that no lookup of a neighbour decompresses it.
+        if value.len() >= self.block_bytes && !self.rows.is_empty() {
+            self.close_block();
+        }
         if key != self.last_key {
             assert!(key > &self.last_key[..]);
             if self.last_key.is_empty() {

@@ -1,0 +1,281 @@
+//! Finds a key's rows in a memtable's buffer.
+//!
+//! A hash of the family leads to the family's keys, in order, and a key to the offsets of its rows.
+//! No step costs more than a logarithm of the keys in the family or of the rows of the key. The
+//! usual family has a key or two with one row each, and takes one cache miss and no allocation.
+
+use std::{collections::BTreeMap, collections::btree_map, num::NonZeroU32, ops::Bound, slice};
+
+use itertools::Either;
+use ledgerline_protocol::{HashMap, work};
+use smallvec::{SmallVec, smallvec};
+
+use super::super::{cost, family_of};
+use super::buffer::{self, LOOK_AHEAD, Offset, Row};
+
+/// A hash table moves all of its entries when it grows, which for a whole memtable would take tens
+/// of milliseconds. The index is this many tables, which grow at different moments.
+const STRIPES: usize = 64;
+/// Up to this many keys are kept in an array, where an insertion moves 4 KiB at most. Tests use a
+/// small number so that they reach the B-tree.
+const FEW_KEYS: usize = if cfg!(test) { 4 } else { 512 };
+
+#[derive(Default)]
+pub struct Index {
+    /// Empty until the first row is added.
+    stripes: Vec<Stripe>,
+    /// The index has the rows that begin before this.
+    covered_bytes: usize,
+}
+
+#[derive(Default)]
+struct Stripe {
+    families: HashMap<u64, Keys>,
+    /// All the rows, oldest first, of each key that has more than one.
+    histories: Vec<SmallVec<[Offset; 4]>>,
+}
+
+/// One family's keys, in order.
+enum Keys {
+    /// The keys themselves are read from the buffer.
+    Few(SmallVec<[Slot; 2]>),
+    Many(BTreeMap<Box<[u8]>, Slot>),
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    newest: Offset,
+    /// One more than the key's position in `histories`, if it is there.
+    history: Option<NonZeroU32>,
+}
+
+type Slots<'a> = Either<slice::Iter<'a, Slot>, btree_map::Range<'a, Box<[u8]>, Slot>>;
+
+impl Index {
+    /// Adds the first row of `buffer` that it lacks. Returns false if it has them all.
+    pub fn add_next(&mut self, buffer: &[u8]) -> bool {
+        let Some((at, next)) = buffer::step(buffer, self.covered_bytes) else { return false };
+        self.covered_bytes = next;
+        self.stripes.resize_with(STRIPES, Stripe::default);
+        let (key, _) = buffer::row(buffer, at);
+        self.stripes[stripe_of(key)].add(buffer, key, at);
+        true
+    }
+
+    fn family(&self, key: &[u8]) -> Option<(&Stripe, &Keys)> {
+        work::charge(cost::FAMILY);
+        let stripe = self.stripes.get(stripe_of(key))?;
+        Some((stripe, stripe.families.get(&family_of(key))?))
+    }
+}
+
+/// Families are hashes in one table and milliseconds in another, so their bits are mixed first.
+fn stripe_of(key: &[u8]) -> usize {
+    (family_of(key).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - STRIPES.ilog2())) as usize
+}
+
+impl Stripe {
+    fn add(&mut self, buffer: &[u8], key: &[u8], at: Offset) {
+        let is_full = self.families.len() == self.families.capacity();
+        let moved = if is_full { self.families.len() as u64 } else { 0 };
+        let keys = self.families.entry(family_of(key)).or_insert_with(|| {
+            work::charge(moved * cost::ROW);
+            Keys::Few(SmallVec::new())
+        });
+        work::charge(cost::FAMILY);
+        let Some(slot) = keys.find_or_insert(buffer, key, at) else { return };
+        match slot.history {
+            Some(number) => self.histories[number.get() as usize - 1].push(at),
+            None => {
+                self.histories.push(smallvec![slot.newest, at]);
+                slot.history = NonZeroU32::new(self.histories.len() as u32);
+            }
+        }
+        slot.newest = at;
+    }
+
+    /// The key's rows that begin before `end`, oldest first.
+    fn rows<'a>(&'a self, slot: &'a Slot, end: usize) -> &'a [Offset] {
+        let all = match slot.history {
+            Some(number) => &self.histories[number.get() as usize - 1],
+            None => slice::from_ref(&slot.newest),
+        };
+        let is_before = |at: &Offset| (*at as usize) < end;
+        if is_before(&slot.newest) { all } else { &all[..all.partition_point(is_before)] }
+    }
+}
+
+impl Keys {
+    /// The key's slot, if it had one already. Otherwise it gets one with the row at `at`.
+    fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
+        if let Self::Few(slots) = self
+            && slots.len() == FEW_KEYS
+        {
+            work::charge(FEW_KEYS as u64 * cost::FAMILY);
+            let with_key = |slot: &Slot| (buffer::row(buffer, slot.newest).0.into(), *slot);
+            *self = Self::Many(slots.iter().map(with_key).collect());
+        }
+        let new = Slot { newest: at, history: None };
+        match self {
+            Self::Few(slots) => match search(buffer, slots, key) {
+                Ok(found) => return Some(&mut slots[found]),
+                Err(place) => slots.insert(place, new),
+            },
+            Self::Many(slots) => {
+                cost::search(slots.len());
+                match slots.entry(key.into()) {
+                    btree_map::Entry::Occupied(found) => return Some(found.into_mut()),
+                    btree_map::Entry::Vacant(place) => drop(place.insert(new)),
+                }
+            }
+        }
+        None
+    }
+
+    fn get(&self, buffer: &[u8], key: &[u8]) -> Option<&Slot> {
+        match self {
+            Self::Few(slots) => search(buffer, slots, key).ok().map(|found| &slots[found]),
+            Self::Many(slots) => {
+                cost::search(slots.len());
+                slots.get(key)
+            }
+        }
+    }
+
+    /// From the first key that is not below `from`.
+    fn onwards(&self, buffer: &[u8], from: &[u8]) -> Slots<'_> {
+        match self {
+            Self::Few(slots) => {
+                let (Ok(first) | Err(first)) = search(buffer, slots, from);
+                Either::Left(slots[first..].iter())
+            }
+            Self::Many(slots) => {
+                cost::search(slots.len());
+                Either::Right(slots.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)))
+            }
+        }
+    }
+}
+
+/// Each probe is likely a cache miss, so the two ends come first: in a large family, the key is
+/// mostly a new one after all the others, or a summary before them.
+fn search(buffer: &[u8], slots: &[Slot], key: &[u8]) -> Result<usize, usize> {
+    let compare = |slot: &Slot| {
+        work::charge(cost::PROBE);
+        buffer::row(buffer, slot.newest).0.cmp(key)
+    };
+    if slots.last().is_none_or(|last| compare(last).is_lt()) {
+        return Err(slots.len());
+    }
+    match compare(&slots[0]) {
+        std::cmp::Ordering::Less => slots.binary_search_by(compare),
+        std::cmp::Ordering::Equal => Ok(0),
+        std::cmp::Ordering::Greater => Err(0),
+    }
+}
+
+/// A buffer with its complete index.
+#[derive(Clone, Copy)]
+pub struct Indexed<'a> {
+    pub buffer: &'a [u8],
+    pub index: &'a Index,
+    /// Rows from here on are ignored.
+    pub end: usize,
+}
+
+impl<'a> Indexed<'a> {
+    pub fn values(self, key: &[u8]) -> Values<'a> {
+        let rows = self.index.family(key).and_then(|(stripe, keys)| {
+            keys.get(self.buffer, key).map(|slot| stripe.rows(slot, self.end))
+        });
+        Values { buffer: self.buffer, rows: rows.unwrap_or_default() }
+    }
+
+    /// The rest of `from`'s family, unless there is no such family here.
+    pub fn seek(self, from: &[u8]) -> Option<Rows<'a>> {
+        let (stripe, keys) = self.index.family(from)?;
+        let values = Values { buffer: self.buffer, rows: &[] };
+        let slots = keys.onwards(self.buffer, from);
+        let mut rows = Rows { stripe, end: self.end, slots, keys_seen: 0, values };
+        rows.settle();
+        Some(rows)
+    }
+}
+
+/// What is left of one key's values, newest first.
+pub struct Values<'a> {
+    buffer: &'a [u8],
+    /// Oldest first.
+    rows: &'a [Offset],
+}
+
+impl<'a> Values<'a> {
+    pub fn row(&self) -> Option<Row<'a>> {
+        self.rows.last().map(|&at| buffer::row(self.buffer, at))
+    }
+
+    pub fn advance(&mut self) {
+        work::charge(cost::ROW);
+        self.rows.split_off_last();
+    }
+
+    /// Passes over the values for which `skip` is true, which must be the newest.
+    pub fn skip_values(&mut self, skip: impl Fn(&[u8]) -> bool) {
+        if self.row().is_some_and(|(_, newest)| skip(newest)) {
+            cost::search(self.rows.len());
+            let kept = self.rows.partition_point(|&at| !skip(buffer::row(self.buffer, at).1));
+            self.rows = &self.rows[..kept];
+        }
+    }
+}
+
+/// One family's rows in order of key, and each key's newest first.
+pub struct Rows<'a> {
+    stripe: &'a Stripe,
+    end: usize,
+    /// The keys after the present one.
+    slots: Slots<'a>,
+    keys_seen: usize,
+    values: Values<'a>,
+}
+
+impl<'a> Rows<'a> {
+    pub fn row(&self) -> Option<Row<'a>> {
+        self.values.row()
+    }
+
+    pub fn advance(&mut self) {
+        self.values.advance();
+        self.settle();
+    }
+
+    /// Moves to the next key.
+    pub fn skip_key(&mut self) {
+        self.values.rows = &[];
+        self.settle();
+    }
+
+    /// Moves to the present key's first value for which `skip` is false, or else to the next key.
+    pub fn skip_values(&mut self, skip: impl Fn(&[u8]) -> bool) {
+        self.values.skip_values(skip);
+        self.settle();
+    }
+
+    /// Goes on to the next key if the present one has no values left.
+    fn settle(&mut self) {
+        while self.values.rows.is_empty() {
+            if self.keys_seen.is_multiple_of(LOOK_AHEAD) {
+                let next = self.slots.clone().map_right(|many| many.map(|(_, slot)| slot));
+                buffer::touch(self.values.buffer, next.take(LOOK_AHEAD).map(|slot| slot.newest));
+            }
+            let next = match &mut self.slots {
+                Either::Left(few) => few.next(),
+                Either::Right(many) => many.next().map(|(_, slot)| slot),
+            };
+            let Some(slot) = next else { return };
+            work::charge(cost::PROBE);
+            self.keys_seen += 1;
+            self.values.rows = self.stripe.rows(slot, self.end);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! The table against a plain list of rows, while flushes and merges begin and end at any moment.
+
+use std::collections::BTreeMap;
+use std::{ops::ControlFlow, sync::Arc};
+
+use ledgerline_protocol::{Tuning, work::Allowance};
+use proptest::prelude::*;
+
+use super::{empty_table, key, number};
+use crate::table::{Retention, Table, Verdict, Written, family_of};
+use crate::{Fault, Job};
+
+const FAMILIES: u64 = 3;
+const NAMES: u64 = 8;
+
+#[derive(Clone, Debug)]
+enum Action {
+    /// So many values for one key, each with so much padding. One without any is a deletion.
+    Push {
+        key: Vec<u8>,
+        count: usize,
+        padding: usize,
+    },
+    /// The log returns so many of the rows that are ahead.
+    Apply(usize),
+    /// The leader steps down, and its successor logs this key.
+    Retract(Vec<u8>),
+    Index(u64),
+    DropIndex,
+    /// Begins a flush, or ends the one under way.
+    Flush,
+    Merge,
+    /// Nobody will read at a snapshot more than this far behind the log any more.
+    RaiseHorizon(u64),
+    /// Reads everything, at the horizon plus this.
+    Read(u64),
+}
+
+fn action() -> impl Strategy<Value = Action> {
+    let key = || (0..FAMILIES, 0..NAMES).prop_map(|(family, name)| key(family, name));
+    let count = prop_oneof![4 => Just(1), 1 => 1..60usize];
+    let padding = prop_oneof![1 => Just(0), 4 => 1..9usize, 1 => 1..200usize];
+    let push = |(key, count, padding)| Action::Push { key, count, padding };
+    prop_oneof![
+        16 => (key(), count, padding).prop_map(push),
+        6 => (0..200usize).prop_map(Action::Apply),
+        1 => key().prop_map(Action::Retract),
+        1 => (0..2_000u64).prop_map(Action::Index),
+        1 => Just(Action::DropIndex),
+        6 => Just(Action::Flush),
+        4 => Just(Action::Merge),
+        1 => (0..100u64).prop_map(Action::RaiseHorizon),
+        2 => (0..300u64).prop_map(Action::Read),
+    ]
+}
+
+fn is_deletion(value: &[u8]) -> bool {
+    value.len() == size_of::<u64>()
+}
+
+struct Pair {
+    table: Table,
+    /// Every key and value, oldest first. A value's number is one more than its position.
+    rows: Vec<(Vec<u8>, Vec<u8>)>,
+    logged: usize,
+    horizon: u64,
+    flush: Option<Job<Result<Written, Fault>>>,
+    merge: Option<Job<Result<Written, Fault>>>,
+}
+
+impl Pair {
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Push { key, count, padding } => {
+                for _ in 0..count {
+                    let value = self.record(&key, padding);
+                    self.table.push_ahead(&key, |row| row.extend(value));
+                }
+            }
+            Action::Apply(count) => {
+                let rows = self.rows[self.logged..].iter().take(count);
+                self.logged += rows.len();
+                let bytes: usize = rows.map(|(key, value)| 8 + key.len() + value.len()).sum();
+                let entry = self.table.ahead()[..bytes].to_vec();
+                self.table.apply(&entry);
+            }
+            Action::Retract(key) => {
+                self.table.retract();
+                self.rows.truncate(self.logged);
+                let (mut leader, value) = (empty_table(&tuning(64)), self.record(&key, 1));
+                leader.push_ahead(&key, |row| row.extend(value));
+                self.table.apply(leader.ahead());
+                self.logged += 1;
+            }
+            Action::Index(work) => drop(self.table.prepare_for_lookups(Allowance::of(work))),
+            Action::DropIndex => self.table.expect_no_lookups(),
+            Action::Flush => match self.flush.take() {
+                Some(job) => assert!(self.table.adopt(job.run().unwrap())),
+                None => self.flush = Some(self.table.flush(&self.retention())),
+            },
+            Action::Merge => match self.merge.take() {
+                Some(job) => assert!(self.table.adopt(job.run().unwrap())),
+                None => self.merge = self.table.merge(&self.retention()),
+            },
+            Action::RaiseHorizon(behind) => {
+                self.horizon = self.horizon.max((self.logged as u64).saturating_sub(behind));
+            }
+            Action::Read(above) => self.check(self.horizon + above),
+        }
+    }
+
+    fn record(&mut self, key: &[u8], padding: usize) -> Vec<u8> {
+        let mut value = (self.rows.len() as u64 + 1).to_be_bytes().to_vec();
+        value.resize(value.len() + padding, padding as u8);
+        self.rows.push((key.to_vec(), value.clone()));
+        value
+    }
+
+    fn retention(&self) -> Retention {
+        let horizon = self.horizon;
+        let sieve = move |_: &[u8], value: &[u8]| match value {
+            _ if number(value) > horizon => Verdict::Keep,
+            _ if is_deletion(value) => Verdict::Tombstone,
+            _ => Verdict::KeepLast,
+        };
+        Retention { sieve: Arc::new(sieve), lowest_family: 0, filtered: true }
+    }
+
+    /// Of a key's values, newest first, those that the table must have kept.
+    fn needed(&self, mut values: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+        if let Some(last) = values.iter().position(|value| number(value) <= self.horizon) {
+            values.truncate(last + usize::from(!is_deletion(&values[last])));
+        }
+        values
+    }
+
+    fn check(&self, snapshot: u64) {
+        let is_newer = |value: &[u8]| number(value) > snapshot;
+        for family in 0..FAMILIES {
+            let first_name = snapshot % NAMES;
+            let mut scanned = BTreeMap::<_, Vec<_>>::new();
+            let mut cursor = self.table.seek(&key(family, first_name)).unwrap();
+            while let Some((key, _)) = cursor.row().filter(|(key, _)| family_of(key) == family) {
+                let key = key.to_vec();
+                assert!(scanned.last_key_value().is_none_or(|(last, _)| *last < key));
+                let values = scanned.entry(key.clone()).or_default();
+                cursor.skip_values(&key, is_newer).unwrap();
+                while let Some((_, value)) = cursor.row().filter(|(next, _)| *next == key) {
+                    values.push(value.to_vec());
+                    let is_last = number(value) <= self.horizon;
+                    if is_last { cursor.skip(&key) } else { cursor.advance() }.unwrap();
+                }
+            }
+            for name in 0..NAMES {
+                let key = key(family, name);
+                let rows = self.rows.iter().rev().filter(|row| row.0 == key && !is_newer(&row.1));
+                let expected = self.needed(rows.map(|(_, value)| value.clone()).collect());
+                let mut found = Vec::new();
+                let collect = |value: &[u8]| {
+                    found.push(value.to_vec());
+                    ControlFlow::<()>::Continue(())
+                };
+                self.table.values_from(&key, is_newer, collect).unwrap();
+                assert_eq!(self.needed(found), expected);
+                let scanned = self.needed(scanned.remove(&key).unwrap_or_default());
+                assert_eq!(scanned, if name < first_name { Vec::new() } else { expected });
+            }
+        }
+    }
+}
+
+fn tuning(block_bytes: usize) -> Tuning {
+    let (checkpoint_table_bytes, backlog_bytes) = (1 << 10, 1 << 10);
+    Tuning { block_bytes, merge_runs: 2, checkpoint_table_bytes, backlog_bytes, ..<_>::default() }
+}
+
+proptest! {
+    #[test]
+    fn lookups_scans_and_digests_agree_with_a_list_of_rows(
+        actions in prop::collection::vec(action(), 0..250),
+        block_bytes in 1..300usize,
+    ) {
+        let (table, rows) = (empty_table(&tuning(block_bytes)), Vec::new());
+        let mut pair = Pair { table, rows, logged: 0, horizon: 0, flush: None, merge: None };
+        actions.into_iter().for_each(|action| pair.act(action));
+        pair.check(pair.horizon);
+        pair.check(u64::MAX);
+
+        let mut plain = empty_table(&tuning(block_bytes));
+        for (key, value) in &pair.rows[..pair.logged] {
+            plain.push(key, |row| row.extend(value));
+        }
+        let essence = |_: &[u8], value: &[u8]| (!is_deletion(value)).then(|| value.to_vec());
+        prop_assert_eq!(pair.table.digest(essence).unwrap(), plain.digest(essence).unwrap());
+    }
+}

@@ -1,0 +1,111 @@
+//! How the cost of each step grows with the data. Cost is read from the meter of work, or counted
+//! in values looked at, so these tests do not depend on the machine.
+
+use std::{cell::Cell, ops::ControlFlow};
+
+use ledgerline_protocol::Tuning;
+use ledgerline_protocol::work::{self, Allowance, MICROSECOND, Work};
+
+use super::{as_of, empty_table, flush, keep_all, key, number};
+use crate::Table;
+
+fn cost<T>(act: impl FnOnce() -> T) -> Work {
+    let before = work::spent();
+    act();
+    work::spent() - before
+}
+
+/// A table with one key, whose values are numbered from 1.
+fn counter(values: u64) -> Table {
+    let mut table = empty_table(&Tuning::default());
+    (1..=values).for_each(|n| table.push(&key(1, 1), |row| row.extend(n.to_be_bytes())));
+    assert!(table.prepare_for_lookups(Allowance::of(Work::MAX)));
+    table
+}
+
+#[test]
+fn any_value_of_a_hot_key_is_found_by_looking_at_a_few() {
+    const VALUES: u64 = 500_000;
+    let mut table = counter(VALUES);
+    // In a run, the last block of the search is read from its beginning, and has 137 values.
+    for (most_looks, most_work) in [(25, 2 * MICROSECOND), (160, 200 * MICROSECOND)] {
+        for snapshot in [0, 1, 2, 777, VALUES / 2, VALUES - 1, VALUES] {
+            let looks = Cell::new(0);
+            let is_newer = |value: &[u8]| {
+                looks.update(|count| count + 1);
+                number(value) > snapshot
+            };
+            let lookup = cost(|| {
+                let first = |value: &[u8]| ControlFlow::Break(number(value));
+                let found = table.values_from(&key(1, 1), is_newer, first).unwrap();
+                assert_eq!(found.unwrap_or(0), snapshot);
+            });
+            assert!(looks.take() <= most_looks && lookup <= most_work, "{lookup} at {snapshot}");
+            let scan = cost(|| {
+                let mut cursor = table.seek(&key(1, 0)).unwrap();
+                cursor.skip_values(&key(1, 1), is_newer).unwrap();
+                assert_eq!(cursor.row().map_or(0, |(_, value)| number(value)), snapshot);
+                cursor.skip(&key(1, 1)).unwrap();
+                assert!(cursor.row().is_none());
+            });
+            assert!(looks.take() <= most_looks && scan <= 2 * most_work, "{scan} at {snapshot}");
+        }
+        flush(&mut table);
+    }
+}
+
+#[test]
+fn the_newest_value_costs_the_same_however_many_are_older() {
+    let costs = [1_000, 500_000].map(|values| {
+        let mut table = counter(values);
+        let in_memory = cost(|| as_of(&table, &key(1, 1), u64::MAX));
+        flush(&mut table);
+        (in_memory, cost(|| as_of(&table, &key(1, 1), u64::MAX)) / MICROSECOND)
+    });
+    assert_eq!(costs[0], costs[1]);
+}
+
+#[test]
+fn no_push_is_slow_in_a_large_family_or_among_many_families() {
+    let scattered = |n: u64| n.wrapping_mul(0xd134_2543_de82_ef95).rotate_left(29);
+    for is_one_family in [true, false] {
+        let key = |n| if is_one_family { key(1, scattered(n)) } else { key(scattered(n), 1) };
+        let mut table = counter(0);
+        let push = |n: u64| cost(|| table.push(&key(n), |row| row.extend(n.to_be_bytes())));
+        assert!((0..300_000).map(push).max().unwrap() < 100 * MICROSECOND);
+        assert_eq!(as_of(&table, &key(12_345), u64::MAX), Some(12_345));
+    }
+}
+
+#[test]
+fn a_new_leader_indexes_its_memtables_a_slice_at_a_time() {
+    let mut table = empty_table(&Tuning::default());
+    let fill = |table: &mut Table, numbers: std::ops::Range<u64>| {
+        numbers.for_each(|n| table.push(&key(n, 1), |row| row.extend(n.to_be_bytes())));
+    };
+    fill(&mut table, 0..50_000);
+    let _under_way = table.flush(&keep_all());
+    fill(&mut table, 50_000..100_000);
+
+    let (slice, mut is_ready) = (500 * MICROSECOND, false);
+    while !is_ready {
+        assert!(cost(|| is_ready = table.prepare_for_lookups(Allowance::of(slice))) < 2 * slice);
+    }
+    assert!(cost(|| assert_eq!(as_of(&table, &key(7, 1), 7), Some(7))) < MICROSECOND);
+
+    // The next memtable is indexed as it fills, although nobody looks at it.
+    let mut table = counter(1);
+    flush(&mut table);
+    fill(&mut table, 2..50_000);
+    assert!(cost(|| assert_eq!(as_of(&table, &key(7, 1), 7), Some(7))) < MICROSECOND);
+}
+
+#[test]
+fn retracting_a_backlog_takes_no_work() {
+    let mut table = counter(1);
+    (2..50_000u64)
+        .for_each(|n| table.push_ahead(&key(n % 9, 1), |row| row.extend(n.to_be_bytes())));
+    assert_eq!(cost(|| table.retract()), 0);
+    assert!(table.drop_garbage().is_some(), "the index is dropped by a job");
+    assert_eq!(as_of(&table, &key(1, 1), u64::MAX), Some(1));
+}
