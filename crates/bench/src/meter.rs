@@ -1,4 +1,4 @@
-//! The processor time and memory of this machine's processes, from `/proc`.
+//! The processor time, memory and disk writes of this machine's processes, from `/proc`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
@@ -25,6 +25,8 @@ pub struct Usage {
     pub cpu_s: BTreeMap<String, f64>,
     /// By name, for the servers.
     pub process_cpu_s: BTreeMap<String, f64>,
+    /// What the servers sent to the disks: logs, flushes and merges, on all replicas.
+    pub written_bytes: u64,
     /// The most that the servers together had resident.
     pub servers_peak_bytes: u64,
     pub generator_peak_bytes: u64,
@@ -34,6 +36,7 @@ pub struct Usage {
 #[derive(Default)]
 pub struct Meter {
     ticks_by_pid: HashMap<u32, u64>,
+    written_by_pid: HashMap<u32, u64>,
     usage: Usage,
 }
 
@@ -43,6 +46,10 @@ impl Meter {
         for Process { pid, name, role } in servers {
             let Some((cpu_s, bytes)) = self.charge(pid, role) else { continue };
             *self.usage.process_cpu_s.entry(name.clone()).or_default() += cpu_s;
+            if let Some(written) = written_bytes(pid) {
+                let earlier = self.written_by_pid.insert(pid, written).unwrap_or(0);
+                self.usage.written_bytes += written.saturating_sub(earlier);
+            }
             let shared = shared_bytes(pid).unwrap_or(0).min(bytes);
             let most = shared_by_name.entry(name).or_insert(0);
             *most = shared.max(*most);
@@ -79,22 +86,29 @@ fn shared_bytes(pid: u32) -> Option<u64> {
     Some(pages.split(' ').nth(2)?.parse::<u64>().ok()? * page_size() as u64)
 }
 
+/// Since the process began. Writes to a file system in memory do not count.
+fn written_bytes(pid: u32) -> Option<u64> {
+    let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
+}
+
 impl Usage {
     /// Adds what another part of the generator saw in the same time.
     pub fn add_part(&mut self, other: &Self) {
-        self.add_cpu(other);
+        self.add_totals(other);
         self.servers_peak_bytes += other.servers_peak_bytes;
         self.generator_peak_bytes += other.generator_peak_bytes;
     }
 
     /// Adds a later stretch of time.
     pub fn add_later(&mut self, other: &Self) {
-        self.add_cpu(other);
+        self.add_totals(other);
         self.servers_peak_bytes = self.servers_peak_bytes.max(other.servers_peak_bytes);
         self.generator_peak_bytes = self.generator_peak_bytes.max(other.generator_peak_bytes);
     }
 
-    fn add_cpu(&mut self, other: &Self) {
+    fn add_totals(&mut self, other: &Self) {
+        self.written_bytes += other.written_bytes;
         let pairs =
             [(&mut self.cpu_s, &other.cpu_s), (&mut self.process_cpu_s, &other.process_cpu_s)];
         for (totals, more) in pairs {

@@ -137,9 +137,15 @@ impl Answer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Errand {
-    Checkout { racer: bool, interactive: bool },
+    Checkout {
+        racer: bool,
+        interactive: bool,
+    },
     Refund,
     Read,
+    /// One commit of an interactive checkout, from its sending until it was told `conflict`. The
+    /// checkout goes on, and has a wait of its own.
+    Conflict,
 }
 
 /// How one checkout, refund or read went.

@@ -5,6 +5,7 @@ use std::{fs, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::Overrides;
 use crate::sale::MAX_PARTY;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,26 +66,6 @@ pub struct Race {
     pub spread: Duration,
 }
 
-/// Changes to a workload from the command line. The report repeats them.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
-pub struct Overrides {
-    /// Multiply the rates of buyers and of reads. A race keeps its size
-    #[arg(long, value_name = "X", default_value_t = 1.0)]
-    pub rate_scale: f64,
-    /// Multiply the length of every phase
-    #[arg(long, value_name = "X", default_value_t = 1.0)]
-    pub time_scale: f64,
-    /// Use this many accounts instead of the workload's
-    #[arg(long, value_name = "N")]
-    pub accounts: Option<u32>,
-}
-
-impl Default for Overrides {
-    fn default() -> Self {
-        Self { rate_scale: 1.0, time_scale: 1.0, accounts: None }
-    }
-}
-
 impl Default for Workload {
     fn default() -> Self {
         Self {
@@ -122,21 +103,15 @@ impl Default for Phase {
 
 impl Workload {
     /// Returns the file's name too, as a title for the report.
-    pub fn read(path: &Path, overrides: Overrides) -> Result<(String, Self)> {
+    pub fn read(path: &Path, overrides: &Overrides) -> Result<(String, Self)> {
         let text = fs::read_to_string(path).map_err(Into::into);
         let workload = text.and_then(|text| Self::parse(&text, overrides));
         let title = path.file_name().unwrap_or_default().display().to_string();
         Ok((title, workload.with_context(|| path.display().to_string())?))
     }
 
-    pub fn parse(text: &str, overrides: Overrides) -> Result<Self> {
-        let mut workload: Self = toml::from_str(text)?;
-        workload.accounts = overrides.accounts.unwrap_or(workload.accounts);
-        for phase in &mut workload.phases {
-            phase.seconds *= overrides.time_scale;
-            phase.rate = phase.rate.scaled(overrides.rate_scale);
-            phase.reads = phase.reads.scaled(overrides.rate_scale);
-        }
+    pub fn parse(text: &str, overrides: &Overrides) -> Result<Self> {
+        let workload = overrides.apply(toml::from_str(text)?)?;
         workload.check()?;
         Ok(workload)
     }
@@ -264,9 +239,14 @@ mod tests {
 
     #[test]
     fn overrides_scale_ramps_and_leave_races_alone() {
-        let overrides = Overrides { rate_scale: 0.5, time_scale: 2.0, accounts: Some(1_000) };
+        let overrides = Overrides {
+            rate_scale: 0.5,
+            time_scale: 2.0,
+            accounts: Some(1_000),
+            ..Overrides::default()
+        };
         let text = include_str!("../../../workloads/hot-section.toml");
-        let workload = Workload::parse(text, overrides).unwrap();
+        let workload = Workload::parse(text, &overrides).unwrap();
         assert_eq!(workload.funded_accounts(), 990);
         assert_eq!(workload.length(), Duration::from_secs(120));
         assert_eq!(workload.phases[0].rate, Rate::Ramp([2_500.0, 25_000.0]));
@@ -285,7 +265,7 @@ mod tests {
             ("[[phase]]\nrate = [1, 2, 3]", "rate"),
             ("seed = 4", "[[phase]]"),
         ] {
-            let error = Workload::parse(text, Overrides::default()).unwrap_err().to_string();
+            let error = Workload::parse(text, &Overrides::default()).unwrap_err().to_string();
             assert!(error.contains(key), "{error}");
         }
     }

@@ -28,6 +28,10 @@ pub struct Args {
     /// Give that cluster TLS and tokens, and call it as an application would
     #[arg(long, conflicts_with = "cluster")]
     secure: bool,
+    /// Run that cluster's nodes from another build of `ledgerline`, to compare builds under one
+    /// generator
+    #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
+    node_binary: Option<PathBuf>,
     /// Drive the running cluster of this cluster file
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -37,9 +41,10 @@ pub struct Args {
     overrides: Overrides,
 
     /// A fault at a time from the start of the first phase: 20s:kill:TARGET, 20s:pause:TARGET,
-    /// 30s:restart, 30s:restart-empty or 30s:resume. A target is a node, a group's leader
-    /// (catalog, decision-0, seats-3), or `busiest` for the busiest shard's leader. Whatever is
-    /// still down after the last phase is brought back
+    /// 20s:kill-majority:TARGET, 30s:restart, 30s:restart-empty or 30s:resume. A target is a node,
+    /// a group's leader (catalog, decision-0, seats-3), or `busiest` for the busiest shard's
+    /// leader. A majority is the target and one more member of its group. Whatever is still down
+    /// after the last phase is brought back
     #[arg(long = "fault", value_name = "FAULT", conflicts_with = "cluster")]
     faults: Vec<Fault>,
 
@@ -61,7 +66,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let overrides = args.overrides;
-    let (title, workload) = Workload::read(&args.workload, overrides)?;
+    let (title, workload) = Workload::read(&args.workload, &overrides)?;
 
     let report = if let Some(file) = &args.cluster {
         let topology = crate::cluster::load(file)?;
@@ -72,8 +77,13 @@ pub fn run(args: Args) -> Result<()> {
         }
         cluster.bench(title, workload, overrides)?
     } else {
-        let local =
-            start_cluster(&args.shape.unwrap_or_default(), args.dir.as_deref(), args.secure)?;
+        let binary = args.node_binary.map_or_else(std::env::current_exe, Ok)?;
+        let local = start_cluster(
+            &binary,
+            &args.shape.unwrap_or_default(),
+            args.dir.as_deref(),
+            args.secure,
+        )?;
         Cluster::ours(&local, args.faults)
             .with_credentials(enrol(&local)?)
             .bench(title, workload, overrides)?
@@ -101,9 +111,14 @@ fn enrol(local: &LocalCluster) -> Result<Credentials> {
 }
 
 /// A run can leave many gigabytes, so a temporary directory is removed even on an interrupt.
-pub fn start_cluster(shape: &Shape, dir: Option<&Path>, secure: bool) -> Result<Arc<LocalCluster>> {
+pub fn start_cluster(
+    binary: &Path,
+    shape: &Shape,
+    dir: Option<&Path>,
+    secure: bool,
+) -> Result<Arc<LocalCluster>> {
     eprintln!("starting a cluster ({shape})");
-    let cluster = Arc::new(crate::dev::start(shape, dir, secure)?);
+    let cluster = Arc::new(crate::dev::start(binary, shape, dir, secure)?);
     let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());
     thread::spawn(move || {
         crate::block_on::<()>(async {

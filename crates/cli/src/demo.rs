@@ -32,9 +32,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     println!("{PLAN}");
     let overrides = Overrides::default();
-    let workload = Workload::parse(WORKLOAD, overrides)?;
+    let workload = Workload::parse(WORKLOAD, &overrides)?;
     let faults = FAULTS.into_iter().map(str::parse).collect::<Result<_>>()?;
-    let local = start_cluster(&Shape::Small, None, false)?;
+    let local = start_cluster(&std::env::current_exe()?, &Shape::Small, None, false)?;
     let report = Cluster::ours(&local, faults).bench("demo.toml".into(), workload, overrides)?;
     report.publish(None, args.html.as_deref())
 }

@@ -24,7 +24,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     // A signal before this returns ends the process, and the nodes with it.
     let binary = std::env::current_exe()?;
-    let cluster = start(&args.shape, Some(&args.dir), args.secure)?;
+    let cluster = start(&binary, &args.shape, Some(&args.dir), args.secure)?;
     let (env, urls) = (args.dir.join("env"), urls(&cluster));
     fs::write(&env, environment(&cluster, &binary, &urls))?;
     crate::block_on(async {
@@ -79,7 +79,12 @@ fn environment(cluster: &LocalCluster, binary: &Path, urls: &[String]) -> String
     variables.iter().map(|(name, value)| format!("export {name}={value}\n")).collect()
 }
 
-pub fn start(shape: &Shape, dir: Option<&Path>, secure: bool) -> Result<LocalCluster> {
-    let cluster = LocalCluster::prepare(&std::env::current_exe()?, dir, shape)?;
+pub fn start(
+    binary: &Path,
+    shape: &Shape,
+    dir: Option<&Path>,
+    secure: bool,
+) -> Result<LocalCluster> {
+    let cluster = LocalCluster::prepare(binary, dir, shape)?;
     if secure { cluster.secure()?.launch() } else { cluster.launch() }
 }

@@ -1,4 +1,6 @@
 //! What a node tells operators about itself. Counters count from the node's start.
+//!
+//! A figure that a node's JSON lacks reads as zero, so that one build can survey another's nodes.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,11 +16,13 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// How long snapshot reads took, on a coordinator.
     pub reads: Histogram,
+    #[serde(default)]
     pub turns: TurnStats,
 }
 
 /// How long the node's core thread worked each time that it woke. It answers nobody meanwhile.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct TurnStats {
     pub wall: Histogram,
     /// Without the time for which the thread was kept from running. Up to 0.5 ms too high.
@@ -91,6 +95,7 @@ pub enum Standing {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct StorageStats {
     pub elections_won: u64,
     pub log_entries: u64,
@@ -117,6 +122,7 @@ pub enum Work {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct DecisionStats {
     /// Why the leader serves nobody until an operator vouches.
     pub halt: Option<Halt>,
@@ -143,6 +149,7 @@ pub struct DecisionStats {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ShardStats {
     /// The decision groups that a new leader has yet to hear from before it may serve.
     pub awaited: Vec<GroupId>,

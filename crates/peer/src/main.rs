@@ -44,7 +44,7 @@ struct Args {
 
 fn main() -> Result<()> {
     let Args { workload, overrides, json, html } = Args::parse();
-    let (title, workload) = Workload::read(&workload, overrides)?;
+    let (title, workload) = Workload::read(&workload, &overrides)?;
     let installation = Installation::find()?;
 
     eprintln!("starting three servers of {}", installation.version);

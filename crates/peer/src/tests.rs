@@ -32,7 +32,7 @@ fn the_smoke_workload_passes_the_audit_before_and_after_a_crash() -> Result<()> 
     let Some(system) = start()? else { return Ok(()) };
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/smoke.toml");
     let overrides = Overrides::default();
-    let (title, workload) = Workload::read(&path, overrides)?;
+    let (title, workload) = Workload::read(&path, &overrides)?;
     let bench = Bench { title, workload, overrides, run: "peer".into(), part: Part::WHOLE };
     let report = bench.run::<Session>(&system, &*system)?;
 

@@ -86,7 +86,7 @@ mod tests {
     fn threads_together_follow_ramps_and_fill_races() {
         let text = "[[phase]]\nseconds = 2\nrate = [0, 40000]\nreads = [40000, 0]\n\
                     [[phase]]\nseconds = 2\nrace = [1000, 1000, 100]";
-        let workload = Workload::parse(text, Overrides::default()).unwrap();
+        let workload = Workload::parse(text, &Overrides::default()).unwrap();
         let mut all = Vec::new();
         for thread in 0..3 {
             let share = Share { fraction: 1.0 / 3.0, racers: Some((thread, 3)) };

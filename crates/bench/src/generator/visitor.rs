@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_model::{Outcome, Timestamp, TxnId};
+use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use rand::RngExt;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -238,8 +238,9 @@ impl<T: Target> Lane<T> {
         send: impl Fn() -> F,
     ) -> Option<End> {
         let clock = &self.shared.clock;
+        let sent = clock.now();
         let asking_again = async {
-            let mut next = clock.now() + ASK_AGAIN;
+            let mut next = sent + ASK_AGAIN;
             clock.sleep_until(next.min(visit.deadline())).await;
             while next < visit.deadline() {
                 next += ASK_AGAIN;
@@ -256,6 +257,11 @@ impl<T: Target> Lane<T> {
             Some(outcome) = self.ask(ticket, &send) => Some(outcome),
             outcome = asking_again => outcome,
         };
+        if let Errand::Checkout { interactive: true, .. } = visit.errand
+            && let Some(Outcome::Aborted { reason: Reason::Conflict, .. }) = outcome
+        {
+            self.finish(&self.begin(Errand::Conflict, sent), Answer::Done);
+        }
         match outcome.map(|outcome| (outcome, Answer::of(outcome))) {
             None => Some(End::Unknown),
             Some((Outcome::Committed(timestamp), _)) => Some(End::Committed(ticket, timestamp)),

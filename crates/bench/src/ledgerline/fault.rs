@@ -10,9 +10,10 @@ use ledgerline_model::{NodeId, Topology};
 
 const BUSIEST: &str = "busiest";
 
-/// Written `20s:kill:TARGET`, `20s:pause:TARGET`, `30s:restart`, `30s:restart-empty` or
-/// `30s:resume`. A target is a node, a group (its leader then), or `busiest` (the leader of the
-/// shard that has had the most work in the run). The last three act on every node that is down.
+/// Written `20s:kill:TARGET`, `20s:kill-majority:TARGET`, `20s:pause:TARGET`, `30s:restart`,
+/// `30s:restart-empty` or `30s:resume`. A target is a node, a group (its leader then), or `busiest`
+/// (the leader of the shard that has had the most work in the run). The last three act on every
+/// node that is down.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
     pub at: Duration,
@@ -22,8 +23,12 @@ pub struct Fault {
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Action {
     Kill(String),
+    /// The target, and one more member of its group.
+    KillMajority(String),
     Pause(String),
-    Restart { empty: bool },
+    Restart {
+        empty: bool,
+    },
     Resume,
 }
 
@@ -34,12 +39,14 @@ impl FromStr for Fault {
         let fields: Vec<_> = text.split(':').collect();
         let action = match fields[1..] {
             ["kill", target] => Action::Kill(target.into()),
+            ["kill-majority", target] => Action::KillMajority(target.into()),
             ["pause", target] => Action::Pause(target.into()),
             ["restart"] => Action::Restart { empty: false },
             ["restart-empty"] => Action::Restart { empty: true },
             ["resume"] => Action::Resume,
             _ => bail!(
-                "after the time, write kill:TARGET, pause:TARGET, restart, restart-empty or resume"
+                "after the time, write kill:TARGET, kill-majority:TARGET, pause:TARGET, restart, \
+                 restart-empty or resume"
             ),
         };
         let seconds = fields[0].strip_suffix('s').and_then(|seconds| seconds.parse().ok());
@@ -55,7 +62,9 @@ impl Fault {
             "a fault at {:?} would come after the run's {length:?}",
             self.at
         );
-        if let Action::Kill(target) | Action::Pause(target) = &self.action {
+        if let Action::Kill(target) | Action::KillMajority(target) | Action::Pause(target) =
+            &self.action
+        {
             let is_group = topology.groups().iter().any(|group| group.name == *target);
             let known = target == BUSIEST || is_group || topology.node_named(target).is_some();
             ensure!(
@@ -104,9 +113,15 @@ impl<'a> Saboteur<'a> {
         match &fault.action {
             Action::Kill(target) => {
                 let (node, who) = self.find(target, status);
-                self.cluster.kill(node);
-                self.killed.push(node);
-                (self.note)(format!("killed {who}"));
+                self.kill(node, &who);
+            }
+            Action::KillMajority(target) => {
+                let (node, who) = self.find(target, status);
+                let topology = self.cluster.topology();
+                let mut members = topology.groups_of(node).flat_map(|group| group.members);
+                let other = members.find(|&other| other != node).expect("a node is in a group");
+                self.kill(node, &who);
+                self.kill(other, &topology.node(other).name);
             }
             Action::Pause(target) => {
                 let (node, who) = self.find(target, status);
@@ -128,6 +143,12 @@ impl<'a> Saboteur<'a> {
         }
         self.resume();
         self.restart(false)
+    }
+
+    fn kill(&mut self, node: NodeId, who: &str) {
+        self.cluster.kill(node);
+        self.killed.push(node);
+        (self.note)(format!("killed {who}"));
     }
 
     fn restart(&mut self, empty: bool) -> Result<()> {

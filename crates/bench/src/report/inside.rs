@@ -25,6 +25,16 @@ pub struct Inside {
     pub queued: u64,
     /// Wasted work: branches that a store voted for and then undid.
     pub undone: u64,
+    /// The longest turn of any node's core thread, by the wall clock and by the thread's own CPU time.
+    pub longest_turn: Option<Turn>,
+    pub longest_turn_cpu: Option<Turn>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Turn {
+    /// Up to an eighth too high.
+    pub ms: f64,
+    pub node: String,
 }
 
 /// The nodes' histograms are coarse: these quantiles may be an eighth too high.
@@ -52,7 +62,7 @@ impl Inside {
         let mut sums = Sums::default();
         for (before, node) in before.nodes.iter().zip(&after.nodes) {
             let Some(now) = &node.status else { continue };
-            sums.add_node(&after.groups, now, before.status.as_ref());
+            sums.add_node(&after.groups, &node.name, now, before.status.as_ref());
         }
 
         let Sums { mut totals, histograms } = sums;
@@ -75,8 +85,23 @@ impl Inside {
     }
 }
 
+impl Turn {
+    fn keep_longest(longest: &mut Option<Self>, node: &str, turns: &Histogram) {
+        let Some(ms) = turns.quantile(1.0).map(|turn| turn.as_secs_f64() * 1e3) else { return };
+        if longest.as_ref().is_none_or(|longest| longest.ms < ms) {
+            *longest = Some(Self { ms, node: node.into() });
+        }
+    }
+}
+
 impl Sums {
-    fn add_node(&mut self, groups: &[GroupStatus], now: &NodeStatus, then: Option<&NodeStatus>) {
+    fn add_node(
+        &mut self,
+        groups: &[GroupStatus],
+        name: &str,
+        now: &NodeStatus,
+        then: Option<&NodeStatus>,
+    ) {
         // Counters that went back belong to a node that was restarted, and count from zero.
         let syncs = |replica: &ReplicaStatus| replica.storage.log_syncs.count();
         let then = then.filter(|then| {
@@ -86,6 +111,13 @@ impl Sums {
             let group = &groups[usize::from(now.group.0)].name;
             self.add_replica(group, now, then.and_then(|then| then.replicas.get(index)));
         }
+        let turns = then.map(|then| then.turns.clone()).unwrap_or_default();
+        Turn::keep_longest(&mut self.totals.longest_turn, name, &now.turns.wall.since(&turns.wall));
+        Turn::keep_longest(
+            &mut self.totals.longest_turn_cpu,
+            name,
+            &now.turns.cpu.since(&turns.cpu),
+        );
         let then = then.map(|then| then.reads.clone()).unwrap_or_default();
         self.add(COORDINATORS, "read", &now.reads, &then);
     }

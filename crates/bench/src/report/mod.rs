@@ -1,9 +1,11 @@
 //! What a run measured. [`Report`] serialises to the JSON of `bench --json`, displays as the
 //! terminal's table, and renders as one HTML file.
 
+mod cost;
 mod html;
 mod inside;
 mod plot;
+mod recovery;
 mod summary;
 mod table;
 mod waits;
@@ -15,7 +17,9 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_model::overview::ClusterStatus;
 use serde::Serialize;
 
-pub use self::inside::{Inside, Step};
+pub use self::cost::Cost;
+pub use self::inside::{Inside, Step, Turn};
+pub use self::recovery::Recovery;
 pub use self::waits::{Class, INFINITE_MS, Second, Waits};
 use crate::findings::ByRule;
 use crate::meter::{Machine, Usage};
@@ -48,6 +52,8 @@ pub struct Report {
     pub faults: Vec<Fault>,
     /// From the end of loading until the system had settled after the last phase.
     pub elections: Option<u64>,
+    /// `None` if there was no fault, and the load never dropped.
+    pub recovery: Option<Recovery>,
     pub phases: Vec<Phase>,
 }
 
@@ -85,6 +91,8 @@ pub struct Phase {
     pub elections: Option<u64>,
     /// By role.
     pub cores: BTreeMap<String, f64>,
+    /// `None` if nobody came to buy.
+    pub per_checkout: Option<Cost>,
     /// The servers that used the most cores, busiest first.
     pub busiest: Vec<(String, f64)>,
     pub servers_peak_memory_bytes: u64,
@@ -124,11 +132,16 @@ impl Report {
             busiest.truncate(4);
             let statuses =
                 measured.statuses[index].as_ref().zip(measured.statuses[index + 1].as_ref());
+            let waits = Waits::new(&measured.waits, start, end);
             Phase {
                 warmup: phase.warmup,
                 start_s: start.as_secs_f64(),
                 length_s,
-                waits: Waits::new(&measured.waits, start, end),
+                per_checkout: Cost::new(
+                    usage,
+                    waits.bought + waits.taken + waits.funds + waits.gave_up,
+                ),
+                waits,
                 oldest_lock_ms: measured.watch.oldest_lock_ms(start, end),
                 elections: measured.watch.elections(start, end),
                 cores: cores(&usage.cpu_s).into_iter().collect(),
@@ -142,6 +155,7 @@ impl Report {
             |phase: &Phase| !phase.warmup && phase.waits.generator_late_p99_ms > Some(LATE_MS);
         let mut usage = Usage::default();
         measured.usage.iter().for_each(|phase| usage.add_later(phase));
+        let recovery = Recovery::new(&bench.workload, &measured.faults, &phases);
         let fault = |(at, what): (Duration, _)| Fault { at_s: at.as_secs_f64(), what };
         Self {
             audit: if violations.is_empty() { Verdict::Passed } else { Verdict::Failed },
@@ -149,7 +163,7 @@ impl Report {
             audits: measured.audits,
             workload: bench.title.clone(),
             seed: bench.workload.seed,
-            overrides: bench.overrides,
+            overrides: bench.overrides.clone(),
             system,
             machines: measured.machines,
             fresh_events: "absent seats count as free",
@@ -161,6 +175,7 @@ impl Report {
             disk_bytes: measured.disk_bytes,
             faults: measured.faults.into_iter().map(fault).collect(),
             elections: measured.watch.elections(Duration::ZERO, Duration::MAX),
+            recovery,
             phases,
         }
     }

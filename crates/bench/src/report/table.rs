@@ -6,7 +6,6 @@ use indicatif::{DecimalBytes, HumanCount};
 use itertools::Itertools;
 
 use super::{Class, INFINITE_MS, Inside, LATE_MS, Phase, Report};
-use crate::Overrides;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -29,7 +28,7 @@ impl Display for Report {
 
 fn write_waits(f: &mut Formatter<'_>, phase: &Phase) -> fmt::Result {
     let mut row = |label: &str, cells: [&str; 5]| {
-        writeln!(f, "  {label:<13}{}", cells.map(|cell| format!("{cell:>11}")).concat())
+        writeln!(f, "  {label:<14}{}", cells.map(|cell| format!("{cell:>11}")).concat())
     };
     row("wait, ms", WAIT_COLUMNS)?;
     phase
@@ -42,13 +41,7 @@ pub(super) const WAIT_COLUMNS: [&str; 5] = ["count", "p50", "p99", "p99.9", "max
 /// The words and rows that the terminal and the page share.
 impl Report {
     pub(super) fn heading(&self) -> String {
-        let Overrides { rate_scale, time_scale, accounts } = self.overrides;
-        let changes = [
-            (rate_scale != 1.0).then(|| format!(", rates x{rate_scale}")),
-            (time_scale != 1.0).then(|| format!(", lengths x{time_scale}")),
-            accounts.map(|accounts| format!(", {} accounts", count(accounts))),
-        ];
-        let changes = changes.into_iter().flatten().join("");
+        let changes = self.overrides.describe().map(|change| format!(", {change}")).join("");
         format!("{} (seed {}{changes}) on {}", self.workload, self.seed, self.system)
     }
 
@@ -120,10 +113,16 @@ impl Phase {
         counts.map(|(number, what)| format!("{} {what}", count(number))).join(", ")
     }
 
-    /// Those that have anything to say. Without a race, everyone is a non-racer.
+    /// Those that have anything to say. A class that is defined by contrast with another is left
+    /// out if that one is empty: without a race, everyone is a non-racer.
     pub(super) fn classes(&self) -> impl Iterator<Item = Class> {
         Class::ALL.into_iter().filter(|class| {
-            self.waits.count[if *class == Class::NonRacers { &Class::Racers } else { class }] > 0
+            let contrast = match class {
+                Class::NonRacers => &Class::Racers,
+                Class::OthersBought | Class::OthersRefused => &Class::Interactive,
+                _ => class,
+            };
+            self.waits.count[class] > 0 && self.waits.count[contrast] > 0
         })
     }
 
@@ -185,6 +184,10 @@ impl Inside {
         );
         let mut facts =
             vec![("logs".into(), logs), ("aborts".into(), aborts), ("branches".into(), work)];
+        if let (Some(wall), Some(cpu)) = (&self.longest_turn, &self.longest_turn_cpu) {
+            let [wall, cpu] = [wall, cpu].map(|turn| format!("{:.1} ms on {}", turn.ms, turn.node));
+            facts.push(("longest turn".into(), format!("{wall}; in CPU time, {cpu}")));
+        }
         facts.push(("p50/p99, ms".into(), "as the nodes measured them:".into()));
         for place in self.steps.iter().map(|step| &step.place).unique() {
             let steps = self.steps.iter().filter(|step| step.place == *place);

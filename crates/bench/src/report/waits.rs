@@ -23,17 +23,25 @@ pub enum Class {
     Racers,
     NonRacers,
     Interactive,
+    /// Of `Bought` and `Refused`, those who are not interactive.
+    OthersBought,
+    OthersRefused,
+    /// Not checkouts, but interactive buyers' single commits that were told `conflict`.
+    Conflicts,
     Reads,
     Refunds,
 }
 
 impl Class {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 10] = [
         Self::Bought,
         Self::Refused,
         Self::Racers,
         Self::NonRacers,
         Self::Interactive,
+        Self::OthersBought,
+        Self::OthersRefused,
+        Self::Conflicts,
         Self::Reads,
         Self::Refunds,
     ];
@@ -45,6 +53,9 @@ impl Class {
             Self::Racers => "racers",
             Self::NonRacers => "non-racers",
             Self::Interactive => "interactive",
+            Self::OthersBought => "others bought",
+            Self::OthersRefused => "others refused",
+            Self::Conflicts => "conflicts",
             Self::Reads => "reads",
             Self::Refunds => "refunds",
         }
@@ -59,7 +70,15 @@ impl Class {
             (Self::Racers, Errand::Checkout { racer, .. }) => racer,
             (Self::NonRacers, Errand::Checkout { racer, .. }) => !racer,
             (Self::Interactive, Errand::Checkout { interactive, .. }) => interactive,
-            (Self::Reads, Errand::Read) | (Self::Refunds, Errand::Refund) => true,
+            (Self::OthersBought, Errand::Checkout { interactive: false, .. }) => {
+                Self::Bought.has(wait)
+            }
+            (Self::OthersRefused, Errand::Checkout { interactive: false, .. }) => {
+                Self::Refused.has(wait)
+            }
+            (Self::Conflicts, Errand::Conflict)
+            | (Self::Reads, Errand::Read)
+            | (Self::Refunds, Errand::Refund) => true,
             _ => false,
         }
     }
@@ -77,6 +96,8 @@ pub struct Waits {
     pub funds: u64,
     /// Checkouts. Reads and refunds are counted apart.
     pub gave_up: u64,
+    /// Those of them who were interactive.
+    pub interactive_gave_up: u64,
     pub reads_gave_up: u64,
     pub refunds_gave_up: u64,
     pub repeats: u64,
@@ -105,6 +126,9 @@ pub struct Second {
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
     pub reads_p99_ms: Option<f64>,
+    /// The worst p99 of the waits that depend on the system's speed alone: reads, conflicts, and
+    /// buyers who are not interactive. An interactive buyer may lose again and again to others.
+    pub service_p99_ms: Option<f64>,
     pub generator_late_p99_ms: Option<f64>,
 }
 
@@ -146,6 +170,10 @@ impl Waits {
             taken: answered(Answer::Taken),
             funds: answered(Answer::Funds),
             gave_up: answered(Answer::GaveUp),
+            interactive_gave_up: [false, true]
+                .map(|racer| gave_up(Errand::Checkout { racer, interactive: true }))
+                .iter()
+                .sum(),
             reads_gave_up: gave_up(Errand::Read),
             refunds_gave_up: gave_up(Errand::Refund),
             repeats: all().map(|wait| u64::from(wait.repeats)).sum(),
@@ -161,7 +189,7 @@ impl Waits {
                 .iter()
                 .filter_map(|second| second.reads_p99_ms)
                 .reduce(f64::max),
-            generator_late_p99_ms: Sorted::new(all().map(|wait| wait.late_us)).quantile(0.99),
+            generator_late_p99_ms: Sorted::lateness(all()).quantile(0.99),
             seconds,
         }
     }
@@ -180,8 +208,16 @@ impl Second {
             p99_ms: [Class::Bought, Class::Refused].into_iter().filter_map(p99_of).reduce(f64::max),
             max_ms: all.quantile(1.0),
             reads_p99_ms: p99_of(Class::Reads),
-            generator_late_p99_ms: Sorted::new(waits.iter().map(|wait| wait.late_us))
-                .quantile(0.99),
+            service_p99_ms: [
+                Class::OthersBought,
+                Class::OthersRefused,
+                Class::Conflicts,
+                Class::Reads,
+            ]
+            .into_iter()
+            .filter_map(p99_of)
+            .reduce(f64::max),
+            generator_late_p99_ms: Sorted::lateness(waits.iter().copied()).quantile(0.99),
         }
     }
 }
@@ -198,6 +234,11 @@ impl Sorted {
 
     fn of<'a>(class: Class, waits: impl Iterator<Item = &'a Wait>) -> Self {
         Self::new(waits.filter(|wait| class.has(wait)).map(|wait| wait.wait_us))
+    }
+
+    fn lateness<'a>(waits: impl Iterator<Item = &'a Wait>) -> Self {
+        let scheduled = waits.filter(|wait| wait.errand != Errand::Conflict);
+        Self::new(scheduled.map(|wait| wait.late_us))
     }
 
     /// By nearest rank, in milliseconds.
@@ -239,5 +280,25 @@ mod tests {
         assert_eq!(waits.p99_ms[&Class::Racers], None);
         assert_eq!(waits.seconds[0].p99_ms, Some(4.0));
         assert_eq!((waits.worst_second, waits.worst_second_p99_ms), (Some(1), Some(INFINITE_MS)));
+    }
+
+    #[test]
+    fn interactive_buyers_who_keep_losing_are_told_apart_from_slow_service() {
+        let mut log = Log::default();
+        let mut add = |errand, wait_us, late_us, answer| {
+            log.push(Wait { intended_ms: 0, wait_us, late_us, repeats: 0, errand, answer });
+        };
+        let buyer = |interactive| Errand::Checkout { racer: false, interactive };
+        add(buyer(false), 4_000, 9_000, Answer::Done);
+        add(buyer(true), Wait::INFINITE, 0, Answer::GaveUp);
+        (0..1_000).for_each(|_| add(Errand::Conflict, 6_000, 0, Answer::Done));
+
+        let waits = Waits::new(&[log], Duration::ZERO, Duration::from_secs(1));
+        assert_eq!((waits.offered_per_s, waits.gave_up, waits.interactive_gave_up), (2.0, 1, 1));
+        let p99s = [Class::Bought, Class::OthersBought, Class::OthersRefused, Class::Conflicts];
+        let expected = [Some(INFINITE_MS), Some(4.0), None, Some(6.0)];
+        assert_eq!(p99s.map(|class| waits.p99_ms[&class]), expected);
+        assert_eq!(waits.seconds[0].service_p99_ms, Some(6.0));
+        assert_eq!(waits.generator_late_p99_ms, Some(9.0), "conflicts do not dilute it");
     }
 }

@@ -103,7 +103,7 @@ fn pay_too_much(ops: &mut Vec<Op>) {
 
 fn violated<T: Target>(run: &str, address: &T::Address, servers: &dyn Servers) -> BTreeSet<Rule> {
     let overrides = Overrides::default();
-    let workload = Workload::parse(WORKLOAD, overrides).unwrap();
+    let workload = Workload::parse(WORKLOAD, &overrides).unwrap();
     let bench =
         Bench { title: run.into(), workload, overrides, run: run.into(), part: Part::WHOLE };
     let report = bench.run::<T>(address, servers).unwrap();

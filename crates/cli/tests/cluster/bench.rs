@@ -59,6 +59,34 @@ fn the_smoke_workload_passes_both_audits_and_reports_every_kind_of_visitor() {
     for class in ["bought", "refused", "racers", "non_racers", "interactive", "reads", "refunds"] {
         assert!(number(&timed["p99_ms"][class]) > 0.0, "{class}");
     }
+    for key in [
+        "/per_checkout/servers_cpu_us",
+        "/per_checkout/generator_cpu_us",
+        "/inside/longest_turn/ms",
+    ] {
+        assert!(number(timed.pointer(key).unwrap()) > 0.0, "{key}");
+    }
+    assert_eq!(report["recovery"], Value::Null);
+}
+
+#[test]
+fn the_loss_of_a_majority_is_timed_and_the_summary_fits_the_end_of_a_log() {
+    let workload = "accounts = 500\nevents = 1\nga_events = 1\nthink_ms = 20\n".to_owned()
+        + &"[[phase]]\nseconds = 1\nrate = 300\nreads = 5\n".repeat(5);
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("counter.toml"), workload).unwrap();
+    let arguments = "bench counter.toml --shape small --json out.json --set interactive_share=0.1 \
+        --read-scale 4 --fault 1s:kill-majority:seats-0 --fault 3s:restart";
+    let printed = succeed(dir.path(), &arguments.split_whitespace().collect::<Vec<_>>());
+    let summary = &printed[printed.find("Summary").unwrap()..];
+    assert!(summary.len() < 1_500 && summary.contains("Audit passed"), "{summary}");
+
+    let report: Value =
+        serde_json::from_slice(&fs::read(dir.path().join("out.json")).unwrap()).unwrap();
+    assert_eq!(report["faults"].as_array().unwrap().len(), 4, "{}", report["faults"]);
+    assert_eq!(report["recovery"]["from_s"], report["faults"][3]["at_s"]);
+    let phases = report["phases"].as_array().unwrap();
+    assert!(phases.iter().any(|phase| number(&phase["count"]["conflicts"]) > 0.0));
 }
 
 #[test]
