@@ -6,7 +6,7 @@ pub mod access;
 pub mod cluster;
 pub mod doc;
 mod id;
-mod json;
+pub mod json;
 pub mod kv;
 pub mod ledger;
 pub mod limits;

@@ -1,8 +1,8 @@
 //! Everything that can be wrong with a request on its face. Fields have their names in the API.
+//! JSON texts are the exception: `canonical` checks those.
 
 use ledgerline_model::{
-    Action, Condition, Invalid, Json, Limits, Op, Query, Read, Store, StoreKind, Text, Topology,
-    doc, kv, ledger,
+    Action, Invalid, Limits, Op, Query, Read, Store, StoreKind, Text, Topology, doc, kv, ledger,
 };
 
 type Checked<T = ()> = Result<T, Invalid>;
@@ -27,14 +27,8 @@ pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
         Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
             name(limits, "key", key)?;
         }
-        Query::Kv(kv::Query::Scan { after, limit, .. }) => page(limits, after, *limit)?,
-        Query::Doc(doc::Query::Scan { after, limit, filter, .. }) => {
-            page(limits, after, *limit)?;
-            if let Some(filter) = filter {
-                json(limits, "where", filter)?;
-                require(filter.as_str().trim().starts_with('{'), "where", "must be an object")?;
-            }
-        }
+        Query::Kv(kv::Query::Scan { after, limit, .. })
+        | Query::Doc(doc::Query::Scan { after, limit, .. }) => page(limits, after, *limit)?,
         Query::Ledger(ledger::Query::Balance { .. }) => {}
         Query::Ledger(ledger::Query::Entries { after, limit, .. }) => {
             page(limits, after, *limit)?;
@@ -95,14 +89,7 @@ fn ledger_op(limits: &Limits, op: &ledger::Op) -> Checked {
 
 fn doc_op(limits: &Limits, op: &doc::Op) -> Checked {
     name(limits, "partition", &op.partition)?;
-    name(limits, "key", &op.key)?;
-    if let Some(Condition::Equals(body)) = &op.condition {
-        json(limits, "if.equals", body)?;
-    }
-    match &op.change {
-        doc::Change::Put(body) | doc::Change::Patch(body) => json(limits, "body", body),
-        doc::Change::Delete | doc::Change::Check => Ok(()),
-    }
+    name(limits, "key", &op.key)
 }
 
 fn page(limits: &Limits, after: &Option<Text>, limit: u32) -> Checked {
@@ -111,11 +98,6 @@ fn page(limits: &Limits, after: &Option<Text>, limit: u32) -> Checked {
         return Ok(());
     }
     Err(Invalid::new("limit", format!("must be from 1 to {}", limits.page_items)))
-}
-
-fn json(limits: &Limits, field: &str, json: &Json) -> Checked {
-    length(field, json.as_str().len(), limits.value_bytes)?;
-    json.check().map_err(|problem| Invalid::new(field, problem))
 }
 
 fn name(limits: &Limits, field: &str, name: &str) -> Checked {

@@ -2,6 +2,7 @@
 //!
 //! Everything here is plain data, shared by the state machines and by the layer that drives them.
 
+mod canonical;
 mod check;
 pub mod codec;
 mod feed;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{check, codec};
+use crate::{canonical, check, codec};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub struct BranchBody<Reads = Vec<Query>, Steps = Vec<Step>> {
     pub steps: Steps,
 }
 
-/// One leg of the transaction's operation number `op`.
+/// One leg of the transaction's operation number `op`. Any JSON in it is canonical.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Step<A = Action> {
     pub op: u16,
@@ -65,8 +65,10 @@ impl CommitPlan {
     pub fn new(topology: &Topology, app: AppId, txn: &Transaction) -> Result<Self, Invalid> {
         let snapshot = txn.basis.as_ref().map(|basis| basis.snapshot);
         let reads = txn.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
-        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), topology.limits().ops)?;
-        check::count("reads", reads.len(), 0, topology.limits().reads)?;
+        let limits = topology.limits();
+        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits.ops)?;
+        check::count("reads", reads.len(), 0, limits.reads)?;
+        let (ops, reads) = (canonical::ops(limits, &txn.ops)?, canonical::reads(limits, reads)?);
 
         let mut bodies = ByShard::new();
         let empty = || BranchBody { snapshot, reads: Vec::new(), steps: SmallVec::<[_; 8]>::new() };
@@ -76,7 +78,7 @@ impl CommitPlan {
                 likeliest = Some((shard, risk));
             }
         };
-        for (index, op) in txn.ops.iter().enumerate() {
+        for (index, op) in ops.iter().enumerate() {
             let store = check::op(topology, op).map_err(|bad| bad.within("ops", index))?;
             for (leg, partition) in op.action.partitions().enumerate() {
                 let shard = store.shard_of(partition);
@@ -164,8 +166,9 @@ impl ReadPlan {
     /// A request without reads is allowed: it just takes a snapshot.
     pub fn new(topology: &Topology, request: &ReadRequest) -> Result<Self, Invalid> {
         check::count("reads", request.reads.len(), 0, topology.limits().reads)?;
+        let reads = canonical::reads(topology.limits(), &request.reads)?;
         let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::new();
-        for (index, read) in request.reads.iter().enumerate() {
+        for (index, read) in reads.iter().enumerate() {
             let (indexes, queries) =
                 parts.entry(shard_of(topology, read, index)?, Default::default);
             indexes.push(index as u16);

@@ -190,10 +190,10 @@ impl Op {
                 (store, Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }))
             }
             Self::DocPut { store, partition, key, body, r#if } => {
-                (store, doc_op(partition, key, doc::Change::Put(body.canonical("body")?), r#if)?)
+                (store, doc_op(partition, key, doc::Change::Put(body.into()), r#if)?)
             }
             Self::DocPatch { store, partition, key, body, r#if } => {
-                (store, doc_op(partition, key, doc::Change::Patch(body.canonical("body")?), r#if)?)
+                (store, doc_op(partition, key, doc::Change::Patch(body.into()), r#if)?)
             }
             Self::DocDelete { store, partition, key, r#if } => {
                 (store, doc_op(partition, key, doc::Change::Delete, r#if)?)
@@ -222,7 +222,8 @@ fn doc_op(
     change: doc::Change,
     condition: Option<Condition>,
 ) -> Result<Action, Invalid> {
-    let condition = condition.map(|given| given.into_model(Document::canonical)).transpose()?;
+    let condition =
+        condition.map(|given| given.into_model(|body, _| Ok(body.into()))).transpose()?;
     Ok(Action::Doc(doc::Op { partition, key, change, condition }))
 }
 
@@ -243,7 +244,7 @@ impl Read {
                 (store, Query::Doc(doc::Query::Get { partition, key }))
             }
             Self::DocScan { store, partition: Name(partition), after, limit, r#where } => {
-                let filter = r#where.map(|fields| fields.canonical("where")).transpose()?;
+                let filter = r#where.map(Json::from);
                 let (after, limit) = page(after, limit);
                 (store, Query::Doc(doc::Query::Scan { partition, after, limit, filter }))
             }
@@ -273,15 +274,14 @@ impl Condition {
     }
 }
 
-impl Document {
-    fn canonical(self, field: &str) -> Result<Json, Invalid> {
-        if self.0.get().len() > limits::VALUE_BYTES {
-            return Err(Invalid::too_large(field, limits::VALUE_BYTES, "bytes"));
-        }
-        let json = Json(Box::<str>::from(self.0).into());
-        json.canonical().map_err(|problem| Invalid::new(field, problem))
+/// The text is checked later, when the request is planned, as it is for gRPC.
+impl From<Document> for Json {
+    fn from(Document(text): Document) -> Self {
+        Self(Box::<str>::from(text).into())
     }
+}
 
+impl Document {
     fn kv_value(self, field: &str) -> Result<kv::Value, Invalid> {
         let text = Text::deserialize(&*self.0).map(kv::Value::Text);
         let value = text.or_else(|_| i64::deserialize(&*self.0).map(kv::Value::Counter));
