@@ -1,10 +1,13 @@
-//! The core thread's loop: sleep, hand the node all that arrived, turn it, carry out its output.
+//! The core thread's loop: sleep, hand the node what has arrived, turn it, carry out its output.
+//!
+//! The network and the API's inbox each give a turn a bounded amount. If either has more, the next
+//! turn follows without a sleep.
 
 use anyhow::Result;
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
 
-use crate::network::{Arrival, Network, Urgency};
+use crate::network::{Arrival, Network, Urgency, is_bulk};
 use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper, stopwatch::Stopwatch};
 
 pub struct CoreThread {
@@ -66,7 +69,8 @@ impl CoreThread {
             lanes.submit(group, job)?;
         }
         for (to, message) in output.messages.drain(..) {
-            network.send(to, &message, Urgency::of(&message));
+            let send = if is_bulk(&message) { Network::send_bulk } else { Network::send };
+            send(network, to, &message, Urgency::of(&message));
         }
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));

@@ -5,12 +5,15 @@ use std::{io, time::Duration};
 use serde::{Serialize, de::DeserializeOwned};
 use tracing::debug;
 
-use super::{Network, stream::Stream};
+use super::{Network, connection::State, stream::Stream};
 
 /// Beyond this, the stranger that has had longest gives way, so that idlers keep no peer out.
 pub const STRANGERS: usize = 512;
 /// A handshake takes the core thread's time, so a flood waits in the kernel's queue instead.
 const CALLERS_AT_ONCE: usize = 16;
+/// Callers that were accepted over seconds can all begin their handshakes in the same instant.
+/// A turn serves this many, which is an estimated millisecond of key exchanges and signatures.
+pub const HANDSHAKES_PER_TURN: usize = 4;
 const PAUSE: Duration = Duration::from_millis(10);
 
 impl<M: Serialize + DeserializeOwned> Network<M> {
@@ -33,6 +36,22 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 Err(error) => return self.warn(format_args!("cannot accept a peer: {error}")),
             }
         }
+    }
+
+    /// Takes the connections that must wait for a later turn out of `ready`, which is sorted. Those
+    /// that have yet to say hello are served in rotation, so that none of them starves.
+    pub(super) fn defer_handshakes(&mut self, ready: &mut Vec<usize>) -> Vec<usize> {
+        let is_greeting = |key: &mut usize| {
+            self.connections.get(*key).is_some_and(|it| it.state != State::Greeted)
+        };
+        let mut greeting = Vec::from_iter(ready.extract_if(.., is_greeting));
+        let served_lately = greeting.partition_point(|&key| key <= self.last_handshake);
+        greeting.rotate_left(served_lately);
+        for key in greeting.drain(..greeting.len().min(HANDSHAKES_PER_TURN)) {
+            self.last_handshake = key;
+            ready.push(key);
+        }
+        greeting
     }
 
     fn make_room(&mut self) {

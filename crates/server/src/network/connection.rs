@@ -7,10 +7,10 @@ use ledgerline_protocol::Moment;
 use mio::event::Event;
 
 use super::frame::{self, BadFrame};
-use super::{hello::HELLO_BYTES, stream::Stream};
+use super::{hello::HELLO_BYTES, intake::Intake, stream::Stream};
 
-/// How often one connection is read in a turn. A snapshot in transit must not starve the others.
-const READS_PER_TURN: usize = 8;
+/// How often one connection is read at a go. TLS can take in bytes and give out none.
+const READS_AT_ONCE: usize = 8;
 /// A buffer that a rare large message grew beyond this is given back once it is empty.
 const KEPT_BYTES: usize = 1 << 20;
 
@@ -24,8 +24,10 @@ pub struct Connection {
     readable: bool,
     /// The stream's end has arrived behind its data, and will raise no event of its own.
     ending: bool,
-    /// The start of a frame whose rest has not arrived.
+    /// What has been read and not passed on: as a rule, a frame whose rest has not arrived.
     partial: Vec<u8>,
+    /// The last turn had no room for more messages, so `partial` may begin with whole frames.
+    is_cut_short: bool,
     outgoing: Vec<u8>,
     written: usize,
 }
@@ -80,6 +82,7 @@ impl Connection {
             readable: false,
             ending: false,
             partial: Vec::new(),
+            is_cut_short: false,
             outgoing: hello,
             written: 0,
         }
@@ -104,7 +107,7 @@ impl Connection {
 
     /// There is more to read, for which no event will come.
     pub fn has_more(&self) -> bool {
-        self.readable
+        self.readable || self.is_cut_short
     }
 
     /// Passes on each whole frame, with the state in which it was found. The first is the hello.
@@ -112,39 +115,60 @@ impl Connection {
     pub fn read(
         &mut self,
         scratch: &mut [u8],
+        intake: &mut Intake,
         mut handle: impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
     ) -> Result<(), Closed> {
-        for _ in 0..READS_PER_TURN {
-            if !self.readable {
+        // These come first, so that a peer that has left is heard out before its end is seen.
+        if self.is_cut_short {
+            self.take_in(&[], intake, &mut handle)?;
+        }
+        for _ in 0..READS_AT_ONCE {
+            let most = intake.readable_bytes();
+            if !self.readable || most == 0 {
                 break;
             }
             let count;
-            (count, self.readable) = self.stream.read(scratch, self.ending)?;
-            let mut partial = mem::take(&mut self.partial);
-            if partial.is_empty() {
-                partial.extend_from_slice(self.take_frames(&scratch[..count], &mut handle)?);
-            } else {
-                partial.extend_from_slice(&scratch[..count]);
-                let left = self.take_frames(&partial, &mut handle)?.len();
-                partial.drain(..partial.len() - left);
-            }
-            self.partial = trimmed(partial);
+            (count, self.readable) = self.stream.read(scratch, most, self.ending)?;
+            intake.count_bytes(count);
+            self.take_in(&scratch[..count], intake, &mut handle)?;
         }
+        Ok(())
+    }
+
+    fn take_in(
+        &mut self,
+        arrived: &[u8],
+        intake: &mut Intake,
+        handle: &mut impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
+    ) -> Result<(), Closed> {
+        let mut partial = mem::take(&mut self.partial);
+        if partial.is_empty() {
+            partial.extend_from_slice(self.take_frames(arrived, intake, handle)?);
+        } else {
+            partial.extend_from_slice(arrived);
+            let left = self.take_frames(&partial, intake, handle)?.len();
+            partial.drain(..partial.len() - left);
+        }
+        self.is_cut_short = !partial.is_empty() && !intake.has_room_for_a_message();
+        self.partial = trimmed(partial);
         Ok(())
     }
 
     fn take_frames<'a>(
         &mut self,
         mut bytes: &'a [u8],
+        intake: &mut Intake,
         handle: &mut impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
     ) -> Result<&'a [u8], Closed> {
-        loop {
+        while intake.has_room_for_a_message() {
             let limit =
                 if self.state == State::Greeted { frame::PAYLOAD_BYTES } else { HELLO_BYTES };
-            let Some(payload) = frame::take(&mut bytes, limit)? else { return Ok(bytes) };
+            let Some(payload) = frame::take(&mut bytes, limit)? else { break };
+            intake.count_message();
             handle(self.state, &self.stream, payload)?;
             self.state = State::Greeted;
         }
+        Ok(bytes)
     }
 
     pub fn unwritten_bytes(&self) -> usize {

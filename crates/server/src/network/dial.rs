@@ -74,7 +74,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// There is no connection to `node` left.
     pub(super) fn handle_failure(&mut self, node: NodeId, why: &Closed) {
         let peer = &mut self.peers[usize::from(node.0)];
-        peer.queue = Vec::new();
+        (peer.queue, peer.bulk, peer.is_bulk_held_up) = Default::default();
         peer.back_off(self.now);
         self.schedule_dial(node);
         if why.means_gone() {

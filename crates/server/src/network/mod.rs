@@ -1,16 +1,18 @@
 //! Messages between nodes, on non-blocking sockets that the core thread serves itself.
 //!
-//! In a turn, each ready socket is read once. Each peer's messages are encoded into one buffer, which
-//! is written at the end of the turn or in one of the `waves`. Either end may `dial`, and both then
-//! use that connection. Delivery is best effort: what cannot be sent soon is dropped, and the
-//! protocol sends it again.
+//! In a turn, each ready socket is read up to its share of the `intake`. Each peer's messages are
+//! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn or in
+//! one of the `waves`. Either end may `dial`, and both then use that connection. Delivery is best
+//! effort: what cannot be sent soon is dropped, and the protocol sends it again.
 
 mod accept;
 mod address;
+mod bulk;
 mod connection;
 mod dial;
 mod frame;
 mod hello;
+mod intake;
 mod peer;
 mod stream;
 #[cfg(test)]
@@ -28,13 +30,16 @@ use slab::Slab;
 use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, State};
-pub use self::waves::Urgency;
+use self::{bulk::PIECE_BYTES, intake::Intake};
+pub use self::{bulk::is_bulk, waves::Urgency};
 use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Messages for a peer are dropped while this much waits for it.
 const QUEUED_BYTES: usize = 32 << 20;
+/// The most bulk that one turn writes to one peer, beyond a single large message.
+const BULK_BYTES_PER_TURN: usize = 512 << 10;
 /// A refused peer dials again and again. The log says so this often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -55,6 +60,8 @@ pub struct Network<M> {
     has_callers: bool,
     /// Callers wait until then.
     next_accept: Moment,
+    /// The key of the connection whose handshake was served last.
+    last_handshake: usize,
     /// A connection's key is its token.
     connections: Slab<Connection>,
     /// By node.
@@ -99,6 +106,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             tls,
             has_callers: false,
             next_accept: Moment::default(),
+            last_handshake: 0,
             connections: Slab::new(),
             ready: Vec::new(),
             to_flush: Vec::new(),
@@ -119,16 +127,30 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         }
     }
 
-    /// Reads every ready connection.
+    /// Reads from every ready connection, as much as one turn may take in.
     pub fn receive(&mut self, now: Moment) -> impl Iterator<Item = Arrival<M>> {
         self.now = now;
         let mut ready = mem::take(&mut self.ready);
         ready.sort_unstable();
         ready.dedup();
-        ready.retain(|&key| {
-            self.connections.contains(key)
-                && self.serve(key).map_err(|why| self.close(key, &why)).unwrap_or(false)
-        });
+        let deferred = self.defer_handshakes(&mut ready);
+        let mut intake = Intake::TURN;
+        // The second round gives what the quiet connections left to those that have more.
+        for _ in 0..2 {
+            let mut claimants = ready.len();
+            ready.retain(|&key| {
+                let has_more = self.connections.contains(key)
+                    && (intake.with_share(claimants, |share| self.serve(key, share)))
+                        .map_err(|why| self.close(key, &why))
+                        .unwrap_or(false);
+                claimants -= 1;
+                has_more
+            });
+            if intake.readable_bytes() == 0 {
+                break;
+            }
+        }
+        ready.extend(deferred);
         self.ready = ready;
         if self.has_callers && self.next_accept <= now {
             self.accept();
@@ -138,19 +160,27 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// Nothing is written before [`Self::flush`].
     pub fn send(&mut self, to: NodeId, message: &M, urgency: Urgency) {
-        if self.waves.schedule(to, urgency, self.now) && self.to_flush.last() != Some(&to) {
-            self.to_flush.push(to);
-        }
-        self.enqueue(to, message);
-    }
-
-    fn enqueue(&mut self, to: NodeId, message: &M) {
+        self.schedule(to, urgency);
         let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
         let queue = &mut self.peers[usize::from(to.0)].queue;
         if queue.len() + unwritten < QUEUED_BYTES
             && let Err(error) = frame::append(message, queue)
         {
             warn!(to = self.name(to), %error, "dropped a message");
+        }
+    }
+
+    /// Like [`Self::send`], for a message that must never be in the way of those sent with that.
+    pub fn send_bulk(&mut self, to: NodeId, message: &M, urgency: Urgency) {
+        self.schedule(to, urgency);
+        if let Err(error) = self.peers[usize::from(to.0)].bulk.push(message) {
+            warn!(to = self.name(to), %error, "dropped a message");
+        }
+    }
+
+    fn schedule(&mut self, to: NodeId, urgency: Urgency) {
+        if self.waves.schedule(to, urgency, self.now) && self.to_flush.last() != Some(&to) {
+            self.to_flush.push(to);
         }
     }
 
@@ -173,13 +203,34 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     fn write_queues(&mut self) {
         while let Some(node) = self.to_flush.pop() {
             if let Some(key) = self.link(node) {
-                let connection = &mut self.connections[key];
-                connection.queue(&mut self.peers[usize::from(node.0)].queue);
-                if let Err(error) = connection.write() {
+                if let Err(error) = self.write_to(node, key) {
                     self.close(key, &error.into());
                 }
             } else {
                 self.dial_if_due(node);
+            }
+        }
+    }
+
+    /// Writes the peer's queue, and then its bulk for as long as the socket takes it.
+    fn write_to(&mut self, node: NodeId, key: usize) -> io::Result<()> {
+        let (peer, connection) = (&mut self.peers[usize::from(node.0)], &mut self.connections[key]);
+        let (mut has_room, mut bulk_bytes) = (connection.unwritten_bytes() < PIECE_BYTES, 0);
+        connection.queue(&mut peer.queue);
+        loop {
+            if has_room && let Some(mut piece) = peer.bulk.pop() {
+                bulk_bytes += piece.len();
+                connection.queue(&mut piece);
+            }
+            connection.write()?;
+            has_room = connection.unwritten_bytes() == 0;
+            peer.is_bulk_held_up = !peer.bulk.is_empty();
+            if !has_room || !peer.is_bulk_held_up {
+                return Ok(());
+            } else if bulk_bytes >= BULK_BYTES_PER_TURN {
+                // No event will come for a socket that still has room.
+                self.ready.push(key);
+                return Ok(());
             }
         }
     }
@@ -196,7 +247,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Returns whether there is more to read.
-    fn serve(&mut self, key: usize) -> Result<bool, Closed> {
+    fn serve(&mut self, key: usize, intake: &mut Intake) -> Result<bool, Closed> {
         let Self { connections, arrivals, topology, .. } = self;
         let connection = &mut connections[key];
         if connection.finish_dial()? {
@@ -207,7 +258,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connection.write()?;
         }
         let (mut peer, mut greeting) = (connection.peer, None);
-        let result = connection.read(&mut self.scratch, |state, stream, payload| {
+        let result = connection.read(&mut self.scratch, intake, |state, stream, payload| {
             if let (State::Greeted, Some(from)) = (state, peer) {
                 let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
                 arrivals.push(Arrival::Message(from, codec::decode(payload).map_err(malformed)?));
@@ -226,6 +277,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         }
         result?;
         self.connections[key].write()?;
+        // The socket may have room again.
+        self.to_flush.extend(peer.filter(|node| self.peers[usize::from(node.0)].is_bulk_held_up));
         Ok(self.connections[key].has_more())
     }
 

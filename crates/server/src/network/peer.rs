@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::Moment;
 
-use super::address::Address;
+use super::{address::Address, bulk::BulkQueue};
 
 const BACKOFF_FIRST: Duration = Duration::from_millis(10);
 const BACKOFF_LONGEST: Duration = Duration::from_millis(250);
@@ -27,6 +27,9 @@ pub struct Peer {
     pub accepted: Option<usize>,
     /// Frames that no connection has taken yet.
     pub queue: Vec<u8>,
+    pub bulk: BulkQueue,
+    /// Some of `bulk` was due to be written and was not, so it waits for no further wave.
+    pub is_bulk_held_up: bool,
     backoff: Duration,
     not_before: Moment,
 }
@@ -42,6 +45,8 @@ impl Peer {
             dialled: None,
             accepted: None,
             queue: Vec::new(),
+            bulk: BulkQueue::default(),
+            is_bulk_held_up: false,
             backoff: Duration::ZERO,
             not_before: Moment::default(),
         }
@@ -76,7 +81,7 @@ impl Peer {
     pub fn dial_due(&self) -> Option<Moment> {
         if self.is_connected() {
             None
-        } else if self.queue.is_empty() {
+        } else if self.queue.is_empty() && self.bulk.is_empty() {
             self.neighbour.then(|| self.not_before + BACKOFF_IDLE)
         } else {
             Some(self.not_before)

@@ -60,11 +60,21 @@ impl Stream {
 
     /// Returns the bytes put at the start of `buffer`, and whether more may have arrived. That
     /// spares the caller a second read just to hear that nothing has. The end is an error.
-    pub fn read(&mut self, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
-        let Some(tls) = &mut self.tls else { return self.socket.read(buffer, is_ending) };
+    /// No more than `most` bytes are taken from the socket.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        most: usize,
+        is_ending: bool,
+    ) -> io::Result<(usize, bool)> {
+        let mut fill = |buffer: &mut [u8]| {
+            let most = most.min(buffer.len());
+            self.socket.read(&mut buffer[..most], is_ending)
+        };
+        let Some(tls) = &mut self.tls else { return fill(buffer) };
         // Left to itself, rustls would make a system call for every 4 KiB.
         let (plain, sealed) = buffer.split_at_mut((buffer.len() + RECORD_BYTES) / 2);
-        let (count, more) = self.socket.read(sealed, is_ending)?;
+        let (count, more) = fill(sealed)?;
         let (mut sealed, mut opened) = (&sealed[..count], 0);
         while !sealed.is_empty() {
             if tls.read_tls(&mut sealed)? == 0 {

@@ -180,6 +180,46 @@ fn what_waits_for_a_peer_that_does_not_read_is_bounded() {
 }
 
 #[test]
+fn a_backlog_of_bulk_is_overtaken_by_other_messages_and_causes_none_of_them_to_be_dropped() {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+    let answer = "x".repeat(1 << 20);
+    for _ in 0..100 {
+        a.network.send_bulk(B, &answer, Urgency::Now);
+        a.turn();
+    }
+    a.network.send(B, &"vote".into(), Urgency::Now);
+    run_until([&mut a, &mut b], |[a, _]| a.network.peers[1].bulk.is_empty());
+    a.network.send_bulk(B, &"last".into(), Urgency::Now);
+    run_until([&mut a, &mut b], |[_, b]| b.heard_from(A).last() == Some(&"last"));
+    let heard = b.heard_from(A);
+    let vote = heard.iter().position(|&text| text == "vote").expect("the vote was dropped");
+    assert_eq!(heard.len() - vote - 2, bulk::BULK_BYTES >> 20, "it overtook the whole queue");
+}
+
+#[test]
+fn a_turn_takes_a_bounded_part_of_a_flood_and_hears_the_other_peers_too() {
+    let (file, [a, b, c]) = cluster();
+    let [mut a, mut b, mut c] = [(A, a), (B, b), (C, c)].map(|(me, it)| End::new(&file, me, it));
+    b.network.send(A, &"hello".into(), Urgency::Now);
+    c.network.send(A, &"hello".into(), Urgency::Now);
+    run_until([&mut a, &mut b, &mut c], |[a, ..]| a.arrivals.len() == 2);
+    let flood = Vec::from_iter((0..100_000).map(|number| number.to_string()));
+    flood.iter().for_each(|text| b.network.send(A, text, Urgency::Now));
+    c.network.send(A, &"heartbeat".into(), Urgency::Now);
+    (0..10).for_each(|_| [&mut b, &mut c].into_iter().for_each(End::turn));
+
+    a.turn();
+    assert_eq!(a.heard_from(C), ["hello", "heartbeat"]);
+    while a.arrivals.len() < 3 + flood.len() {
+        let before = a.arrivals.len();
+        [&mut b, &mut a].into_iter().for_each(End::turn);
+        assert!(a.arrivals.len() - before <= 4_096, "a turn took {}", a.arrivals.len() - before);
+    }
+    assert_eq!(a.heard_from(B)[1..], flood);
+}
+
+#[test]
 fn strangers_are_hung_up_on_whether_they_babble_or_say_nothing() {
     let (file, [a, ..]) = cluster();
     let mut a = End::new(&file, A, a);
@@ -188,5 +228,24 @@ fn strangers_are_hung_up_on_whether_they_babble_or_say_nothing() {
         stranger.write_all(words.as_bytes()).unwrap();
         let hung_up = std::thread::spawn(move || stranger.read_to_end(&mut Vec::new()));
         run_until([&mut a], |_| hung_up.is_finished());
+    }
+}
+
+#[test]
+fn strangers_who_all_speak_at_once_are_heard_a_few_in_each_turn() {
+    let (mut file, [a, ..]) = cluster();
+    // Nothing listens there, so the strangers are the only connections that last.
+    file.nodes[1..].iter_mut().for_each(|node| node.peer = "127.0.0.1:1".into());
+    let mut a = End::new(&file, A, a);
+    let callers = |a: &End| a.network.connections.iter().filter(|(_, c)| c.peer.is_none()).count();
+    let strangers = [(); 40].map(|()| TcpStream::connect(&file.nodes[0].peer).unwrap());
+    run_until([&mut a], |[a]| callers(a) == strangers.len());
+    strangers.iter().for_each(|mut it| it.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap());
+    // The clock stands still, so that none of them is closed for being late.
+    let now = a.network.now;
+    while let before @ 1.. = callers(&a) {
+        a.sleeper.sleep_until(os::monotonic(), |event| a.network.handle_event(event)).unwrap();
+        a.network.receive(now).for_each(drop);
+        assert!(before - callers(&a) <= accept::HANDSHAKES_PER_TURN);
     }
 }

@@ -1,0 +1,81 @@
+//! The second queue to a peer, for what clients can cause in any amount.
+//!
+//! Reads, their answers and forwarded commits wait here, apart from the messages that end
+//! transactions and keep leaders in office. They have a bound of their own, so that a backlog of
+//! them never causes a vote, a finish or a heartbeat to be dropped. And a connection takes them
+//! only when it has little else to write, so that those messages overtake the backlog.
+
+use std::collections::VecDeque;
+
+use ledgerline_node::Message;
+use ledgerline_protocol::{self as protocol, Request, ToCoordinator, ToShard};
+use serde::Serialize;
+
+use super::frame::{self, BadFrame};
+
+/// Messages are dropped while this much waits. It is room for several of the largest answers.
+pub const BULK_BYTES: usize = 32 << 20;
+/// Small frames are gathered into pieces of this size, so that each needs no buffer of its own.
+pub const PIECE_BYTES: usize = 64 << 10;
+
+pub fn is_bulk(message: &Message) -> bool {
+    use protocol::Message::{Coordinator, Shard};
+    matches!(
+        message,
+        Message::Protocol(
+            Shard(ToShard::Read(_))
+                | Coordinator(ToCoordinator::Readings { .. })
+                | protocol::Message::Request(_, Request::Commit(_), _)
+        )
+    )
+}
+
+#[derive(Default)]
+pub struct BulkQueue {
+    /// Each holds whole frames.
+    pieces: VecDeque<Vec<u8>>,
+    bytes: usize,
+}
+
+impl BulkQueue {
+    /// Drops the message if the queue is full. Its sender tries again, or times out.
+    pub fn push(&mut self, message: &impl Serialize) -> Result<(), BadFrame> {
+        if self.bytes >= BULK_BYTES {
+            return Ok(());
+        }
+        let mut piece = self.pieces.pop_back_if(|it| it.len() < PIECE_BYTES).unwrap_or_default();
+        let before = piece.len();
+        let appended = frame::append(message, &mut piece);
+        self.bytes += piece.len() - before;
+        self.pieces.push_back(piece);
+        appended
+    }
+
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
+        self.pieces.pop_front().inspect(|piece| self.bytes -= piece.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_frames_share_a_piece_and_a_full_queue_takes_no_more() {
+        let (mut queue, large) = (BulkQueue::default(), "x".repeat(BULK_BYTES / 2));
+        for message in ["a", "b", &large, &large, "dropped"] {
+            queue.push(&message).unwrap();
+        }
+        let frames = |piece: Vec<u8>| {
+            let mut rest = &piece[..];
+            std::iter::from_fn(|| frame::take(&mut rest, usize::MAX).unwrap()).count()
+        };
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop()).map(frames)), [3, 1]);
+        queue.push(&"there is room again").unwrap();
+        assert!(!queue.is_empty());
+    }
+}
