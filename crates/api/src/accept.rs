@@ -1,16 +1,18 @@
 //! Clients' connections, and the bounds on them.
 //!
-//! A connection is a *stranger* until a request on it has been authenticated. Strangers have few
-//! places and little time, and the oldest gives way to a newcomer. So a flood costs bounded memory,
-//! displaces no caller, and cannot keep new ones out just by sitting there.
+//! A connection is a [stranger](crate::stranger) until a request on it has shown an application's or
+//! an operator's token. Strangers have few places and little time, and the oldest gives way to a
+//! newcomer. So a flood costs bounded memory, displaces no caller, and cannot keep new ones out just
+//! by sitting there.
 
-use std::sync::Arc;
-use std::{future::pending, time::Duration};
+use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
-use hyper::{Request, body::Incoming};
+use axum::response::{IntoResponse, Response};
+use futures_util::future::{BoxFuture, FutureExt, ready};
+use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::{server::conn::auto, service::TowerToHyperService};
+use hyper_util::server::conn::auto;
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,11 +21,17 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
+use crate::stranger::{Sipped, Standing};
+use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
+
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
 /// Time for a handshake and a request, during which a stranger is safe from newcomers.
 const STRANGER_GRACE: Duration = Duration::from_millis(500);
 const STRANGER_LIFE: Duration = Duration::from_secs(10);
+/// This long before its end, a stranger's connection is asked to finish its requests and close.
+/// Health checks and scrapes keep theirs open, and must not be cut off in mid-answer.
+const STRANGER_NOTICE: Duration = Duration::from_secs(2);
 /// For the next request's head on HTTP/1, and for a sign of life on HTTP/2.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const HEAD_BYTES: u32 = 32 << 10;
@@ -31,18 +39,8 @@ const STREAMS: u32 = 128;
 /// Out of file descriptors, accepting again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// The connection that a request came on.
-#[derive(Clone, Default)]
-pub struct Visit(Arc<Notify>);
-
-impl Visit {
-    /// It is a stranger no longer.
-    pub fn welcome(&self) {
-        self.0.notify_one();
-    }
-}
-
 struct Door {
+    api: Api,
     router: Router,
     tls: Option<TlsAcceptor>,
     http: auto::Builder<TokioExecutor>,
@@ -50,11 +48,12 @@ struct Door {
     crowded: Notify,
 }
 
-pub async fn for_ever(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+pub async fn for_ever(listener: TcpListener, tls: Option<TlsAcceptor>, api: Api) {
     // Without tokens any request is welcome, so there is no reason to hurry anyone.
     let strangers = Arc::new(Semaphore::new(if tls.is_some() { STRANGERS } else { CONNECTIONS }));
     let places = Arc::new(Semaphore::new(CONNECTIONS));
-    let door = Arc::new(Door { router, tls, http: http(), crowded: Notify::new() });
+    let router = router(api.clone());
+    let door = Arc::new(Door { api, router, tls, http: http(), crowded: Notify::new() });
     loop {
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
@@ -103,21 +102,21 @@ impl Door {
         stranger: OwnedSemaphorePermit,
         _place: OwnedSemaphorePermit,
     ) {
-        let visit = Visit::default();
+        let standing = Arc::new(Standing::default());
         let eviction = async {
             tokio::select! {
                 biased;
-                () = visit.0.notified() => drop(stranger),
+                () = standing.welcomed() => drop(stranger),
                 () = self.outstay() => return,
             }
             pending().await
         };
         let service = async {
             match &self.tls {
-                None => self.serve(socket, visit.clone()).await,
+                None => self.serve(socket, &standing).await,
                 Some(tls) => {
                     if let Ok(stream) = tls.accept(socket).await {
-                        self.serve(stream, visit.clone()).await;
+                        self.serve(stream, &standing).await;
                     }
                 }
             }
@@ -130,22 +129,56 @@ impl Door {
 
     async fn outstay(&self) {
         sleep(STRANGER_GRACE).await;
-        let life = if self.tls.is_some() { STRANGER_LIFE } else { IDLE_TIMEOUT };
-        let _ = tokio::time::timeout(life - STRANGER_GRACE, self.crowded.notified()).await;
+        let life = self.stranger_life() - STRANGER_GRACE;
+        let _ = tokio::time::timeout(life, self.crowded.notified()).await;
     }
 
-    async fn serve<S>(&self, stream: S, visit: Visit)
+    fn stranger_life(&self) -> Duration {
+        if self.tls.is_some() { STRANGER_LIFE } else { IDLE_TIMEOUT }
+    }
+
+    async fn serve<S>(&self, stream: S, standing: &Arc<Standing>)
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
-        let service = self.router.clone().map_request(move |mut request: Request<Incoming>| {
-            request.extensions_mut().insert(visit.clone());
-            request
-        });
+        let stream = TokioIo::new(Sipped::new(stream, standing.clone()));
+        let service =
+            service_fn(|request| self.respond(request, standing).map(Ok::<_, Infallible>));
+        let mut connection = pin!(self.http.serve_connection(stream, service));
         // However a connection ends, it is the client's affair.
-        let _ = self
-            .http
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
-            .await;
+        tokio::select! {
+            _ = &mut connection => return,
+            () = sleep(self.stranger_life() - STRANGER_NOTICE) => {}
+        }
+        if standing.is_stranger() {
+            connection.as_mut().graceful_shutdown();
+        }
+        let _ = connection.await;
+    }
+
+    /// What this does before it returns is done before any more of the connection is read.
+    fn respond(
+        &self,
+        mut request: Request<Incoming>,
+        standing: &Standing,
+    ) -> BoxFuture<'static, Response> {
+        let call = |request| self.router.clone().oneshot(request).map(|Ok(response)| response);
+        // Every store node is shown the metrics token, so that one earns no welcome.
+        let is_welcome = || {
+            let caller = self.api.keyring.identify(&Bearer::of(request.headers()));
+            caller.is_ok_and(|caller| caller.may(Need::Member).is_ok())
+        };
+        if standing.is_stranger() && is_welcome() {
+            standing.welcome();
+        }
+        if !standing.is_stranger() {
+            return call(request).boxed();
+        }
+        match standing.admit(&mut request).map(Arc::new) {
+            Ok(place) => call(request)
+                .map(|response| response.map(|body| holding(body, move |_| place.clone())))
+                .boxed(),
+            Err(status) => ready(status.into_response()).boxed(),
+        }
     }
 }

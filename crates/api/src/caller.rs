@@ -18,6 +18,24 @@ pub struct Caller {
     pub permissions: Option<Arc<[Permission]>>,
     /// The token may have been revoked without this node hearing of it.
     pub unverified: bool,
+    /// An administrator has said whose ids the request means.
+    pub names_its_app: bool,
+}
+
+/// What a route, or a kind of call on a stream, asks of a caller's token.
+#[derive(Clone, Copy, Debug)]
+pub enum Need {
+    /// `metrics`, `monitor` or `admin`.
+    Metrics,
+    /// Any permission but `metrics`: the token of an application or of an operator.
+    Member,
+    /// A permission on some store.
+    Data,
+    /// To give an id an outcome, which is a write to the decision log: that, or `admin`.
+    Resolve,
+    /// `monitor` or `admin`.
+    Monitor,
+    Admin,
 }
 
 /// Why a request was not passed to the node.
@@ -29,6 +47,7 @@ pub enum Denial {
 
 impl Caller {
     pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Denial> {
+        self.may(Need::Data)?;
         let plan = CommitPlan::new(topology, self.app, txn)?;
         for (index, op) in txn.ops.iter().enumerate() {
             self.may_apply(op).map_err(|lack| Rejection::Forbidden(lack.within("ops", index)))?;
@@ -38,31 +57,36 @@ impl Caller {
     }
 
     pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Denial> {
+        self.may(Need::Data)?;
         let plan = ReadPlan::new(topology, request)?;
         self.may_read(&request.reads)?;
         self.is_verified().map(|()| Request::Read(plan))
     }
 
-    /// Asking about an id needs no permission, because the id is the application's own. Nor does
-    /// it need the catalog: an outcome must be obtainable whenever its decision group is up.
-    pub fn key(&self, id: TxnId) -> TxnKey {
-        TxnKey { id, app: self.app }
+    /// Asking about an id needs no particular store, because the id is the application's own. Nor
+    /// does it need the catalog: an outcome must be obtainable whenever its decision group is up.
+    pub fn lookup(&self, id: TxnId) -> Result<Request, Denial> {
+        self.may(Need::Member).map(|()| Request::Lookup(TxnKey { id, app: self.app }))
     }
 
-    pub fn may_scrape(&self) -> Result<(), Denial> {
-        let allowed = self.has(|it| *it == Permission::Metrics) || self.may_monitor().is_ok();
-        if allowed { Ok(()) } else { Err(lacks(&Permission::Metrics)) }
+    /// A token that cannot commit has no transactions of its own. To cancel an id among them would
+    /// tell an operator "cancelled" about what may be another application's completed sale.
+    pub fn resolve(&self, id: TxnId) -> Result<Request, Denial> {
+        self.may(Need::Resolve)?;
+        if !self.names_its_app && self.may(Need::Data).is_err() {
+            let problem = "has no ids of its own: name the application with `--as-app`, or in the \
+                header `Ledgerline-App`";
+            return Err(Rejection::Forbidden(Invalid::new("token", problem)).into());
+        }
+        Ok(Request::Resolve(TxnKey { id, app: self.app }))
     }
 
-    /// An unverified token will do, since status is most wanted when the catalog is down.
-    pub fn may_monitor(&self) -> Result<(), Denial> {
-        let allowed = self.has(|it| matches!(it, Permission::Monitor | Permission::Admin));
-        if allowed { Ok(()) } else { Err(lacks(&Permission::Monitor)) }
-    }
-
-    pub fn may_administer(&self) -> Result<(), Denial> {
-        let allowed = self.has(|it| *it == Permission::Admin);
-        if allowed { self.is_verified() } else { Err(lacks(&Permission::Admin)) }
+    /// Only orders need a verified token here. Status is most wanted when the catalog is down.
+    pub fn may(&self, need: Need) -> Result<(), Denial> {
+        if !self.has(|permission| need.is_met_by(permission)) {
+            return Err(Rejection::Forbidden(Invalid::new("token", need.wanted())).into());
+        }
+        if matches!(need, Need::Admin) { self.is_verified() } else { Ok(()) }
     }
 
     fn is_verified(&self) -> Result<(), Denial> {
@@ -115,9 +139,29 @@ impl Caller {
     }
 }
 
-fn lacks(permission: &Permission) -> Denial {
-    Rejection::Forbidden(Invalid::new("token", format!("needs the permission `{permission}`")))
-        .into()
+impl Need {
+    fn is_met_by(self, permission: &Permission) -> bool {
+        use Permission::{Admin, Metrics, Monitor};
+        match self {
+            Self::Metrics => matches!(permission, Metrics | Monitor | Admin),
+            Self::Member => *permission != Metrics,
+            Self::Data => permission.store().is_some(),
+            Self::Resolve => permission.store().is_some() || *permission == Admin,
+            Self::Monitor => matches!(permission, Monitor | Admin),
+            Self::Admin => *permission == Admin,
+        }
+    }
+
+    fn wanted(self) -> &'static str {
+        match self {
+            Self::Metrics => "needs the permission `metrics`",
+            Self::Member => "needs a permission on a store, or `monitor`",
+            Self::Data => "needs a permission on a store",
+            Self::Resolve => "needs a permission on a store, or `admin`",
+            Self::Monitor => "needs the permission `monitor`",
+            Self::Admin => "needs the permission `admin`",
+        }
+    }
 }
 
 impl From<Rejection> for Denial {

@@ -1,60 +1,72 @@
 //! What a request passes before any handler sees it.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
-use axum::body::{Body, to_bytes};
-use axum::extract::{Extension, Request, State};
+use axum::body::Body;
+use axum::extract::{Request, State};
 use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::{HeaderName, Method, uri::Authority};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
 
-use crate::accept::Visit;
-use crate::caller::{Caller, Denial};
+use crate::caller::{Denial, Need};
 use crate::{Api, grpc, http::Problem, keyring::Bearer};
 
 /// Enough for a gRPC health check.
 const OPEN_BODY_BYTES: usize = 1_024;
+const OPEN_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 const FETCH_DESTINATION: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
-/// For routes that need a caller. Nobody else's body is ever read.
-pub async fn identify(State(api): State<Api>, mut request: Request, next: Next) -> Response {
-    match recognise(&api, &mut request) {
-        Ok(()) => {
-            let is_grpc = is_grpc(&request);
-            next.run(request.map(|body| api.uploads.meter(body, is_grpc))).await
+/// For routes that need a caller. The body of one who may not use the route is never read.
+pub async fn admit(
+    State((api, need)): State<(Api, Need)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let bearer = Bearer::of(request.headers());
+    let caller = match api.keyring.identify(&bearer).and_then(|it| it.may(need).map(|()| it)) {
+        Ok(caller) => caller,
+        Err(denial) => return deny(&request, denial),
+    };
+    request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(bearer);
+    let is_grpc = is_grpc(&request);
+    next.run(request.map(|body| api.uploads.meter(body, is_grpc))).await
+}
+
+/// For routes that anyone may call. Their bodies take nothing from the callers' budget for uploads.
+pub async fn limit(mut request: Request, next: Next) -> Response {
+    let reading = read_small(std::mem::take(request.body_mut()));
+    match tokio::time::timeout(OPEN_BODY_TIMEOUT, reading).await {
+        Ok(Ok(bytes)) => next.run(request.map(|_| Body::from(bytes))).await,
+        Ok(Err(invalid)) => deny(&request, invalid.into()),
+        Err(_) => deny(&request, Invalid::new("body", "took too long to arrive").into()),
+    }
+}
+
+/// It copies each frame, since even a short one may share its buffer with much else.
+async fn read_small(mut body: Body) -> Result<Vec<u8>, Invalid> {
+    let mut bytes = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| Invalid::new("body", error.to_string()))?;
+        let data = frame.into_data().unwrap_or_default();
+        if bytes.len() + data.len() > OPEN_BODY_BYTES {
+            return Err(Invalid::too_large("body", OPEN_BODY_BYTES, "bytes"));
         }
-        Err(denial) => deny(&request, denial),
+        bytes.extend_from_slice(&data);
     }
-}
-
-/// For routes that anyone may call.
-pub async fn limit(State(api): State<Api>, mut request: Request, next: Next) -> Response {
-    let _ = recognise(&api, &mut request);
-    let body = api.uploads.meter(std::mem::take(request.body_mut()), false);
-    match to_bytes(body, OPEN_BODY_BYTES).await {
-        Ok(bytes) => next.run(request.map(|_| Body::from(bytes))).await,
-        Err(_) => deny(&request, Invalid::too_large("body", OPEN_BODY_BYTES, "bytes").into()),
-    }
-}
-
-pub async fn metrics(caller: Extension<Caller>, request: Request, next: Next) -> Response {
-    proceed_if(caller.may_scrape(), request, next).await
-}
-
-pub async fn monitor(caller: Extension<Caller>, request: Request, next: Next) -> Response {
-    proceed_if(caller.may_monitor(), request, next).await
-}
-
-pub async fn admin(caller: Extension<Caller>, request: Request, next: Next) -> Response {
-    proceed_if(caller.may_administer(), request, next).await
+    Ok(bytes)
 }
 
 /// Keeps web pages from elsewhere away from a cluster that their visitor can reach.
 pub async fn same_origin(State(api): State<Api>, request: Request, next: Next) -> Response {
-    proceed_if(check_origin(&api, &request), request, next).await
+    match check_origin(&api, &request) {
+        Ok(()) => next.run(request).await,
+        Err(denial) => deny(&request, denial),
+    }
 }
 
 fn check_origin(api: &Api, request: &Request) -> Result<(), Denial> {
@@ -84,22 +96,6 @@ fn is_unmistakable(host: &str) -> bool {
         let host = authority.host().trim_matches(['[', ']']);
         host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()
     })
-}
-
-fn recognise(api: &Api, request: &mut Request) -> Result<(), Denial> {
-    let bearer = Bearer::of(request.headers());
-    let (caller, extensions) = (api.keyring.identify(&bearer)?, request.extensions_mut());
-    extensions.get().map(Visit::welcome);
-    extensions.insert(caller);
-    extensions.insert(bearer);
-    Ok(())
-}
-
-async fn proceed_if(verdict: Result<(), Denial>, request: Request, next: Next) -> Response {
-    match verdict {
-        Ok(()) => next.run(request).await,
-        Err(denial) => deny(&request, denial),
-    }
 }
 
 fn deny(request: &Request, denial: Denial) -> Response {

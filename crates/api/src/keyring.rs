@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::NodeHandle;
-use crate::caller::{Caller, Denial};
+use crate::caller::{Caller, Denial, Need};
 
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";
@@ -81,10 +81,11 @@ impl Keyring {
     }
 
     pub fn identify(&self, bearer: &Bearer) -> Result<Caller, Denial> {
-        let caller = self.holder_of(bearer.hash.as_ref())?;
+        let names_its_app = bearer.on_behalf_of.is_some();
+        let caller = Caller { names_its_app, ..self.holder_of(bearer.hash.as_ref())? };
         match bearer.on_behalf_of.filter(|&app| app != caller.app && self.fixed.is_some()) {
             // It could as well create a token for that application.
-            Some(app) => caller.may_administer().map(|()| Caller { app, ..caller }),
+            Some(app) => caller.may(Need::Admin).map(|()| Caller { app, ..caller }),
             None => Ok(caller),
         }
     }
@@ -117,7 +118,7 @@ impl Keyring {
             {
                 let callers = grants(&registry).map(|(hash, Grant { app, permissions })| {
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
-                    (hash.into(), Caller { app, permissions, unverified: false })
+                    (hash.into(), Caller { app, permissions, ..Caller::default() })
                 });
                 copy.send_replace(Copy { asked: Some(asked), callers: callers.collect() });
             }

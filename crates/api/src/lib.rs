@@ -1,7 +1,8 @@
 //! A node's public face: HTTP/JSON and gRPC on one port.
 //!
-//! A connection comes in through `accept`. The `guard` has the `keyring` say who is calling, and
-//! each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
+//! A connection comes in through `accept`, as a `stranger`. The `guard` has the `keyring` say who is
+//! calling, and checks that against the rule that `routes` has for the path.
+//! Each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
 //! it by shard, still on the API's threads, and the `channel` carries the plan to the node's own
 //! thread and the response back. Nothing here decides anything about a transaction.
 
@@ -10,21 +11,25 @@ mod caller;
 mod channel;
 mod grpc;
 mod guard;
+mod held;
 mod http;
 mod keyring;
+mod latest;
+mod routes;
+mod stranger;
 #[cfg(test)]
 mod tests;
 mod uploads;
 
 use std::{io, sync::Arc, time::Duration};
 
-use axum::{Router, middleware::from_fn_with_state};
+use bytes::Bytes;
 use ledgerline_model::{NodeId, Topology, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
-use tokio::{net::TcpListener, sync::Mutex, time::Instant};
+use tokio::{net::TcpListener, time::Instant};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
-use self::{caller::Denial, keyring::Keyring, uploads::Uploads};
+use self::{caller::Denial, keyring::Keyring, latest::Latest, routes::router, uploads::Uploads};
 pub use channel::{Inbox, NodeHandle, channel};
 
 /// The HTTP API's JSON, for tools that take it and print it.
@@ -34,7 +39,7 @@ pub mod json {
 }
 
 /// Why an id has no outcome to tell.
-const UNDECIDED: &str = "the id is in flight, or was never seen";
+const UNDECIDED: &str = "the id is in flight, or was never seen from this application";
 /// How long a node has to report on itself before it counts as silent.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Anyone may ask whether the node is ready, so the node itself is asked at most this often.
@@ -54,18 +59,8 @@ pub async fn serve(
     let api = Api { trusts_loopback, ..Api::new(topology, me, node) };
     let Api { keyring, node, .. } = api.clone();
     tokio::spawn(async move { keyring.follow(&node).await });
-    accept::for_ever(listener, tls.map(TlsAcceptor::from), router(api)).await;
+    accept::for_ever(listener, tls.map(TlsAcceptor::from), api).await;
     Ok(())
-}
-
-fn router(api: Api) -> Router {
-    let for_callers = http::routes(&api).merge(grpc::routes(&api));
-    let for_anyone = http::open_routes(&api).merge(grpc::open_routes(&api));
-    let router = for_callers
-        .route_layer(from_fn_with_state(api.clone(), guard::identify))
-        .merge(for_anyone.route_layer(from_fn_with_state(api.clone(), guard::limit)));
-    let router = http::with_fallbacks(router);
-    router.layer(from_fn_with_state(api.clone(), guard::same_origin)).with_state(api)
 }
 
 /// What every handler has.
@@ -79,15 +74,15 @@ struct Api {
     uploads: Uploads,
     /// Whoever can connect is let in, on the grounds that they are on this machine.
     trusts_loopback: bool,
-    /// The node's last answer, and when it came.
-    readiness: Arc<Mutex<Option<(bool, Instant)>>>,
+    readiness: Arc<Latest<bool>>,
+    metrics: Arc<Latest<Result<Bytes, Response>>>,
 }
 
 impl Api {
     fn new(topology: Arc<Topology>, me: NodeId, node: NodeHandle) -> Self {
         let keyring = Arc::new(Keyring::new(&topology, me));
-        let (console, uploads, readiness) = Default::default();
-        Self { topology, me, node, console, keyring, uploads, trusts_loopback: false, readiness }
+        let (console, uploads, readiness, metrics, trusts_loopback) = Default::default();
+        Self { topology, me, node, console, keyring, uploads, trusts_loopback, readiness, metrics }
     }
 
     /// The node's response, unless the request has been denied already.
@@ -112,12 +107,9 @@ impl Api {
     }
 
     async fn is_ready(&self) -> bool {
-        let mut last = self.readiness.lock().await;
-        if let Some((ready, _)) = last.filter(|(_, at)| at.elapsed() < READINESS_INTERVAL) {
-            return ready;
-        }
-        let ready = self.status_of(self.me).await.is_some_and(|status| status.ready)
-            && self.keyring.is_loaded();
-        last.insert((ready, Instant::now())).0
+        let ask = async {
+            self.status_of(self.me).await.is_some_and(|it| it.ready) && self.keyring.is_loaded()
+        };
+        self.readiness.since(Instant::now() - READINESS_INTERVAL, ask).await
     }
 }

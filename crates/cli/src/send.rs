@@ -87,7 +87,7 @@ impl Common {
         Ok(self.tell(match found {
             Ok(found) => {
                 let verdict = found.map_or(Verdict::Unknown(id), Verdict::from);
-                outcome(id, verdict, "it is in flight, or was never seen")
+                outcome(id, verdict, "it is in flight, or was never seen from this application")
             }
             Err(error @ (Error::Unavailable(_) | Error::Rejected(Rejection::IdExpired))) => {
                 unknown(id, error)

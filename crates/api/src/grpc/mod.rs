@@ -5,23 +5,27 @@ pub(crate) mod stream;
 
 use std::time::Duration;
 
-use axum::Router;
+use axum::routing::post_service;
 use ledgerline_model::{Invalid, Rejection, TxnId};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
-use ledgerline_protocol::{Request, Response, TxnKey, Unavailable};
+use ledgerline_protocol::{Request, Response, Unavailable};
 use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
-use crate::caller::{self, Caller};
-use crate::{Api, UNDECIDED};
+use crate::caller::{self, Caller, Denial, Need};
+use crate::{Api, UNDECIDED, routes::Route};
 use stream::Session;
 
 type Served<T> = Result<tonic::Response<T>, Status>;
 
-pub fn routes(api: &Api) -> Router<Api> {
+pub fn routes(api: &Api) -> Vec<Route> {
+    use Need::{Data, Member, Resolve};
     let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
-    let path = format!("/{}/{{method}}", ledgerline_server::SERVICE_NAME);
+    let rpc = |need, method: &str| {
+        let path = format!("/{}/{method}", ledgerline_server::SERVICE_NAME);
+        Route::new(need, path, post_service(service.clone()))
+    };
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -29,14 +33,22 @@ pub fn routes(api: &Api) -> Router<Api> {
     };
     let current = reflection().build_v1().expect("the descriptors were made by the build");
     let older = reflection().build_v1alpha().expect("the descriptors were made by the build");
-    Router::new()
-        .route_service(&path, service)
-        .route_service("/grpc.reflection.v1.ServerReflection/{method}", current)
-        .route_service("/grpc.reflection.v1alpha.ServerReflection/{method}", older)
-}
-
-pub fn open_routes(api: &Api) -> Router<Api> {
-    Router::new().route_service("/grpc.health.v1.Health/{method}", HealthServer::new(api.clone()))
+    let reflect = |version| format!("/grpc.reflection.{version}.ServerReflection/{{method}}");
+    vec![
+        rpc(Data, "Commit"),
+        rpc(Data, "Read"),
+        rpc(Member, "Lookup"),
+        rpc(Resolve, "Resolve"),
+        // Each call on it is checked like the method of the same name.
+        rpc(Member, "Stream"),
+        rpc(Member, "Describe"),
+        Route::new(Member, reflect("v1"), post_service(current)),
+        Route::new(Member, reflect("v1alpha"), post_service(older)),
+        Route::open(
+            "/grpc.health.v1.Health/{method}",
+            post_service(HealthServer::new(api.clone())),
+        ),
+    ]
 }
 
 #[tonic::async_trait]
@@ -64,11 +76,11 @@ impl Ledgerline for Api {
     }
 
     async fn lookup(&self, request: tonic::Request<pb::IdRequest>) -> Served<pb::Outcome> {
-        self.ask_about(request, Request::Lookup).await
+        self.ask_about(request, Caller::lookup).await
     }
 
     async fn resolve(&self, request: tonic::Request<pb::IdRequest>) -> Served<pb::Outcome> {
-        self.ask_about(request, Request::Resolve).await
+        self.ask_about(request, Caller::resolve).await
     }
 
     async fn stream(&self, request: tonic::Request<Streaming<pb::Calls>>) -> Served<Session> {
@@ -94,11 +106,11 @@ impl Api {
     async fn ask_about(
         &self,
         request: tonic::Request<pb::IdRequest>,
-        question: fn(TxnKey) -> Request,
+        question: fn(&Caller, TxnId) -> Result<Request, Denial>,
     ) -> Served<pb::Outcome> {
         let (caller, pb::IdRequest { id, timeout_ms }) = self.admit(request)?;
-        let key = caller.key(TxnId::from_bytes(&id).map_err(rejected)?);
-        outcome(id, self.node.call(question(key), timeout(timeout_ms).map_err(rejected)?).await)
+        let question = question(&caller, TxnId::from_bytes(&id).map_err(rejected)?);
+        outcome(id, self.call(question, timeout(timeout_ms).map_err(rejected)?).await)
     }
 }
 

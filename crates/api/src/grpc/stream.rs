@@ -109,8 +109,7 @@ impl Stream for Session {
 }
 
 pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Denial> {
-    let key =
-        |bytes: Bytes| Ok(caller.key(TxnId::from_bytes(&decode::<pb::IdRequest>(&bytes[..])?.id)?));
+    let id = |bytes: Bytes| TxnId::from_bytes(&decode::<pb::IdRequest>(&bytes[..])?.id);
     let request = match call.request {
         Some(Encoded::Commit(bytes)) => {
             caller.commit(topology, &decode::<pb::CommitRequest>(&bytes[..])?.try_into()?)
@@ -118,8 +117,8 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         Some(Encoded::Read(bytes)) => {
             caller.read(topology, &decode::<pb::ReadRequest>(&bytes[..])?.try_into()?)
         }
-        Some(Encoded::Lookup(bytes)) => key(bytes).map(Request::Lookup),
-        Some(Encoded::Resolve(bytes)) => key(bytes).map(Request::Resolve),
+        Some(Encoded::Lookup(bytes)) => caller.lookup(id(bytes)?),
+        Some(Encoded::Resolve(bytes)) => caller.resolve(id(bytes)?),
         Some(Encoded::Leaders(_)) => Ok(Request::Leaders),
         None => {
             Err(Invalid::new("request", "is missing, or of a kind that is not known here").into())

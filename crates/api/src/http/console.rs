@@ -9,7 +9,7 @@ use std::{cmp::Reverse, time::Duration};
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use axum::{extract::State, response::IntoResponse, routing::get};
 use bytes::Bytes;
 use ledgerline_model::overview::{ClusterStatus, GroupStatus, ShardLock};
 use ledgerline_model::status::{
@@ -19,7 +19,7 @@ use ledgerline_model::{Group, NodeId, Reason, Topology};
 use serde::Serialize;
 use tokio::{sync::Mutex, time::Instant};
 
-use crate::Api;
+use crate::{Api, routes::Route};
 
 /// A little under the page's period, so that a lone console gets news each time.
 const FRESH_FOR: Duration = Duration::from_millis(900);
@@ -34,7 +34,7 @@ const PARTITIONS_SHOWN: usize = 8;
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-pub fn page() -> Router<Api> {
+pub fn page() -> [Route; 4] {
     let file = |media_type, content: &'static str| {
         let headers = [
             (CONTENT_TYPE, media_type),
@@ -44,11 +44,21 @@ pub fn page() -> Router<Api> {
         ];
         get(async move || (headers, content))
     };
-    Router::new()
-        .route("/", file("text/html; charset=utf-8", include_str!("../../console/index.html")))
-        .route("/console.js", file("text/javascript", include_str!("../../console/console.js")))
-        .route("/console.css", file("text/css", include_str!("../../console/console.css")))
-        .route("/console.svg", file("image/svg+xml", include_str!("../../console/console.svg")))
+    [
+        Route::open(
+            "/",
+            file("text/html; charset=utf-8", include_str!("../../console/index.html")),
+        ),
+        Route::open(
+            "/console.js",
+            file("text/javascript", include_str!("../../console/console.js")),
+        ),
+        Route::open("/console.css", file("text/css", include_str!("../../console/console.css"))),
+        Route::open(
+            "/console.svg",
+            file("image/svg+xml", include_str!("../../console/console.svg")),
+        ),
+    ]
 }
 
 /// The last survey. Whoever holds the lock is taking the next, and the others wait for it.

@@ -7,10 +7,12 @@ use ledgerline_model::status::{
     DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, TurnStats, Work,
 };
 use ledgerline_model::{Reason, Topology};
+use ledgerline_protocol::{Admin, Response};
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::{collector::Collector, metrics::MetricType, registry::Registry};
+use tokio::time::Instant;
 
-use super::{Problem, operate};
+use super::Problem;
 use crate::Api;
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -22,8 +24,15 @@ const BUCKET_POWERS: std::ops::RangeInclusive<u32> = 6..=24;
     (status = 200, description = "OpenMetrics text.", body = str, content_type = "application/openmetrics-text"),
 ))]
 pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
-    let status = operate::node(api.clone()).await?;
-    Ok(([(CONTENT_TYPE, MEDIA_TYPE)], render(&api.topology, &status)))
+    let fetch = async {
+        match api.ask_me(Admin::Status).await {
+            Response::Status(status) => Ok(render(&api.topology, &status).into()),
+            other => Err(other),
+        }
+    };
+    // The token for this is widely shown, and must not be a way to keep the node's thread busy.
+    let text = api.metrics.since(Instant::now(), fetch).await?;
+    Ok(([(CONTENT_TYPE, MEDIA_TYPE)], text))
 }
 
 fn render(topology: &Topology, status: &NodeStatus) -> String {

@@ -12,60 +12,50 @@ mod tokens;
 
 use axum::extract::{Extension, State};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router, http::StatusCode, middleware::from_fn};
+use axum::{Json, Router, http::StatusCode};
 use axum::{body::Bytes, http::header::CONTENT_TYPE};
 use ledgerline_model::TxnId;
-use ledgerline_protocol::{Request, Response, TxnKey};
+use ledgerline_protocol::Response;
 
-use crate::caller::Caller;
-use crate::{Api, UNDECIDED, guard};
+use crate::caller::{Caller, Need};
+use crate::{Api, UNDECIDED, routes::Route};
 pub use console::Console;
 use decode::{Body, Segment, Timeout};
 pub use problem::Problem;
 use responses::{Outcome, ReadResults};
 
-pub fn routes(api: &Api) -> Router<Api> {
-    let mut for_apps = Router::new();
-    let mut for_monitors = Router::new()
-        .route("/v1/node", get(operate::node))
-        .route("/v1/node/locks", get(operate::node_locks));
-    let mut for_admins = Router::new()
-        .route("/v1/node/drain", post(operate::drain))
-        .route("/v1/node/groups/{group}/bootstrap", post(operate::bootstrap))
-        .route("/v1/node/groups/{group}/vouch", post(operate::vouch))
-        .route("/v1/node/groups/{group}/digest", get(operate::digest));
+pub fn routes(api: &Api) -> Vec<Route> {
+    use Need::{Admin, Data, Member, Metrics, Monitor, Resolve};
+    let mut routes = vec![
+        Route::open("/healthz", get(operate::healthz)),
+        Route::open("/readyz", get(operate::readyz)),
+        Route::new(Metrics, "/metrics", get(metrics::metrics)),
+        Route::new(Monitor, "/v1/node", get(operate::node)),
+        Route::new(Monitor, "/v1/node/locks", get(operate::node_locks)),
+        Route::new(Admin, "/v1/node/drain", post(operate::drain)),
+        Route::new(Admin, "/v1/node/groups/{group}/bootstrap", post(operate::bootstrap)),
+        Route::new(Admin, "/v1/node/groups/{group}/vouch", post(operate::vouch)),
+        Route::new(Admin, "/v1/node/groups/{group}/digest", get(operate::digest)),
+    ];
     if api.is_coordinator() {
-        for_apps = for_apps
-            .route("/v1/transactions", post(commit))
-            .route("/v1/transactions/{id}", get(lookup))
-            .route("/v1/transactions/{id}/resolve", post(resolve))
-            .route("/v1/reads", post(read));
-        for_monitors = for_monitors
-            .route("/v1/status", get(operate::status))
-            .route("/v1/locks", get(operate::locks))
-            .route("/v1/overview", get(console::overview));
-        for_admins = for_admins
-            .route("/v1/tokens", get(tokens::list).post(tokens::create))
-            .route("/v1/tokens/{id}", delete(tokens::revoke));
+        // Made once, because anyone may ask for it.
+        let document =
+            ([(CONTENT_TYPE, "application/json")], Bytes::from(openapi::document().to_string()));
+        routes.extend(console::page());
+        routes.extend([
+            Route::open("/openapi.json", get(async || document)),
+            Route::new(Data, "/v1/transactions", post(commit)),
+            Route::new(Member, "/v1/transactions/{id}", get(lookup)),
+            Route::new(Resolve, "/v1/transactions/{id}/resolve", post(resolve)),
+            Route::new(Data, "/v1/reads", post(read)),
+            Route::new(Monitor, "/v1/status", get(operate::status)),
+            Route::new(Monitor, "/v1/locks", get(operate::locks)),
+            Route::new(Monitor, "/v1/overview", get(console::overview)),
+            Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)),
+            Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),
+        ]);
     }
-    for_apps
-        .route("/metrics", get(metrics::metrics).route_layer(from_fn(guard::metrics)))
-        .merge(for_monitors.route_layer(from_fn(guard::monitor)))
-        .merge(for_admins.route_layer(from_fn(guard::admin)))
-}
-
-/// These tell nothing about anyone's data, and need no caller.
-pub fn open_routes(api: &Api) -> Router<Api> {
-    let on_every_node = Router::new()
-        .route("/healthz", get(operate::healthz))
-        .route("/readyz", get(operate::readyz));
-    if !api.is_coordinator() {
-        return on_every_node;
-    }
-    // Made once, because anyone may ask for it.
-    let document =
-        ([(CONTENT_TYPE, "application/json")], Bytes::from(openapi::document().to_string()));
-    on_every_node.route("/openapi.json", get(async || document)).merge(console::page())
+    routes
 }
 
 pub fn with_fallbacks(router: Router<Api>) -> Router<Api> {
@@ -112,7 +102,8 @@ async fn commit(State(api): State<Api>, Extension(caller): Extension<Caller>, bo
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
 ))]
 async fn lookup(api: State<Api>, caller: Extension<Caller>, id: Segment, timeout: Timeout) -> Told {
-    ask_about(&api, caller.key(id.0.parse()?), Request::Lookup, timeout).await
+    let id = id.0.parse()?;
+    tell(id, api.call(caller.lookup(id), timeout.0).await, StatusCode::OK)
 }
 
 /// Resolve an id
@@ -125,7 +116,8 @@ async fn lookup(api: State<Api>, caller: Extension<Caller>, id: Segment, timeout
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
 ))]
 async fn resolve(api: State<Api>, caller: Extension<Caller>, id: Segment, wait: Timeout) -> Told {
-    ask_about(&api, caller.key(id.0.parse()?), Request::Resolve, wait).await
+    let id = id.0.parse()?;
+    tell(id, api.call(caller.resolve(id), wait.0).await, StatusCode::OK)
 }
 
 /// Read
@@ -144,10 +136,6 @@ async fn read(
         Response::Read(response) => Ok(Json(response.into())),
         other => Err(other.into()),
     }
-}
-
-async fn ask_about(api: &Api, key: TxnKey, question: fn(TxnKey) -> Request, wait: Timeout) -> Told {
-    tell(key.id, api.node.call(question(key), wait.0).await, StatusCode::OK)
 }
 
 fn tell(id: TxnId, response: Response, if_aborted: StatusCode) -> Told {

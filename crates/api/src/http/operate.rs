@@ -186,7 +186,7 @@ impl Api {
         all
     }
 
-    async fn ask_me(&self, admin: Admin) -> Response {
+    pub(super) async fn ask_me(&self, admin: Admin) -> Response {
         self.node.call(Request::Admin(self.me, admin), limits::TIMEOUT_DEFAULT).await
     }
 

@@ -1,5 +1,6 @@
 //! The fronts without a node behind them: what they reject, and that nothing makes them panic.
 
+mod access;
 mod trust;
 
 use std::sync::{Arc, LazyLock};

@@ -21,7 +21,7 @@ const READ: &str =
     r#"{"reads": [{"op": "doc.get", "store": "orders", "partition": "p", "key": "k"}]}"#;
 
 /// A coordinator's API, whose node answers as it is told to.
-fn api(
+pub(super) fn api(
     topology: Arc<Topology>,
     answer: impl Fn(protocol::Request) -> Response + Send + 'static,
 ) -> Api {

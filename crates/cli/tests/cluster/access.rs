@@ -153,6 +153,9 @@ async fn an_applications_ids_are_its_own_whichever_of_its_tokens_it_uses() {
     assert!(resolve(&["--as-app", "shop"]).unwrap().contains("committed"));
     let refusal = resolve(&["--as-app", "shop", "--token", &spy]).unwrap_err();
     assert!(refusal.to_string().contains("needs the permission `admin`"));
+    let admin = enrol(&cluster, "operator", "admin").0.reveal();
+    assert!(resolve(&["--token", &admin]).unwrap_err().to_string().contains("--as-app"));
+    assert!(resolve(&["--token", &admin, "--as-app", "shop"]).unwrap().contains("committed"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,13 +1,13 @@
 //! Hostile input costs bounded memory, stops no node and changes no data.
 
-use std::{fs, io::Write, thread};
+use std::{fs, io::Write, thread, time::Duration};
 
 use ledgerline_client::{Client, Credentials};
-use ledgerline_model::NodeId;
+use ledgerline_model::{NodeId, TxnId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::harness::*;
-use crate::wire::{Wire, connect, response};
+use crate::wire::{Wire, connect, frame, response};
 
 const PUT: &str = r#"{"ops": [{"op": "kv.put", "store": "seats", "partition": "A", "key": "1", "value": "eve"}]}"#;
 
@@ -73,6 +73,77 @@ async fn unfinished_uploads_share_one_budget_and_slow_callers_are_hung_up_on() {
     assert_eq!([response(silent).0, response(mid_head).0, response(stranger).0], [0, 0, 200]);
     assert_eq!(response(mid_body).0, 408);
     assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_that_http2_multiplies_lets_a_stranger_take_much_memory() {
+    const DATA: u8 = 0;
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    const END_STREAM: u8 = 1;
+    const END_HEADERS: u8 = 4;
+    let (cluster, node, _) = target().await;
+    let metrics = fs::read_to_string(cluster.keys().metrics_token()).unwrap();
+    // In HPACK: a GET over HTTPS of this path. Each further byte names a header of the static table.
+    let get = |path: &str, headers: usize| {
+        let start = [0x82, 0x87, 0x04, path.len() as u8];
+        [&start, path.as_bytes(), b"\x01\x01x", &vec![0x95; headers]].concat()
+    };
+    let bearer = format!("Bearer {}", metrics.trim());
+    let authorization = [&[0x0f, 0x08, bearer.len() as u8], bearer.as_bytes()].concat();
+    let head = |flags, stream, block: &[u8]| frame(HEADERS, END_HEADERS | flags, stream, block);
+    type OnStream<'a> = &'a dyn Fn(u32) -> Vec<u8>;
+    let attacks: [(&str, OnStream); 5] = [
+        ("bodies that never come", &|id| head(0, id, &get("/healthz", 900))),
+        ("the same with the metrics token", &|id| {
+            head(0, id, &[get("/healthz", 800), authorization.clone()].concat())
+        }),
+        ("trailers", &|id| {
+            [head(0, id, &get("/readyz", 0)), head(END_STREAM, id, &[0x95; 900])].concat()
+        }),
+        ("bodies in crumbs", &|id| {
+            [head(0, id, &get("/healthz", 0)), frame(DATA, 0, id, b"x").repeat(100)].concat()
+        }),
+        ("answers that are never read", &|id| {
+            head(END_STREAM, id, &[get("/metrics", 0), authorization.clone()].concat())
+        }),
+    ];
+    // The client's window is one byte for each stream.
+    let preface =
+        [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 1])];
+    let (wire, before) = (Wire::to(&cluster, node), peak_mib(&cluster, node));
+    for (what, request) in attacks {
+        let requests = (0..128).flat_map(|number| request(2 * number + 1));
+        let bytes = Vec::from_iter(preface.concat().into_iter().chain(requests));
+        let _held = Vec::from_iter((0..100).map(|_| wire.begin_with(&bytes)));
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_unharmed(&cluster, node).await;
+        let grown = peak_mib(&cluster, node) - before;
+        assert!(grown < 100, "{what}: 100 connections took {grown} MiB");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_metrics_token_writes_nothing_and_crowds_out_no_upload() {
+    let (cluster, node, root) = target().await;
+    let token = fs::read_to_string(cluster.keys().metrics_token()).unwrap().parse().unwrap();
+    let (wire, bearer) = (Wire::to(&cluster, node), Wire::bearer(&token));
+    let resolve = format!("POST /v1/transactions/{}/resolve", TxnId::generate());
+    assert_eq!(wire.call(&resolve, &bearer, "").0, 403);
+    assert_eq!(wire.call("POST /v1/reads", &bearer, r#"{"reads": []}"#).0, 403);
+    let credentials = Credentials { token: Some(token), ..Default::default() };
+    let credentials = Credentials {
+        authority: fs::read_to_string(cluster.keys().authority()).ok(),
+        ..credentials
+    };
+    let refusal = Client::connect_as(&[cluster.url(node)], credentials).await.err().unwrap();
+    assert!(refusal.to_string().contains("needs a permission"), "{refusal}");
+
+    let head = format!("POST /v1/transactions HTTP/1.0\r\n{bearer}Content-Length: 4194304\r\n\r\n");
+    let _held =
+        Vec::from_iter((0..40).map(|_| wire.begin(&(head.clone() + &" ".repeat(4_000_000)))));
+    let large = PUT.replace("\"1\"", "\"2\"") + &" ".repeat(3_000_000);
+    assert_eq!(wire.call("POST /v1/transactions", &root, &large).0, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

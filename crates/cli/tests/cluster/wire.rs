@@ -33,6 +33,10 @@ impl Wire {
 
     /// Connects, and sends the start of something.
     pub fn begin(&self, text: &str) -> Box<dyn Stream> {
+        self.begin_with(text.as_bytes())
+    }
+
+    pub fn begin_with(&self, bytes: &[u8]) -> Box<dyn Stream> {
         let socket = connect(&self.address);
         let mut stream: Box<dyn Stream> = match self.tls.clone() {
             Some(config) => {
@@ -42,7 +46,7 @@ impl Wire {
             None => Box::new(socket),
         };
         // The node may answer, and hang up, before it has heard everything.
-        let _ = stream.write_all(text.as_bytes());
+        let _ = stream.write_all(bytes);
         stream
     }
 
@@ -52,6 +56,12 @@ impl Wire {
         let request = format!("{call} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n{body}");
         response(self.begin(&request))
     }
+}
+
+/// One frame of HTTP/2.
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
 pub fn connect(address: &str) -> TcpStream {

@@ -1,0 +1,45 @@
+//! Every route of both fronts, each with what its caller needs.
+//!
+//! The router is built from this one list, so no route can exist without a rule. The rule is
+//! checked before the request's body is read. Which stores a request may touch is checked later,
+//! by the [`Caller`](crate::caller::Caller).
+
+use axum::middleware::from_fn_with_state;
+use axum::{Router, routing::MethodRouter};
+
+use crate::{Api, caller::Need, grpc, guard, http};
+
+pub struct Route {
+    pub path: String,
+    /// `None` if anyone may call it. Such a route tells nothing about anyone's data.
+    need: Option<Need>,
+    methods: MethodRouter<Api>,
+}
+
+impl Route {
+    pub fn new(need: Need, path: impl Into<String>, methods: MethodRouter<Api>) -> Self {
+        Self { path: path.into(), need: Some(need), methods }
+    }
+
+    pub fn open(path: impl Into<String>, methods: MethodRouter<Api>) -> Self {
+        Self { path: path.into(), need: None, methods }
+    }
+}
+
+pub fn all(api: &Api) -> impl Iterator<Item = Route> {
+    http::routes(api).into_iter().chain(grpc::routes(api))
+}
+
+pub fn router(api: Api) -> Router {
+    let router = all(&api).fold(Router::new(), |router, Route { path, need, methods }| {
+        let guarded = match need {
+            Some(need) => {
+                methods.route_layer(from_fn_with_state((api.clone(), need), guard::admit))
+            }
+            None => methods.route_layer(axum::middleware::from_fn(guard::limit)),
+        };
+        router.route(&path, guarded)
+    });
+    let router = http::with_fallbacks(router);
+    router.layer(from_fn_with_state(api.clone(), guard::same_origin)).with_state(api)
+}

@@ -1,0 +1,184 @@
+//! What a connection may make the node hold before it has shown an application's or an operator's
+//! token. Until then it is a *stranger*.
+//!
+//! Bounding the bytes that a stranger sends is not enough, because HTTP/2 multiplies them. One byte
+//! can name a header that takes some seventy to keep, and twelve bytes open a stream with a task of
+//! its own. So a stranger's bytes reach the HTTP library a little at a time. Each request in them
+//! is at once cut down to the headers that matter, and given one of a few places or turned away.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::{io, io::IoSlice, mem, pin::Pin};
+
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, StatusCode};
+use ledgerline_security::APP_HEADER;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+/// A stranger's requests that may be unanswered at once. The console's page needs four.
+const OPEN_REQUESTS: usize = 8;
+/// How much of a stranger's input is parsed at a go. It holds an ordinary request's head.
+const SIP_BYTES: usize = 1_024;
+/// The longest URI, and the most that is kept of a header's value. A host name has up to 253 bytes.
+const FIELD_BYTES: usize = 512;
+/// All that the guards and the routes that are open to a stranger look at.
+const KEPT_HEADERS: [&str; 7] = [
+    "authorization",
+    "content-type",
+    "host",
+    "origin",
+    "sec-fetch-dest",
+    "sec-fetch-site",
+    APP_HEADER,
+];
+
+/// Whether one connection is still a stranger, and what it has open as one.
+pub struct Standing {
+    is_stranger: AtomicBool,
+    welcomed: Notify,
+    places: Arc<Semaphore>,
+}
+
+impl Default for Standing {
+    fn default() -> Self {
+        let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
+        Self { is_stranger: AtomicBool::new(true), welcomed: Notify::new(), places }
+    }
+}
+
+impl Standing {
+    pub fn is_stranger(&self) -> bool {
+        self.is_stranger.load(Relaxed)
+    }
+
+    pub fn welcome(&self) {
+        self.is_stranger.store(false, Relaxed);
+        self.welcomed.notify_one();
+    }
+
+    /// For one waiter.
+    pub async fn welcomed(&self) {
+        self.welcomed.notified().await;
+    }
+
+    /// Cuts a stranger's request down. Its place must be kept until the response has been written.
+    pub fn admit<B>(&self, request: &mut Request<B>) -> Result<OwnedSemaphorePermit, StatusCode> {
+        let place = self.places.clone().try_acquire_owned();
+        let place = place.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+        // Copies, since even a short value may share its buffer with a whole frame.
+        let uri = Some(request.uri().to_string()).filter(|uri| uri.len() <= FIELD_BYTES);
+        *request.uri_mut() = uri.and_then(|it| it.parse().ok()).ok_or(StatusCode::URI_TOO_LONG)?;
+        let kept = KEPT_HEADERS.into_iter().filter_map(|name| {
+            let value = request.headers().get(name)?.as_bytes();
+            let value = HeaderValue::from_bytes(&value[..value.len().min(FIELD_BYTES)]).ok()?;
+            Some((HeaderName::from_static(name), value))
+        });
+        *request.headers_mut() = HeaderMap::from_iter(kept);
+        Ok(place)
+    }
+}
+
+/// A stream that, for a stranger, yields after every [`SIP_BYTES`]. The HTTP/2 library parses all
+/// that it can read before it hands over the first request, so this is what bounds its queues.
+pub struct Sipped<S> {
+    stream: S,
+    standing: Arc<Standing>,
+    has_just_read: bool,
+}
+
+impl<S> Sipped<S> {
+    pub fn new(stream: S, standing: Arc<Standing>) -> Self {
+        Self { stream, standing, has_just_read: false }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if !self.standing.is_stranger() {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        if mem::take(&mut self.has_just_read) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mut sip = [0; SIP_BYTES];
+        let mut sip = ReadBuf::new(&mut sip[..buffer.remaining().min(SIP_BYTES)]);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut sip))?;
+        buffer.put_slice(sip.filled());
+        self.has_just_read = true;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Sipped<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn a_request_keeps_a_few_short_headers_and_one_of_a_few_places() {
+        let standing = Standing::default();
+        let long = "x".repeat(10 * FIELD_BYTES);
+        let request = (0..900).fold(Request::get("/healthz"), |it, _| it.header("age", "1"));
+        let mut request = request.header("origin", &long).header("origin", "b").body(()).unwrap();
+        let places = Vec::from_iter(std::iter::from_fn(|| standing.admit(&mut request).ok()));
+        assert_eq!(places.len(), OPEN_REQUESTS);
+        assert_eq!(Vec::from_iter(request.headers().values()), [&long[..FIELD_BYTES]]);
+
+        drop(places);
+        assert!(standing.admit(&mut request).is_ok());
+        let mut request = Request::get(format!("/{long}")).body(()).unwrap();
+        assert_eq!(standing.admit(&mut request).err(), Some(StatusCode::URI_TOO_LONG));
+    }
+
+    #[test]
+    fn a_stranger_is_read_in_sips_with_a_pause_after_each() {
+        let (standing, sent) = (Arc::new(Standing::default()), [7; 5 * SIP_BYTES]);
+        let mut stream = Sipped::new(&sent[..], standing.clone());
+        let mut read = || {
+            let (mut bytes, mut context) = ([0; 9 * SIP_BYTES], Context::from_waker(Waker::noop()));
+            let mut buffer = ReadBuf::new(&mut bytes);
+            let polled = Pin::new(&mut stream).poll_read(&mut context, &mut buffer);
+            polled.is_ready().then(|| buffer.filled().len())
+        };
+        assert_eq!([read(), read(), read()], [Some(SIP_BYTES), None, Some(SIP_BYTES)]);
+        standing.welcome();
+        assert_eq!(read(), Some(3 * SIP_BYTES));
+    }
+}
