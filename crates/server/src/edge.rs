@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::{io, net::TcpListener, time::Duration};
+use std::{io, net::TcpListener, process, thread, time::Duration};
 
 use ledgerline_api::{Inbox, NodeHandle};
 use ledgerline_model::{NodeId, Topology};
@@ -18,6 +18,9 @@ use crate::sleep::Bell;
 /// Leaving is always safe, so a handover that takes longer than this is given up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
+/// An orderly exit needs the core thread, which may be stuck on a disk or a full log pipe. So this
+/// long after the signal the process ends regardless, which to the cluster is an ordinary crash.
+const EXIT_TIMEOUT: Duration = HANDOVER_TIMEOUT.saturating_add(Duration::from_millis(500));
 
 /// The core thread's end.
 pub struct Edge {
@@ -82,6 +85,11 @@ async fn serve_until_signal(
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
+    // It logs nothing, since the log may be what is stuck. Its status tells a supervisor enough.
+    thread::Builder::new().name("exit".into()).spawn(|| {
+        thread::sleep(EXIT_TIMEOUT);
+        process::exit(1);
+    })?;
     // New connections are refused from here on. Those that are open are still served.
     info!("handing over");
     if timeout(HANDOVER_TIMEOUT, hand_over(&node, me, &unanswered)).await.is_err() {
