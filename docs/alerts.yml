@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up with {{ $labels.group }}."
 
+      - alert: LedgerlineFilesSetAside
+        expr: ledgerline_set_aside_bytes > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps damaged-* files of {{ $labels.group }}. See docs/operations.md."
+
       - alert: LedgerlineLeadersChanging
         expr: max by (group) (changes(ledgerline_term[10m])) > 5
         labels: {severity: ticket}

@@ -8,6 +8,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [One forced write](one-forced-write.md)
 - [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
 - [Undo](undo.md)
+- [A replay must match its vote](a-replay-must-match-its-vote.md)
 - [One order, without clocks](ordering.md)
 - [Reads without a confirmation](reads-without-a-confirmation.md)
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
@@ -17,6 +18,7 @@ One page for each key decision: the problem, the options with their numbers, and
 
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
+- [Never delete the last copy](the-last-copy.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)

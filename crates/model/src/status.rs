@@ -111,6 +111,8 @@ pub struct StorageStats {
     pub log_disk_bytes: u64,
     pub table_disk_bytes: u64,
     pub table_runs: u64,
+    /// Of the files that a start could not use, and that may be the last copy of something.
+    pub set_aside_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

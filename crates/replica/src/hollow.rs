@@ -27,6 +27,8 @@ pub struct Holding {
     /// Its own disk can rebuild the table up to here.
     pub applied_index: u64,
     secured_index: u64,
+    /// See [`SetAside`](crate::set_aside::SetAside).
+    loss_was_accepted: bool,
 }
 
 impl Replica {
@@ -51,10 +53,14 @@ impl Replica {
 
     pub(crate) fn holding(&self) -> Holding {
         let applied_index = if self.is_whole() { self.applied.index } else { 0 };
-        Holding { applied_index, secured_index: self.raft.store().secured_index }
+        let loss_was_accepted = self.set_aside.loss_was_accepted();
+        Holding { applied_index, secured_index: self.raft.store().secured_index, loss_was_accepted }
     }
 
     pub(crate) fn note_holding(&mut self, theirs: Holding) {
+        if theirs.loss_was_accepted {
+            self.set_aside.accept_loss();
+        }
         let both = theirs.applied_index.min(self.holding().applied_index);
         let known = both.max(theirs.secured_index).min(self.replicated_index());
         let entries = self.raft.mut_store();

@@ -6,6 +6,7 @@
 //! - `checkpoint`: truncating the log;
 //! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
 //! - `scrub`: finding damage in data that nobody reads;
+//! - `set_aside`: when files that a start could not use may be deleted;
 //! - `rejoin` and `link`: coming back safely with an old or empty disk, which Raft assumes away;
 //! - `leadership`: elections, handing over, and confirming that a leader still leads.
 //!
@@ -21,6 +22,7 @@ mod message;
 mod persist;
 mod rejoin;
 mod scrub;
+mod set_aside;
 mod transfer;
 
 use std::{io, sync::Arc, time::Duration};
@@ -73,6 +75,7 @@ pub struct Replica {
     transfers: transfer::Transfers,
     leadership: leadership::Leadership,
     scrub: scrub::Scrub,
+    set_aside: set_aside::SetAside,
 
     output: Output,
     stats: StorageStats,
@@ -191,6 +194,7 @@ impl Replica {
             transfers: transfer::Transfers::new(me.others()[0]),
             leadership: leadership::Leadership::default(),
             scrub: scrub::Scrub::after(None),
+            set_aside: found.set_aside,
             output: Output::default(),
             stats: StorageStats::default(),
             next_tick: now,
@@ -369,6 +373,7 @@ impl Replica {
             storage: StorageStats {
                 log_disk_bytes: self.log.disk_bytes(),
                 table_disk_bytes: self.table.runs().iter().map(|run| run.info.bytes).sum(),
+                set_aside_bytes: self.set_aside.bytes(),
                 table_runs: self.table.runs().len() as u64,
                 ..self.stats.clone()
             },

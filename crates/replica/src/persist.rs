@@ -1,6 +1,6 @@
 //! What a replica writes to its log, what waits for each sync, and how it reads the log back.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::NodeId;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Manifest;
 use crate::message::{Message, RaftMessage};
+use crate::set_aside::SetAside;
 use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
 
 #[derive(Serialize, Deserialize)]
@@ -26,13 +27,17 @@ pub enum Record {
     Vows(Vows),
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Vows {
     term: u64,
     vote: u64,
     /// Only a hint, to apply sooner after a restart.
     replicated_index: u64,
     lost: bool,
+    /// See [`SetAside`].
+    loss_was_accepted: bool,
+    /// How many files the log had. If a start finds fewer, somebody has deleted one.
+    segments: usize,
 }
 
 pub struct Persistence {
@@ -128,6 +133,8 @@ impl Replica {
             vote: raft.vote,
             replicated_index: self.applied.index,
             lost: self.standing.is_lost(),
+            loss_was_accepted: self.set_aside.loss_was_accepted(),
+            segments: self.log.segment_count(),
         }));
         if self.standing.is_sound() {
             self.persistence.witnessed_from.get_or_insert(self.log.open_frame());
@@ -151,6 +158,12 @@ impl Replica {
         self.release_waiting();
         self.release_checkpointed();
         self.check_floor();
+        if self.is_witnessed()
+            && self.is_whole()
+            && let Some(job) = self.set_aside.remove(&self.disk)
+        {
+            self.spawn(job, |()| Finished::Chore);
+        }
     }
 
     /// Whether this replica would be sound at once if it were restarted now.
@@ -190,6 +203,7 @@ pub struct Recovered {
     pub checkpoint: Manifest,
     pub provenance: Provenance,
     pub lost: bool,
+    pub set_aside: SetAside,
     /// Nothing on the disk says that it was ever part of a working group.
     pub unused: bool,
 }
@@ -223,16 +237,18 @@ fn replay(
     tuning: &Tuning,
     spec: SegmentSpec,
 ) -> Result<Recovered, Fault> {
-    let (mut log, frames, provenance) = Log::open(disk.clone(), salt, life, spec)?;
+    let (mut log, frames, mut provenance) = Log::open(disk.clone(), salt, life, spec)?;
     let damaged = |what: &str| Fault::Damaged(format!("the log {what}"));
+    // The frame has passed its checksum. To take this for damage would be to discard a good disk.
+    let unreadable = |_| Fault::Foreign("its log was written by an incompatible build".into());
 
-    let mut vows = Vows { term: 0, vote: 0, replicated_index: 0, lost: true };
+    let mut vows = Vows { lost: true, ..Vows::default() };
     let (mut checkpoint, mut start, mut needed_from) =
         (Manifest::default(), Position::default(), 1);
     let mut logged: Vec<(Entry, u64)> = Vec::new();
     for frame in &frames {
         for record in codec::decode_each(&frame.records) {
-            match record.map_err(|_| damaged("has a record that cannot be read"))? {
+            match record.map_err(unreadable)? {
                 Record::Entry(Position { term, index }, data) => {
                     logged.truncate(logged.partition_point(|(entry, _)| entry.index < index));
                     logged.push((Entry { term, index, data, ..Entry::default() }, frame.number));
@@ -263,6 +279,23 @@ fn replay(
         vows.replicated_index.max(start.index).max(checkpoint.position.index);
 
     let table = Table::open(disk.clone(), &checkpoint.runs, tuning)?;
-    let unused = vows.term == 0 && directory::set_aside(&**disk)?.is_empty();
-    Ok(Recovered { log, table, entries, checkpoint, provenance, lost: vows.lost, unused })
+    if provenance == Provenance::Unknown && log.segment_count() < vows.segments {
+        provenance = Provenance::Behind;
+    }
+    clear_strays(&**disk, &table, provenance)?;
+
+    let bytes = directory::set_aside_bytes(&**disk)?;
+    let (lost, unused) = (vows.lost, vows.term == 0 && bytes.is_none());
+    let set_aside = SetAside::new(bytes, vows.loss_was_accepted);
+    Ok(Recovered { log, table, entries, checkpoint, provenance, lost, set_aside, unused })
+}
+
+/// A run that the last checkpoint does not name is waste only if the log is known to be complete.
+fn clear_strays(disk: &dyn Disk, table: &Table, provenance: Provenance) -> io::Result<()> {
+    let strays = table.strays()?;
+    if provenance == Provenance::Current || strays.is_empty() {
+        return strays.iter().try_for_each(|name| disk.remove(name));
+    }
+    tracing::warn!(files = strays.len(), "setting aside table files that the log does not name");
+    directory::set_aside(disk, &strays)
 }

@@ -16,10 +16,10 @@
 
 use ledgerline_model::status;
 use ledgerline_protocol::probe;
-use ledgerline_storage::{Job, Lane, Provenance, directory};
+use ledgerline_storage::Provenance;
 use raft::eraftpb::{self, MessageType};
 
-use crate::{Finished, Position, Replica, Seat, message::Message};
+use crate::{Position, Replica, Seat, message::Message};
 
 pub enum Standing {
     Suspect { lost: bool, unused: bool, canvass: Canvass },
@@ -97,6 +97,9 @@ impl Replica {
     pub fn vouch(&mut self) {
         probe!("an operator vouches for a disk");
         tracing::warn!(group = self.group.name, "an operator vouched for this replica");
+        if self.standing.is_lost() {
+            self.set_aside.accept_loss();
+        }
         match self.standing {
             Standing::Suspect { .. } => self.end_inquiry(),
             Standing::CatchingUp { .. } => self.become_sound(),
@@ -170,9 +173,6 @@ impl Replica {
         self.expect_no_leader();
         // The frame that carries this also brings the witness back.
         self.log_vows();
-        let disk = self.disk.clone();
-        let tidy = Job::new(Lane::Merge, move || directory::remove_set_aside(&*disk));
-        self.spawn(tidy, |()| Finished::Chore);
     }
 
     pub(crate) fn describe_standing(&self) -> status::Standing {

@@ -53,7 +53,7 @@ pub enum Fault {
     /// sets its files aside and is rebuilt from the others.
     #[error("damaged data: {0}")]
     Damaged(String),
-    /// The directory belongs to another cluster, node or group. It is left untouched.
+    /// The directory belongs to another cluster, node, group or build. It is left untouched.
     #[error("wrong data directory: {0}")]
     Foreign(String),
 }

@@ -214,6 +214,11 @@ impl Log {
         self.segments.push(segment);
     }
 
+    /// How many files the log has. It never removes one.
+    pub fn segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).sum()
     }

@@ -15,6 +15,17 @@ pub struct MemoryDisk {
 #[derive(Default)]
 struct MemoryFile(Mutex<Vec<u8>>);
 
+impl MemoryDisk {
+    pub fn put(&self, name: &str, bytes: &[u8]) {
+        self.create(name, Access::Bulk).unwrap().write_at(0, bytes).unwrap();
+    }
+
+    pub fn contents(&self) -> BTreeMap<String, Vec<u8>> {
+        let files = self.files.lock().unwrap();
+        files.iter().map(|(name, file)| (name.clone(), file.0.lock().unwrap().clone())).collect()
+    }
+}
+
 impl Disk for MemoryDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.files.lock().unwrap().keys().cloned().collect())

@@ -82,6 +82,7 @@ impl Labelled<'_> {
         self.gauge("log_disk_bytes", "The size of the log's files", storage.log_disk_bytes);
         self.gauge("table_disk_bytes", "The size of the table's files", storage.table_disk_bytes);
         self.gauge("table_runs", "The number of the table's files", storage.table_runs);
+        self.gauge("set_aside_bytes", "The size of its damaged-* files", storage.set_aside_bytes);
         match &replica.work {
             Work::Catalog { timestamps } => {
                 self.counter("timestamps", "Timestamps issued", *timestamps);

@@ -96,14 +96,11 @@ pub fn family_of(key: &[u8]) -> u64 {
 }
 
 impl Table {
-    /// Opens the runs that a checkpoint names, and removes any others.
+    /// Opens the runs that a checkpoint names. Any others are [`strays`](Self::strays).
     pub fn open(disk: Arc<dyn Disk>, runs: &[RunInfo], tuning: &Tuning) -> Result<Self, Fault> {
         let runs = runs.iter().map(|info| Run::open(&*disk, *info).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
         let names = directory::numbered(&*disk, "run-")?;
-        for name in names.iter().filter(|&&name| runs.iter().all(|run| run.info.name != name)) {
-            disk.remove(&Run::file_name(*name))?;
-        }
         let memtable_bytes = 4 * tuning.checkpoint_table_bytes + tuning.backlog_bytes;
         Ok(Self {
             disk,
@@ -120,6 +117,15 @@ impl Table {
             obsolete: Vec::new(),
             garbage: Vec::new(),
         })
+    }
+
+    /// The names of the directory's run files that are no part of a table that was just opened.
+    /// Usually a crash has left them behind. But if the log has lost its latest checkpoint, they
+    /// are the table itself.
+    pub fn strays(&self) -> io::Result<Vec<String>> {
+        let mut names = directory::numbered(&*self.disk, "run-")?;
+        names.retain(|&name| self.runs.iter().all(|run| run.info.name != name));
+        Ok(names.into_iter().map(Run::file_name).collect())
     }
 
     /// Gives the key a new value: whatever `write` appends to the buffer that it is lent.

@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{Halt, Standing};
 use ledgerline_model::{
-    Answer, Condition, GroupId, NodeId, Outcome, ReadRequest, Topology, TxnId, doc, kv,
+    Answer, Condition, GroupId, Json, NodeId, Outcome, Query, ReadRequest, Topology, TxnId, doc, kv,
 };
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::{Cluster, platter::Directory};
 use ledgerline_sim::{ms, recovery};
 
-use crate::{C0, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C2, LOST_TRACK, ORDERS, SEATS, Script};
 
 type Stop = fn(&mut Cluster, NodeId);
 /// The witnesses remain, and know that the disks are old.
@@ -182,6 +182,46 @@ fn a_commit_that_fails_when_run_again_halts_every_leader_until_one_is_vouched_fo
     let lost = script.accept_the_loss()?;
     ensure!(lost == 1, "it reports {lost} commits lost");
     script.loses_nothing_more(&[])
+}
+
+/// The second patch is valid without the first, but makes another document than the one that was
+/// voted for, and that readers may have seen. So would a build that patches differently.
+#[test]
+fn a_commit_that_writes_something_else_when_run_again_halts_the_shard() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let (orders, first) =
+        (script.group_of(ORDERS[0]), script.setup.topology.decision_groups()[0].id);
+    let change = |change: fn(Json) -> doc::Change, text: &str| {
+        vec![ops::doc("ann", "1", change(Json(text.into())), None)]
+    };
+    script.commit(C0, change(doc::Change::Put, r#"{"seat":1}"#))?;
+    let backup = script.back_up(first);
+    script.cut(&ORDERS[..1], &ORDERS[1..]);
+    for (via, patch) in [(C2, r#"{"paid":true}"#), (C0, r#"{"sent":true}"#)] {
+        let ask = script.led_by(via, change(doc::Change::Patch, patch));
+        script.decide(via, ask)?;
+    }
+    let second = script.history.contents.keys().next_back().copied().context(LOST_TRACK)?;
+    script.cluster.crash(ORDERS[0]);
+    script.restore(first, backup);
+
+    let (leader, halt) = script.wait(ms(5_000), |sim| {
+        let halt = |node| Some((node, sim.cluster.replica(node, orders)?.halt()?));
+        ORDERS.into_iter().find_map(halt).context("it has not halted")
+    })?;
+    ensure!(halt == Halt::Diverged { transaction: second }, "it has halted for {halt:?}");
+    let get = doc::Query::Get { partition: "ann".into(), key: "1".into() };
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::read(Query::Doc(get))] });
+    let response = script.call(C0, read.clone(), ms(1_000));
+    ensure!(!matches!(response, Some(Response::Read(_))), "it was told {response:?}");
+    ensure!(script.kept() == Some(1), "the patch has left its feed");
+
+    script.cluster.admin(leader, Admin::Vouch(orders));
+    let response = script.call(C0, read, ms(5_000));
+    let Some(Response::Read(read)) = response else { bail!("it was told {response:?}") };
+    let found = format!("{:?}", read.results);
+    ensure!(found.contains("sent") && !found.contains("paid"), "it went on with {found}");
+    Ok(())
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod disks;
 mod expiry;
 mod growth;
 mod hollow;
+mod last_copy;
 mod leaders;
 mod losses;
 mod overload;
