@@ -5,7 +5,7 @@ import socket
 import socketserver
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from urllib.parse import urlsplit
 
 import pytest
@@ -131,6 +131,24 @@ def test_what_was_never_sent_is_an_error():
         with Client(f"127.0.0.1:{unused.getsockname()[1]}", timeout=0.2) as client:
             with pytest.raises(Unavailable, match="refused"):
                 client.commit(*sale("only"))
+
+
+def test_a_commit_for_which_there_was_no_room_is_sent_again(cluster, client):
+    """Unfinished uploads take all of a coordinator's room for them, until they are hung up on."""
+    url = urlsplit(cluster.urls[0])
+    head = b"POST /v1/transactions HTTP/1.0\r\nContent-Length: 4194304\r\n\r\n"
+    large = [seats.put("A", str(number), "x" * 200_000) for number in range(18)]
+    with ExitStack() as uploads, Client(cluster.urls[0], timeout=PATIENCE) as crowded:
+        for size in [4_000_000] * 36 + [100_000] * 50:
+            upload = uploads.enter_context(socket.create_connection((url.hostname, url.port)))
+            with suppress(OSError):
+                upload.sendall(head + b" " * size)
+        release = threading.Timer(2, uploads.close)
+        release.start()
+        try:
+            crowded.commit(*large)
+        finally:
+            release.join()
 
 
 def settled_as_committed(client, id):

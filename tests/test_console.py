@@ -1,6 +1,7 @@
 """The console, in a real browser."""
 
 import re
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -9,8 +10,8 @@ import httpx
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from harness import PATIENCE, eventually, orders, seats, tool
-from ledgerline import ABSENT, Aborted, new_id
+from harness import BINARY, PATIENCE, eventually, orders, seats, tool
+from ledgerline import ABSENT, Aborted, Client, new_id
 
 MARKUP = "<img src=x onerror=alert(1)>"
 expect.set_options(timeout=PATIENCE * 1000)
@@ -120,3 +121,26 @@ def test_a_secure_cluster_asks_for_a_token(secure_cluster, page):
     expect(page.locator("#health")).to_contain_text("12 of 12 nodes up")
     page.reload()
     expect(look_up(page, new_id())).to_contain_text("never seen")
+
+
+def test_another_applications_sale_is_never_said_to_be_undecided(secure_cluster, page):
+    def enrol(app, permission):
+        command = [BINARY, "token", "create", "--app", app, permission]
+        return subprocess.check_output(command, env=secure_cluster.env, text=True).strip()
+
+    def look_up_with(token):
+        page.goto(secure_cluster.urls[0])
+        page.evaluate("token => sessionStorage.setItem('token', token)", token)
+        page.reload()
+        return look_up(page, sale.id)
+
+    token, ca_file = enrol("shop", "write:seats"), secure_cluster.env["LEDGERLINE_CA"]
+    with Client(secure_cluster.urls, token=token, ca_file=ca_file, timeout=PATIENCE) as shop:
+        sale = shop.commit(seats.put("A", "1", "ada"))
+    for admin in [secure_cluster.env["LEDGERLINE_TOKEN"], enrol("operator", "admin")]:
+        told = look_up_with(admin)
+        expect(told).to_be_visible()
+        assert f"committed at {sale.timestamp}, for shop" in told.inner_text()
+    told = look_up_with(enrol("watcher", "monitor"))
+    expect(told).to_contain_text("show only to a token with `admin`")
+    expect(told).not_to_contain_text("may still commit")

@@ -55,3 +55,19 @@ def test_racing_buyers_and_racing_refunds_each_have_one_winner(shop, client):
     assert race(lambda _: shop.refund(buyer, order), range(8)) == [20]
     assert client.read(payments.balance(buyer)) == 100
     assert client.read(seats.scan("gala/A")).items == []
+
+
+def test_a_buyer_who_checks_out_again_pays_once_and_is_never_told_that_it_failed(shop, client):
+    # The seats cost all that she has, so a second payment would be refused too.
+    hold, buyer = shop.hold("A", [str(number) for number in range(10)], seconds=600), BUYERS[0]
+    assert len(race(lambda _: shop.checkout(hold, buyer), range(8))) == 8
+    shop.checkout(hold, buyer)
+    assert client.read_all(payments.balance("gala"), payments.balance(buyer)) == [100, 0]
+    with pytest.raises(Refused, match="no longer on hold"):
+        shop.checkout(hold, BUYERS[1])
+
+    shop.refund(buyer, hold.order)
+    with pytest.raises(Refused, match="already been refunded"):
+        shop.refund(buyer, hold.order)
+    with pytest.raises(Refused, match="was paid and has been refunded"):
+        shop.checkout(hold, buyer)

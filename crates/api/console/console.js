@@ -6,6 +6,8 @@ const PATIENCE_MS = 5000;
 const CHART_SECONDS = 60;
 /** A group's disks are called slow from this p99 of a forced write. */
 const SLOW_SYNC_MS = 100;
+/** The application of the root token. */
+const ROOT_APP = "root";
 
 const PHASES = [
   ["validate", "Validate", "Until the most contended store votes or refuses, queueing included"],
@@ -40,10 +42,11 @@ const code = (text) => element("code", { title: text }, text);
 
 class SignInNeeded extends Error {}
 
-async function get(path) {
+/** `app` names whose transaction ids are meant, which only an administrator may do. */
+async function get(path, app) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(app && { "Ledgerline-App": app }) },
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   const body = await response.json();
@@ -79,18 +82,43 @@ async function lookUp(id) {
   $("#lookup").txn.value = id;
   const path = `v1/transactions/${encodeURIComponent(id)}?timeout_ms=${PATIENCE_MS / 2}`;
   const failed = (error) => [span("bad", "could not be looked up"), `: ${error.message}`];
-  const story = await get(path).then(describeOutcome, failed);
+  const story = await (sessionStorage.getItem("token") ? askEachApp : askTheOnlyApp)(path).catch(failed);
   $("#outcome").replaceChildren(code(id), " ", ...story);
   $("#outcome").hidden = false;
   $("#outcome").scrollIntoView({ block: "nearest" });
 }
 
+const isDecided = ({ outcome }) => outcome !== "unknown";
+const unknown = (why) => [span("warn", "unknown"), `: ${why}`];
+
+async function askTheOnlyApp(path) {
+  const found = await get(path);
+  if (isDecided(found)) return describeOutcome(found);
+  return unknown("it is in flight, or was never seen. It may still commit.");
+}
+
+/** With tokens, each application has its own ids, and an operator seldom knows whose one is. */
+async function askEachApp(path) {
+  const tokens = await get("v1/tokens").catch((error) => {
+    if (!(error instanceof SignInNeeded)) throw error;
+  });
+  if (!tokens) {
+    const found = await get(path);
+    const blind = "Other applications' transactions, committed or not, show only to a token with `admin`.";
+    if (isDecided(found)) return [...describeOutcome(found), `, for this token's application. ${blind}`];
+    return unknown(`this token's own application has no outcome for it. ${blind}`);
+  }
+  const apps = [...new Set([ROOT_APP, ...tokens.map(({ app }) => app)])];
+  const answers = await Promise.all(apps.map(async (app) => ({ app, ...(await get(path, app)) })));
+  const told = answers.filter(isDecided).flatMap((it) => [...describeOutcome(it), `, for ${it.app}. `]);
+  if (told.length) return told;
+  return unknown(`it is in flight, or was never seen from ${some(apps)}. ` +
+    "For an application that no longer has a token, use `ledgerline lookup --as-app`.");
+}
+
 function describeOutcome({ outcome, timestamp, reason, op }) {
   if (outcome === "committed") return [span("good", "committed"), " at ", code(timestamp)];
-  if (outcome === "aborted") {
-    return [span("bad", "aborted"), `: ${words(reason)}`, op == null ? "" : `, in ops[${op}]`];
-  }
-  return [span("warn", "unknown"), ": it is in flight, or was never seen from this application. It may still commit."];
+  return [span("bad", "aborted"), `: ${words(reason)}`, op == null ? "" : `, in ops[${op}]`];
 }
 
 // Drawing

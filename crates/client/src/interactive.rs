@@ -3,7 +3,7 @@
 //! The servers keep nothing for one. Its reads share a snapshot, and its commit carries them as
 //! conditions, so dropping it costs nothing and holds up nobody.
 
-use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction};
+use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction, TxnId};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Error, Rejection, Verdict, driver::back_off};
@@ -64,6 +64,39 @@ impl Client {
             }
         }
     }
+
+    /// [`Self::transact`] under an id that the caller has saved, so that it takes effect at most
+    /// once however often it is called, and [`Self::resolve`] tells what became of it.
+    ///
+    /// The value is `None` if the verdict is not about this call's run of `body`, as when an earlier
+    /// call has committed. An id has one outcome, so a conflict is returned and not tried again,
+    /// and a call that fails or writes nothing uses the id up too. An error means that no call has
+    /// committed under the id, and that none ever will.
+    pub async fn transact_with_id<T, E: From<Error>>(
+        &self,
+        id: TxnId,
+        body: impl AsyncFnOnce(&mut Interactive) -> Result<T, E>,
+    ) -> Result<(Verdict, Option<T>), E> {
+        let mut transaction = self.interactive();
+        let run = match body(&mut transaction).await {
+            Ok(value) => {
+                let is_sent = !transaction.ops.is_empty() && !transaction.doomed;
+                match transaction.commit_as(id).await {
+                    Ok(verdict) if is_sent => return Ok((verdict, Some(value))),
+                    Ok(verdict) => Some(Ok((verdict, Some(value)))),
+                    Err(Rejection::IdReused) => None,
+                    Err(rejection) => Some(Err(Error::from(rejection).into())),
+                }
+            }
+            Err(error) => Some(Err(error)),
+        };
+        // An earlier call may have committed, and be the very reason why this run found its seat
+        // taken. Or it may still be on its way. Either way only the id can say.
+        match (self.resolve(id).await.map_or(Verdict::Unknown(id), Verdict::from), run) {
+            (Verdict::Aborted { .. }, Some(run)) => run,
+            (verdict, _) => Ok((verdict, None)),
+        }
+    }
 }
 
 impl Interactive {
@@ -87,13 +120,15 @@ impl Interactive {
     /// Aborted with [`Reason::Conflict`] if any read would now answer differently.
     /// A transaction that only read takes its place at its snapshot, and sends nothing.
     pub async fn commit(self) -> Result<Verdict, Rejection> {
+        let id = self.client.new_id();
+        self.commit_as(id).await
+    }
+
+    async fn commit_as(self, id: TxnId) -> Result<Verdict, Rejection> {
         match self.basis {
             Some(basis) if self.ops.is_empty() => Ok(Verdict::Committed(basis.snapshot)),
             _ if self.doomed => Ok(Verdict::Aborted { reason: Reason::Conflict, op: None }),
-            basis => {
-                let transaction = Transaction { id: self.client.new_id(), ops: self.ops, basis };
-                self.client.commit(transaction).await
-            }
+            basis => self.client.commit(Transaction { id, ops: self.ops, basis }).await,
         }
     }
 }

@@ -58,7 +58,10 @@ class Shop:
         return hold
 
     def checkout(self, hold: Hold, buyer: str) -> None:
-        """Seats, payment and order in one request. A late buyer succeeds if nobody else came."""
+        """Seats, payment and order in one request. A late buyer succeeds if nobody else came.
+
+        It is safe to call again, after a double click, a crash or `OutcomeUnknown`.
+        """
         total, sold = self.price * len(hold.numbers), f"sold {hold.order}"
         order = {"state": "paid", "block": hold.block, "seats": hold.numbers, "total": total}
         try:
@@ -68,6 +71,12 @@ class Shop:
                 orders.put(buyer, hold.order, order, if_=ABSENT),
             )
         except Aborted as abort:
+            # The abort speaks only of this call. An earlier one may be what took the hold, and
+            # the money, and the order says whether it did.
+            if earlier := self.client.read(orders.get(buyer, hold.order)):
+                if earlier.value["state"] == "paid":
+                    return
+                raise Refused("this order was paid and has been refunded") from abort
             if abort.reason == "condition_failed":
                 raise Refused("the seats are no longer on hold") from abort
             if abort.reason == "insufficient_funds":
@@ -79,8 +88,10 @@ class Shop:
 
         def undo(txn: Transaction) -> int:
             found = txn.read(orders.get(buyer, order_id))
-            if found is None or found.value["state"] != "paid":
-                raise Refused("there is no such paid order")
+            if found is None:
+                raise Refused("there is no such order")
+            if found.value["state"] != "paid":
+                raise Refused("this order has already been refunded")
             order, ours = found.value, Equals(f"sold {order_id}")
             txn.write(
                 *(seats.delete(order["block"], number, if_=ours) for number in order["seats"]),

@@ -16,7 +16,7 @@ use tonic_reflection::pb::v1::{
     ServerReflectionRequest, server_reflection_request::MessageRequest,
 };
 
-use crate::harness::{Cluster, PATIENCE, committed, number, payments, seats, text, until};
+use crate::harness::*;
 
 async fn dial(cluster: &Cluster, node: NodeId) -> Channel {
     let url = format!("http://{}", cluster.topology().node(node).api);
@@ -161,4 +161,30 @@ async fn transact_does_not_report_the_refusal_of_what_a_stale_read_asked_for() {
     assert_eq!(seat, 1);
     let (verdict, _) = cluster.client.transact(&take_seat_by_balance).await.unwrap();
     assert_eq!(verdict, Verdict::Aborted { reason: Reason::ConditionFailed, op: Some(0) });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transact_under_a_saved_id_takes_effect_once_and_always_tells_that_ids_outcome() {
+    let cluster = Cluster::small().await;
+    // It counts a sale, unless seat 1 is taken and it is told to mind that.
+    let sell = async |id, minds: bool| {
+        let body = async |txn: &mut ledgerline_client::Interactive| {
+            let seat = txn.read(vec![seats().get("A", "1")]).await?;
+            anyhow::ensure!(!(minds && exists(&seat[0])), "the seat is taken");
+            txn.push(seats().put("A", "1", "ada"));
+            txn.push(seats().add("A", "sold", 1));
+            Ok("sold")
+        };
+        cluster.client.transact_with_id(id, body).await
+    };
+    let [id, rival] = [(); 2].map(|()| cluster.client.new_id());
+    let (first, value) = sell(id, true).await.unwrap();
+    assert_eq!((first.outcome(), value), (cluster.client.lookup(id).await.unwrap(), Some("sold")));
+    committed(first);
+    for minds in [true, false] {
+        assert_eq!(sell(id, minds).await.unwrap(), (first, None));
+    }
+    assert_eq!(sell(rival, true).await.unwrap_err().to_string(), "the seat is taken");
+    assert_eq!(aborted(sell(rival, false).await.unwrap().0), ledgerline_model::Reason::Cancelled);
+    assert_eq!(number(&cluster.get(seats().get("A", "sold")).await), 1);
 }

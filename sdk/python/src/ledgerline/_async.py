@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar, cast, overload
 
 import httpx
 
@@ -38,16 +38,26 @@ class AsyncClient:
     async def commit(self, *ops: Op, id: str | None = None) -> Committed:
         return await self._run(self._cluster.commit(ops, id))
 
-    async def transact(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T:
-        retries = Retries(self._cluster.timeout)
-        while True:
-            transaction = AsyncTransaction(self)
-            try:
-                value = await body(transaction)
-                await self._run(transaction._commit())
-                return value
-            except Aborted as abort:
-                await asyncio.sleep(retries.pause_after(abort))
+    @overload
+    async def transact(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T: ...
+
+    @overload
+    async def transact(
+        self, body: Callable[["AsyncTransaction"], Awaitable[T]], *, id: str | None
+    ) -> T | None: ...
+
+    async def transact(
+        self, body: Callable[["AsyncTransaction"], Awaitable[T]], *, id: str | None = None
+    ) -> T | None:
+        try:
+            value, has_written = await self._transact(body, id)
+        except Exception as failure:
+            if id is not None and await self._run(self._cluster.was_committed_earlier(id, failure)):
+                return None
+            raise
+        if id is None or has_written:
+            return value
+        return None if await self._run(self._cluster.was_committed_earlier(id, None)) else value
 
     async def read(self, read: Read[T], *, snapshot: str | None = None) -> T:
         return cast(T, (await self.read_all(read, snapshot=snapshot))[0])
@@ -75,6 +85,17 @@ class AsyncClient:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _transact(
+        self, body: Callable[["AsyncTransaction"], Awaitable[T]], id: str | None
+    ) -> tuple[T, bool]:
+        retries = Retries(self._cluster.timeout, id)
+        while True:
+            transaction = AsyncTransaction(self)
+            try:
+                return await body(transaction), await self._run(transaction._commit(id))
+            except Aborted as abort:
+                await asyncio.sleep(retries.pause_after(abort))
 
     async def _run(self, call: Call[T]) -> T:
         reply: Reply = None

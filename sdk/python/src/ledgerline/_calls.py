@@ -30,6 +30,8 @@ LONGEST_SERVER_TIMEOUT = 60.0
 SERVER_SHARE = 0.9
 EXPIRED = 410
 ID_REUSED = 422
+# The request's body came too slowly, or there was no room for it. It was not acted on.
+NOT_TAKEN = (408, 429)
 
 
 @dataclass(frozen=True)
@@ -68,13 +70,15 @@ def back_off(tries: int) -> float:
 class Retries:
     """Paces new tries, each under a new id. Only an abort, which is final, allows one."""
 
-    def __init__(self, timeout: float) -> None:
-        self._deadline, self._tries = time.monotonic() + timeout, 0
+    def __init__(self, timeout: float, id: str | None = None) -> None:
+        self._deadline, self._tries, self._id = time.monotonic() + timeout, 0, id
 
     def pause_after(self, abort: Aborted) -> float:
         self._tries += 1
         pause = back_off(self._tries)
-        if not abort.transient or time.monotonic() + pause > self._deadline:
+        # The caller saved one id to ask about, so no try may go under another.
+        is_spent = self._id is not None and abort.id == self._id
+        if is_spent or not abort.transient or time.monotonic() + pause > self._deadline:
             raise abort
         return pause
 
@@ -172,6 +176,22 @@ class Cluster:
     def resolve(self, id: str) -> Call[Committed]:
         return self._ask_about(id, "POST", "/resolve")
 
+    def was_committed_earlier(self, id: str, failure: Exception | None) -> Call[bool]:
+        """Settles the id of a `transact` that failed, or had nothing to write.
+
+        An earlier call with this id may have committed, and be the very reason why this one's
+        body found its seat taken. Or it may still be on its way. Either way only the id can say.
+        """
+        if isinstance(failure, Aborted | OutcomeUnknown) and failure.id == id:
+            return False
+        try:
+            yield from self.resolve(id)
+        except Aborted:
+            if isinstance(failure, Rejected) and failure.status == ID_REUSED:
+                raise
+            return False
+        return True
+
     def _ask_about(self, id: str, method: str, verb: str) -> Call[Committed]:
         # Even a rejection leaves the outcome unknown: an `Error` would be taken for an abort.
         path = f"/v1/transactions/{quote(id, safe='')}{verb}"
@@ -201,14 +221,16 @@ class Cluster:
 
             if isinstance(reply, httpx.Response):
                 exchange.body = _answer_in(reply)
-                if exchange.body and reply.status_code < 500:
+                was_not_taken = exchange.body is not None and reply.status_code in NOT_TAKEN
+                if exchange.body and reply.status_code < 500 and not was_not_taken:
                     exchange.status, self._favourite = reply.status_code, index
                     return exchange
                 failure = (exchange.body or {}).get("detail", f"HTTP {reply.status_code}")
             else:
                 failure = f"{type(reply).__name__} {reply}".strip()
-            unsent = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-            exchange.unanswered |= not isinstance(reply, unsent)
+                unsent = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+                was_not_taken = isinstance(reply, unsent)
+            exchange.unanswered |= not was_not_taken
             exchange.failure = f"{url}: {failure}"
             if isinstance(reply, httpx.TimeoutException):
                 patience *= 2
@@ -267,16 +289,18 @@ class Interactive:
         self._reads += reads
         return results
 
-    def _commit(self) -> Call[None]:
+    def _commit(self, id: str | None) -> Call[bool]:
+        """Returns whether there was anything to commit."""
         # The body may have caught the abort, and gone on without the answer.
         if self._doomed:
             self._stop()
         if self._ops:
             basis = {"snapshot": self._snapshot, "reads": [read.json for read in self._reads]}
             try:
-                yield from self._cluster.commit_once(self._ops, basis)
+                yield from self._cluster.commit_once(self._ops, basis, id)
             except Rejected as rejection:
                 self._stop_after(rejection)
+        return bool(self._ops)
 
     def _stop_after(self, rejection: Rejected) -> NoReturn:
         if rejection.status == EXPIRED and rejection.field == "snapshot":

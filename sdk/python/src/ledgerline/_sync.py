@@ -4,7 +4,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar, cast, overload
 
 import httpx
 
@@ -45,21 +45,32 @@ class Client:
         """
         return self._run(self._cluster.commit(ops, id))
 
-    def transact(self, body: Callable[["Transaction"], T]) -> T:
+    @overload
+    def transact(self, body: Callable[["Transaction"], T]) -> T: ...
+
+    @overload
+    def transact(self, body: Callable[["Transaction"], T], *, id: str | None) -> T | None: ...
+
+    def transact(self, body: Callable[["Transaction"], T], *, id: str | None = None) -> T | None:
         """Runs `body`, commits what it wrote, and returns its value. Raises as `commit` does.
 
         If something that it read has changed, `body` runs again, so it must have no other effects.
         If it raises, nothing is written.
+
+        With an `id`, saved beforehand, it takes effect at most once however often it is called,
+        and `resolve(id)` tells what became of it. A call that finds the id committed by an earlier
+        one returns None. An id has one outcome, so `conflict` is raised and not tried again, and
+        a call that writes nothing uses the id up too.
         """
-        retries = Retries(self._cluster.timeout)
-        while True:
-            transaction = Transaction(self)
-            try:
-                value = body(transaction)
-                self._run(transaction._commit())
-                return value
-            except Aborted as abort:
-                time.sleep(retries.pause_after(abort))
+        try:
+            value, has_written = self._transact(body, id)
+        except Exception as failure:
+            if id is not None and self._run(self._cluster.was_committed_earlier(id, failure)):
+                return None
+            raise
+        if id is None or has_written:
+            return value
+        return None if self._run(self._cluster.was_committed_earlier(id, None)) else value
 
     def read(self, read: Read[T], *, snapshot: str | None = None) -> T:
         """Sees every commit acknowledged so far, or else those up to `snapshot`."""
@@ -94,6 +105,15 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _transact(self, body: Callable[["Transaction"], T], id: str | None) -> tuple[T, bool]:
+        retries = Retries(self._cluster.timeout, id)
+        while True:
+            transaction = Transaction(self)
+            try:
+                return body(transaction), self._run(transaction._commit(id))
+            except Aborted as abort:
+                time.sleep(retries.pause_after(abort))
 
     def _run(self, call: Call[T]) -> T:
         reply: Reply = None
