@@ -11,7 +11,7 @@ use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::access::{Grant, Permission};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::cluster::IdentityArg;
+use crate::cluster::{IdentityArg, ReplicasArg};
 
 /// Load, run and audit a workload. Exits with 0 only on a clean audit
 #[derive(clap::Args)]
@@ -22,6 +22,8 @@ pub struct Args {
     /// Start a local cluster: small, medium, brambleway, or like groups=6,seats=4,orders=2
     #[arg(long)]
     shape: Option<Shape>,
+    #[command(flatten)]
+    replicas: ReplicasArg,
     /// Keep that cluster's data and logs here, instead of in a temporary directory
     #[arg(long, conflicts_with = "cluster")]
     dir: Option<PathBuf>,
@@ -33,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
     node_binary: Option<PathBuf>,
     /// Drive the running cluster of this cluster file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "coordinator_replicas")]
     cluster: Option<PathBuf>,
     #[command(flatten)]
     identity: IdentityArg,
@@ -78,12 +80,9 @@ pub fn run(args: Args) -> Result<()> {
         cluster.bench(title, workload, overrides)?
     } else {
         let binary = args.node_binary.map_or_else(std::env::current_exe, Ok)?;
-        let local = start_cluster(
-            &binary,
-            &args.shape.unwrap_or_default(),
-            args.dir.as_deref(),
-            args.secure,
-        )?;
+        let replicas = args.replicas.coordinator_replicas;
+        let shape = args.shape.unwrap_or_default().with_coordinator_replicas(replicas);
+        let local = start_cluster(&binary, &shape, args.dir.as_deref(), args.secure)?;
         Cluster::ours(&local, args.faults)
             .with_credentials(enrol(&local)?)
             .bench(title, workload, overrides)?
@@ -117,7 +116,8 @@ pub fn start_cluster(
     dir: Option<&Path>,
     secure: bool,
 ) -> Result<Arc<LocalCluster>> {
-    eprintln!("starting a cluster ({shape})");
+    let replicas = shape.layout().coordinator_replicas;
+    eprintln!("starting a cluster ({shape}), with coordinators in groups of {replicas}");
     let cluster = Arc::new(crate::dev::start(binary, shape, dir, secure)?);
     let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());
     thread::spawn(move || {

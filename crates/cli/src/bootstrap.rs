@@ -3,8 +3,8 @@
 //! An empty disk may be new or may have lost everything, and forming a lost group anew would sell
 //! its seats again. So this must never mistake a loss for a bootstrap that was cut short.
 //!
-//! A group forms when all three replicas have been told that they are new. Two of *every* group
-//! are told before the third of *any*. Once anything has formed, a group that is still to form
+//! A group forms only after three or more replicas have been told that they are new. Two of *every*
+//! group are told before the third of *any*. Once anything has formed, a group that is still to form
 //! therefore has two told replicas, and a group that lost its disks has none.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use ledgerline_client::Client;
 use ledgerline_model::status::{ReplicaStatus, Standing};
-use ledgerline_model::{Group, Term};
+use ledgerline_model::{Group, Membership, Term};
 
 use crate::cluster::{ClusterArg, survey};
 
@@ -57,8 +57,9 @@ pub fn run(args: Args) -> Result<()> {
                 groups[index].name
             ),
         };
-        for seat in 0..3 {
-            try_join_all(unformed.iter().map(|group| tell(&client, group, seat))).await?;
+        for seat in 0..Membership::MOST {
+            let large_enough = unformed.iter().filter(|group| seat < group.members.len());
+            try_join_all(large_enough.map(|group| tell(&client, group, seat))).await?;
         }
         println!("Formed {} groups.", unformed.len());
         Ok(())
@@ -66,9 +67,10 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// By group, then by seat.
-async fn disks(client: &Client) -> Result<Vec<[Disk; 3]>> {
+async fn disks(client: &Client) -> Result<Vec<Vec<Disk>>> {
     let topology = client.topology();
-    let mut disks = vec![[Disk::Used; 3]; topology.groups().len()];
+    let mut disks =
+        Vec::from_iter(topology.groups().iter().map(|it| it.members.map(|_| Disk::Used)));
     for (node, status) in topology.nodes().zip(survey(client).await) {
         let entry = topology.node(node);
         let status = status.with_context(|| format!("{} at {}", entry.name, entry.api))?;
@@ -88,9 +90,10 @@ fn disk_of(replica: &ReplicaStatus) -> Disk {
     }
 }
 
-fn plan(groups: &[[Disk; 3]]) -> Plan {
-    let has_formed = |disks: &[Disk; 3]| disks.contains(&Disk::Used) || *disks == [Disk::Told; 3];
-    let unformed: Vec<_> = (0..groups.len()).filter(|&i| !has_formed(&groups[i])).collect();
+fn plan(groups: &[impl AsRef<[Disk]>]) -> Plan {
+    let groups = Vec::from_iter(groups.iter().map(AsRef::as_ref));
+    let has_formed = |disks: &[Disk]| disks.contains(&Disk::Used) || !disks.contains(&Disk::Empty);
+    let unformed: Vec<_> = (0..groups.len()).filter(|&i| !has_formed(groups[i])).collect();
     let lost = unformed.iter().find(|&&index| groups[index][..2] != [Disk::Told; 2]);
     match lost {
         Some(&index) if unformed.len() < groups.len() => Plan::Lost(index),
@@ -115,6 +118,8 @@ mod tests {
         assert_eq!(plan(&[[Empty; 3], [Empty; 3]]), Plan::Form(vec![0, 1]));
         assert_eq!(plan(&[[Told, Told, Empty], [Told, Empty, Empty]]), Plan::Form(vec![0, 1]));
         assert_eq!(plan(&[[Used; 3], [Told, Told, Empty]]), Plan::Form(vec![1]));
+        let five = [Told, Told, Told, Empty, Empty];
+        assert_eq!(plan(&[&five[..], &[Used; 3]]), Plan::Form(vec![0]));
     }
 
     #[test]

@@ -31,6 +31,18 @@ pub struct IdentityArg {
     as_app: Option<String>,
 }
 
+#[derive(clap::Args)]
+pub struct ReplicasArg {
+    /// Replicas of the catalog and of each decision group, in a new cluster. With five, any two
+    /// coordinators may fail, and there are at least five. Shards always have three
+    #[arg(long, default_value_t = 3, value_name = "3|5", value_parser = three_or_five)]
+    pub coordinator_replicas: usize,
+}
+
+fn three_or_five(text: &str) -> Result<usize> {
+    text.parse().ok().filter(|count| matches!(count, 3 | 5)).context("it must be 3 or 5")
+}
+
 impl ClusterArg {
     pub fn load(&self) -> Result<Arc<Topology>> {
         load(&self.cluster)

@@ -7,6 +7,8 @@ use anyhow::Result;
 use ledgerline_local::{LocalCluster, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::cluster::ReplicasArg;
+
 /// Start a local cluster, or restart the one in a directory, and stay in the foreground
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,6 +18,8 @@ pub struct Args {
     /// The size of a new cluster: small, medium, brambleway, or like groups=6,seats=4,orders=2
     #[arg(long, default_value_t)]
     shape: Shape,
+    #[command(flatten)]
+    replicas: ReplicasArg,
     /// Use TLS and tokens, from now on. The keys go in DIR/keys
     #[arg(long)]
     secure: bool,
@@ -24,7 +28,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     // A signal before this returns ends the process, and the nodes with it.
     let binary = std::env::current_exe()?;
-    let cluster = start(&binary, &args.shape, Some(&args.dir), args.secure)?;
+    let shape = args.shape.with_coordinator_replicas(args.replicas.coordinator_replicas);
+    let cluster = start(&binary, &shape, Some(&args.dir), args.secure)?;
     let (env, urls) = (args.dir.join("env"), urls(&cluster));
     fs::write(&env, environment(&cluster, &binary, &urls))?;
     crate::block_on(async {

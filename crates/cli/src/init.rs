@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use ledgerline_local::{Host, Layout, StoreLayout};
 use ledgerline_model::TxnId;
 
-use crate::rekey::AuthorityArg;
+use crate::{cluster::ReplicasArg, rekey::AuthorityArg};
 
 /// Write a cluster file and keys, spreading replicas and leaders evenly over hosts and zones
 #[derive(clap::Args)]
@@ -20,9 +20,12 @@ pub struct Args {
     /// A store; repeat for each. The types are kv, ledger and documents
     #[arg(long = "store", required = true, value_name = "NAME:TYPE:SHARDS")]
     stores: Vec<StoreLayout>,
-    /// Coordinator nodes: a multiple of three
-    #[arg(long, default_value_t = 3)]
-    coordinators: usize,
+    /// Coordinator nodes: a multiple of three, or with five replicas any number from five
+    /// [default: as many as one group has replicas]
+    #[arg(long)]
+    coordinators: Option<usize>,
+    #[command(flatten)]
+    replicas: ReplicasArg,
     /// Groups that decide transactions [default: one for every three coordinators]
     #[arg(long)]
     decision_groups: Option<usize>,
@@ -40,10 +43,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { hosts, coordinator_hosts, stores, coordinators, out, authority, insecure, .. } =
-        args;
+    let Args { hosts, coordinator_hosts, stores, out, authority, insecure, .. } = args;
+    let coordinator_replicas = args.replicas.coordinator_replicas;
+    let coordinators = args.coordinators.unwrap_or(coordinator_replicas);
     let decision_groups = args.decision_groups.unwrap_or(coordinators / 3);
-    let layout = Layout { coordinators, decision_groups, stores };
+    let layout = Layout { coordinators, coordinator_replicas, decision_groups, stores };
     let (id, mut ports) = (TxnId::generate().to_string(), BTreeMap::new());
     let mut file = layout.cluster_file(id, &hosts, &coordinator_hosts, |host| {
         let next = ports.entry(host.name.clone()).or_insert(u32::from(args.base_port));

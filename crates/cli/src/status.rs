@@ -134,15 +134,19 @@ impl View<'_> {
             (_, [_, ..], _) if is_new => {
                 "it has not been formed. Start every node, then run `ledgerline bootstrap`.".into()
             }
-            ([_, _, ..], ..) => {
+            _ if down.len() > group.members.minority() => {
                 format!("it has no majority. Start or reconnect {}.", down.join(" or "))
             }
-            (_, [_, _, _], _) => "every replica has lost its disk. Restore one of them.".into(),
-            (_, [first, second], _) => format!(
-                "{first} and {second} have both lost data, perhaps the only copies of some \
-                 commits. Restore a disk, or accept that risk with `ledgerline vouch --name {first}`."
+            _ if lost.len() == group.members.len() => {
+                "every replica has lost its disk. Restore one of them.".into()
+            }
+            (_, [first, ..], _) if lost.len() > group.members.minority() => format!(
+                "{} have {} lost data, perhaps the only copies of some commits. Restore a disk, or \
+                 accept that risk with `ledgerline vouch --name {first}`.",
+                lost.join(" and "),
+                if lost.len() == 2 { "both" } else { "all" }
             ),
-            ([down], _, [suspect, ..]) => format!(
+            ([down, ..], _, [suspect, ..]) => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
                  {down}, or risk losing commits with `ledgerline vouch --name {suspect}`."
             ),
@@ -151,7 +155,7 @@ impl View<'_> {
                  lasts and you know that {suspect} only rebooted, run `ledgerline vouch --name {suspect}`.",
                 behind[0]
             ),
-            ([], [], []) if behind.len() >= 2 => format!(
+            ([], [], []) if behind.len() > group.members.minority() => format!(
                 "{} have heard of a log entry that nobody has. If this lasts, release the one that \
                  only rebooted with `ledgerline vouch --even-if-behind --name NAME`.",
                 behind.join(" and ")

@@ -63,7 +63,7 @@ impl Routes {
         let on_coordinators = self.topology.coordinator_groups();
         let targets = on_coordinators.iter().zip(&leaders).map(|(group, leader)| {
             let candidates =
-                leader.iter().chain(&group.members).chain(self.topology.coordinators());
+                leader.iter().chain(&*group.members).chain(self.topology.coordinators());
             let trusted = candidates.map(|&node| self.position(node)).find(|&at| self.trusted[at]);
             trusted.unwrap_or_else(|| self.position(group.members[0]))
         });
@@ -95,8 +95,8 @@ pub mod tests {
             security: None,
             id: "test".into(),
             retention: Default::default(),
-            catalog: ["d", "a", "b"].map(String::from),
-            decision_groups: vec![["a", "b", "c"].map(String::from)],
+            catalog: ["d", "a", "b"].map(String::from).into(),
+            decision_groups: vec![["a", "b", "c"].map(String::from).into()],
             stores: Vec::new(),
             nodes: ["a", "b", "c", "d"].map(node).into(),
         };

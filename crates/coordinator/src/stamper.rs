@@ -1,12 +1,12 @@
 //! Fetches timestamps from the catalog, in batches.
 //!
-//! The leader's timestamps are valid only if a second replica, asked after the batch was closed,
+//! The leader's timestamps are valid only if a majority, asked after the batch was closed,
 //! is still in the leader's term. Then no later leader existed when they were asked for, so each
 //! is above every timestamp that anyone had been given by then. No clock or lease is involved.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{GroupId, Membership, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
@@ -31,8 +31,8 @@ pub struct Stamper {
     /// The highest valid timestamp seen, and the fences that came with it.
     issued: Timestamp,
     fences: Arc<[Term]>,
-    /// The replica that the last batch did without. The next tries without it too.
-    spared: Option<usize>,
+    /// The replicas that the last batch did without. The next tries without them too.
+    spared: [bool; Membership::MOST],
 }
 
 struct Batch {
@@ -41,7 +41,7 @@ struct Batch {
     closed: Moment,
     resend_at: Moment,
     /// Each replica's latest.
-    answers: [Option<Answer>; 3],
+    answers: [Option<Answer>; Membership::MOST],
 }
 
 struct Answer {
@@ -52,8 +52,8 @@ struct Answer {
 
 impl Stamper {
     pub fn new(first_batch: u64) -> Self {
-        let (waiting, issued, fences) = Default::default();
-        Self { waiting, batches: Vec::new(), next_batch: first_batch, issued, fences, spared: None }
+        let (waiting, issued, fences, spared) = Default::default();
+        Self { waiting, batches: Vec::new(), next_batch: first_batch, issued, fences, spared }
     }
 
     pub fn request(&mut self, purpose: Purpose, now: Moment) {
@@ -81,10 +81,11 @@ impl Stamper {
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
             let ask =
                 ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
-            let replicas = topology.group(Topology::CATALOG).members.into_iter().enumerate();
-            let asked = replicas.filter(|(seat, _)| Some(*seat) != self.spared);
-            out.extend(asked.map(|(_, replica)| (replica, ask.clone().into())));
-            let wait = if self.spared.take().is_some() { ASK_ALL_AFTER } else { RESEND_AFTER };
+            let spared = mem::take(&mut self.spared);
+            let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(spared);
+            let asked = replicas.filter(|(_, is_spared)| !is_spared);
+            out.extend(asked.map(|(replica, _)| (replica, ask.clone().into())));
+            let wait = if spared.contains(&true) { ASK_ALL_AFTER } else { RESEND_AFTER };
             batch.resend_at = now + wait;
         }
     }
@@ -98,18 +99,21 @@ impl Stamper {
         term: Term,
         stamps: Option<Stamps>,
     ) -> Vec<(Purpose, Timestamp)> {
-        let seat = topology.group(Topology::CATALOG).members.iter().position(|&node| node == from);
+        let members = topology.group(Topology::CATALOG).members;
+        let seat = members.iter().position(|&node| node == from);
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(seat), Some(at)) = (seat, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
         batch.answers[seat] = Some(Answer { term, stamps });
         let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
-        let (Some(Stamps { first, fences }), 2..) = (stamps, agreeing().count()) else {
+        let is_confirmed = agreeing().count() >= members.majority();
+        let Some(Stamps { first, fences }) = stamps.filter(|_| is_confirmed) else {
             return Vec::new();
         };
-        let is_spared = |it: &Option<Answer>| it.as_ref().is_none_or(|answer| answer.term != term);
-        self.spared = batch.answers.iter().position(is_spared);
+        for (spared, answer) in self.spared.iter_mut().zip(&batch.answers[..members.len()]) {
+            *spared = answer.as_ref().is_none_or(|answer| answer.term != term);
+        }
         let purposes = self.batches.remove(at).purposes;
         let last = Timestamp(first.0 + purposes.len() as u64 - 1);
         if last >= self.issued {

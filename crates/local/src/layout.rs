@@ -7,11 +7,17 @@ use itertools::Itertools;
 use ledgerline_model::cluster::{ClusterFile, Members, NodeEntry, Retention, StoreEntry};
 use ledgerline_model::{StoreKind, Topology};
 
+/// A decision leader drives every commit of its group, and its thread is the first to fill. It counts
+/// as this many followers: enough, at twelve coordinators and four groups, to follow no decision group.
+const DECISION_LEADER_LOAD: usize = 3;
+
 /// How many of everything a cluster has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    /// A multiple of three.
+    /// A multiple of three for groups of three, and at least five for groups of five.
     pub coordinators: usize,
+    /// Of the catalog and of each decision group: three or five.
+    pub coordinator_replicas: usize,
     pub decision_groups: usize,
     pub stores: Vec<StoreLayout>,
 }
@@ -50,40 +56,35 @@ impl Layout {
             hosts.iter().chain(coordinator_hosts).map(|host| &host.name).all_unique(),
             "a host is listed twice"
         );
-        let (mut placed, mut nodes_left) = (Vec::new(), self.nodes());
-        if !coordinator_hosts.is_empty() {
-            placed = place(coordinator_hosts, self.coordinators / 3).context("the coordinators")?;
-            nodes_left -= self.coordinators;
+        let homes = self.homes(hosts, coordinator_hosts)?;
+        let mut coordinator_groups = match self.coordinator_replicas {
+            3 => self.groups_of_three(),
+            _ => self.groups_of_five(&homes[..self.coordinators])?,
         }
-        let mut placed = placed.into_iter().chain(place(hosts, nodes_left / 3)?);
+        .into_iter()
+        .map(|members| members.into_iter().map(coordinator_name).collect());
+
+        let mut homes = homes.into_iter();
         let mut nodes = Vec::new();
         let mut add = |names: Members| {
-            for (name, host) in names.iter().zip(placed.next().expect("placed above")) {
+            for (name, host) in names.iter().zip(&mut homes) {
                 let (peer, api) = (next_address(host), next_address(host));
                 nodes.push(NodeEntry { name: name.clone(), peer, api });
             }
             names
         };
-
-        let triples: Vec<_> = (0..self.coordinators / 3)
-            .map(|triple| add([0, 1, 2].map(|seat| format!("coordinator-{}", 3 * triple + seat))))
-            .collect();
-        // Groups share a triple only when there are too few, and then prefer different leaders.
-        let coordinator_group = |index: usize| {
-            let mut members = triples[index % triples.len()].clone();
-            members.rotate_left(index / triples.len() % 3);
-            members
-        };
+        add((0..self.coordinators).map(coordinator_name).collect());
         let stores = self.stores.iter().map(|StoreLayout { name, kind, shards }| {
-            let members = |shard| ['a', 'b', 'c'].map(|seat| format!("{name}-{shard}{seat}"));
+            let members =
+                |shard| ['a', 'b', 'c'].map(|seat| format!("{name}-{shard}{seat}")).into();
             let shards = (0..*shards).map(members).map(&mut add).collect();
             StoreEntry { name: name.clone(), kind: *kind, shards }
         });
         let file = ClusterFile {
             id,
             retention: Retention::default(),
-            catalog: coordinator_group(self.decision_groups),
-            decision_groups: (0..self.decision_groups).map(coordinator_group).collect(),
+            catalog: coordinator_groups.next_back().expect("the catalog is last"),
+            decision_groups: coordinator_groups.collect(),
             stores: stores.collect(),
             nodes,
             security: None,
@@ -92,13 +93,70 @@ impl Layout {
         Ok(file)
     }
 
+    /// Each node's host: the coordinators', and then those of each shard's three replicas.
+    fn homes<'a>(&self, hosts: &'a [Host], own: &'a [Host]) -> Result<Vec<&'a Host>> {
+        // Groups of three are placed like shards. Groups of five overlap, so their nodes are dealt
+        // out singly, and the groups are then chosen from among them.
+        let (singles, triples) = match self.coordinator_replicas {
+            3 => (0, self.coordinators / 3),
+            _ => (self.coordinators, 0),
+        };
+        let shards = (self.nodes() - self.coordinators) / 3;
+        if own.is_empty() {
+            return place(hosts, singles, triples + shards);
+        }
+        let coordinators = place(own, singles, triples).context("the coordinators")?;
+        Ok([coordinators, place(hosts, 0, shards)?].concat())
+    }
+
+    /// The decision groups and then the catalog, each as the numbers of its coordinators. Groups
+    /// share a triple only when there are too few, and then prefer different leaders.
+    fn groups_of_three(&self) -> Vec<Vec<usize>> {
+        let triples = self.coordinators / 3;
+        let group = |index: usize| {
+            (0..3).map(|seat| 3 * (index % triples) + (seat + index / triples) % 3).collect()
+        };
+        (0..=self.decision_groups).map(group).collect()
+    }
+
+    /// The same for groups of five, given each coordinator's host. A group's replicas are on
+    /// different hosts and in as many zones as there are. Within that rule the coordinators are
+    /// loaded evenly, and none leads twice until all lead once.
+    fn groups_of_five(&self, homes: &[&Host]) -> Result<Vec<Vec<usize>>> {
+        let count = homes.len();
+        let mut groups = Vec::from_iter((0..=self.decision_groups).map(|it| vec![it % count]));
+        let mut load = vec![0; count];
+        for (index, group) in groups.iter().enumerate() {
+            load[group[0]] += if index < self.decision_groups { DECISION_LEADER_LOAD } else { 1 };
+        }
+        for group in &mut groups {
+            while group.len() < 5 {
+                let is_apart = |&node: &usize| group.iter().all(|&it| homes[it] != homes[node]);
+                let in_zone = |node: usize| {
+                    group.iter().filter(|&&it| homes[it].zone == homes[node].zone).count()
+                };
+                let free = (0..count).map(|step| (group[0] + step) % count).filter(is_apart);
+                let best = free.min_by_key(|&node| (in_zone(node), load[node]));
+                let best = best.context("five replicas need at least five hosts")?;
+                load[best] += 1;
+                group.push(best);
+            }
+        }
+        ensure!(!load.contains(&0), "some coordinators would be in no group: add decision groups");
+        Ok(groups)
+    }
+
     fn check(&self) -> Result<()> {
+        match self.coordinator_replicas {
+            3 => ensure!(
+                self.coordinators > 0 && self.coordinators.is_multiple_of(3),
+                "the number of coordinators must be a multiple of three"
+            ),
+            5 => ensure!(self.coordinators >= 5, "groups of five need at least five coordinators"),
+            _ => bail!("a group of coordinators has three replicas or five"),
+        }
         ensure!(
-            self.coordinators > 0 && self.coordinators.is_multiple_of(3),
-            "the number of coordinators must be a multiple of three"
-        );
-        ensure!(
-            self.coordinators / 3 <= self.decision_groups + 1,
+            self.coordinators <= self.coordinator_replicas * (self.decision_groups + 1),
             "{} decision groups and the catalog cannot occupy {} coordinators",
             self.decision_groups,
             self.coordinators
@@ -107,24 +165,31 @@ impl Layout {
     }
 }
 
-/// For each of `groups` groups, three different hosts, the preferred leader's first. They are in
-/// as many different zones as there are, and within that rule the hosts are loaded evenly.
-fn place(hosts: &[Host], groups: usize) -> Result<Vec<[&Host; 3]>> {
+fn coordinator_name(number: usize) -> String {
+    format!("coordinator-{number}")
+}
+
+/// A host for each of `singles` nodes, and then three different hosts for each of `groups` groups,
+/// the preferred leader's first. A group's are in as many different zones as there are, and within
+/// that rule the hosts are loaded evenly.
+fn place(hosts: &[Host], singles: usize, groups: usize) -> Result<Vec<&Host>> {
     ensure!(hosts.len() >= 3, "three replicas need at least three hosts");
     ensure!(
         hosts.iter().map(|host| host.zone.is_some()).all_equal(),
         "give every host a zone, or none"
     );
-    // Leaders are dealt like cards, to one zone after another.
+    // Single nodes and leaders are dealt like cards, to one zone after another.
     let rank_in_zone =
         |host: usize| hosts[..host].iter().filter(move |h| h.zone == hosts[host].zone);
     let mut order: Vec<_> = (0..hosts.len()).collect();
     order.sort_by_key(|&host| rank_in_zone(host).count());
-    let mut placed: Vec<_> = order.iter().cycle().take(groups).map(|&host| [host; 3]).collect();
+    let mut dealt = order.iter().copied().cycle();
+    let singles: Vec<_> = dealt.by_ref().take(singles).collect();
+    let mut placed: Vec<_> = dealt.take(groups).map(|host| [host; 3]).collect();
 
     let mut replicas = vec![0; hosts.len()];
-    for group in &placed {
-        replicas[group[0]] += 1;
+    for &host in singles.iter().chain(placed.iter().map(|group| &group[0])) {
+        replicas[host] += 1;
     }
     for group in &mut placed {
         for seat in 1..3 {
@@ -139,7 +204,7 @@ fn place(hosts: &[Host], groups: usize) -> Result<Vec<[&Host; 3]>> {
             replicas[group[seat]] += 1;
         }
     }
-    Ok(placed.into_iter().map(|group| group.map(|host| &hosts[host])).collect())
+    Ok(singles.iter().chain(placed.as_flattened()).map(|&host| &hosts[host]).collect())
 }
 
 impl FromStr for StoreLayout {
@@ -201,8 +266,9 @@ mod tests {
         for (count, zones) in [(3, 1), (4, 1), (7, 1), (54, 1), (6, 2), (3, 3), (54, 3), (20, 5)] {
             let hosts = hosts(count, zones);
             for groups in 1..=120 {
-                let placed = place(&hosts, groups).unwrap();
-                for group in &placed {
+                let placed = place(&hosts, 0, groups).unwrap();
+                let (placed, _) = placed.as_chunks::<3>();
+                for group in placed {
                     assert_eq!(BTreeSet::from(group.map(|host| &host.name)).len(), 3);
                     assert_eq!(BTreeSet::from(group.map(|host| &host.zone)).len(), zones.min(3));
                 }
@@ -222,6 +288,43 @@ mod tests {
         assert_eq!(spread(&hosts, homes(&file, &hosts)), 0);
         assert_eq!(file.decision_groups.iter().flatten().collect::<BTreeSet<_>>().len(), 12);
         assert!(file.decision_groups.iter().all(|members| members[0] != file.catalog[0]));
+    }
+
+    fn with_fives(hosts: &[Host], coordinator_hosts: &[Host]) -> Result<ClusterFile> {
+        let layout = Shape::Brambleway.with_coordinator_replicas(5).layout();
+        layout.cluster_file("id".into(), hosts, coordinator_hosts, |host| host.name.clone())
+    }
+
+    #[test]
+    fn groups_of_five_outlast_any_two_hosts_or_any_one_of_three_zones() {
+        for (count, zones) in [(5, 1), (6, 3), (7, 3), (12, 3), (54, 1), (54, 3), (20, 5)] {
+            let hosts = hosts(count, zones);
+            let file = with_fives(&hosts, &[]).unwrap();
+            let homes = Vec::from_iter(homes(&file, &hosts));
+            assert!(spread(&hosts, homes.iter().copied()) <= 2 || count % zones != 0);
+            let topology = Topology::new(file).unwrap();
+            assert_eq!(topology.coordinators().len(), 12);
+            let groups = topology.coordinator_groups();
+            assert!(groups.iter().map(|group| group.members[0]).all_unique());
+            for group in groups {
+                let homes = group.members.map(|node| homes[usize::from(node.0)]);
+                assert_eq!(homes.iter().map(|host| &host.name).unique().count(), 5);
+                let in_a_zone = homes.iter().counts_by(|host| &host.zone).into_values().max();
+                assert_eq!(in_a_zone, Some(5usize.div_ceil(zones)), "{count} in {zones} zones");
+            }
+        }
+        let few = with_fives(&hosts(4, 1), &[]).unwrap_err();
+        assert_eq!(few.to_string(), "five replicas need at least five hosts");
+    }
+
+    #[test]
+    fn with_groups_of_five_a_decision_leader_follows_no_other_decision_group() {
+        for zones in [1, 3] {
+            let file = with_fives(&hosts(54, zones), &[]).unwrap();
+            let replicas = file.decision_groups.iter().flatten().counts();
+            assert!(file.decision_groups.iter().all(|members| replicas[&members[0]] == 1));
+            assert!(replicas.values().all(|&count| count <= 3), "{replicas:?}");
+        }
     }
 
     #[test]

@@ -33,13 +33,24 @@ impl Shape {
             Self::Custom(layout) => layout.clone(),
         }
     }
+
+    /// The same shape with groups of coordinators of this size. One that has too few coordinators
+    /// for such a group, as `small` has for five, gets as many as it takes.
+    pub fn with_coordinator_replicas(self, coordinator_replicas: usize) -> Self {
+        let layout = self.layout();
+        if layout.coordinator_replicas == coordinator_replicas {
+            return self;
+        }
+        let coordinators = layout.coordinators.max(coordinator_replicas);
+        Self::Custom(Layout { coordinators, coordinator_replicas, ..layout })
+    }
 }
 
 fn layout(coordinators: usize, decision_groups: usize, shards: [usize; 3]) -> Layout {
     let store =
         |((name, kind), shards): ((&str, _), _)| StoreLayout { name: name.into(), kind, shards };
     let stores = STORES.into_iter().zip(shards).map(store).collect();
-    Layout { coordinators, decision_groups, stores }
+    Layout { coordinators, coordinator_replicas: 3, decision_groups, stores }
 }
 
 impl FromStr for Shape {
@@ -73,7 +84,7 @@ impl fmt::Display for Shape {
             Self::Small => f.write_str("small"),
             Self::Medium => f.write_str("medium"),
             Self::Brambleway => f.write_str("brambleway"),
-            Self::Custom(Layout { coordinators, decision_groups, stores }) => {
+            Self::Custom(Layout { coordinators, decision_groups, stores, .. }) => {
                 write!(f, "coordinators={coordinators},groups={decision_groups}")?;
                 stores.iter().try_for_each(|store| write!(f, ",{}={}", store.name, store.shards))
             }
@@ -94,5 +105,11 @@ mod tests {
             assert_eq!(shape.to_string().parse::<Shape>().unwrap(), shape);
         }
         assert!("tickets=2".parse::<Shape>().is_err());
+    }
+
+    #[test]
+    fn groups_of_five_add_coordinators_only_to_a_shape_that_has_too_few() {
+        let coordinators = |shape: Shape| shape.with_coordinator_replicas(5).layout().coordinators;
+        assert_eq!([Shape::Small, Shape::Medium, Shape::Brambleway].map(coordinators), [5, 12, 12]);
     }
 }

@@ -13,7 +13,7 @@ pub struct ClusterFile {
     pub id: String,
     #[serde(default)]
     pub retention: Retention,
-    /// The three coordinator nodes that issue timestamps.
+    /// The coordinator nodes that issue timestamps.
     pub catalog: Members,
     pub decision_groups: Vec<Members>,
     #[serde(rename = "store")]
@@ -38,8 +38,9 @@ pub struct Security {
     pub passes: BTreeMap<String, String>,
 }
 
-/// Names of a group's replicas. The first leads whenever it is well.
-pub type Members = [String; 3];
+/// Names of a group's replicas: three for a shard, and three or five for a group of coordinators.
+/// The first leads whenever it is well.
+pub type Members = Vec<String>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]

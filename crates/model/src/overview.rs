@@ -102,7 +102,7 @@ impl GroupStatus {
             name: group.name.clone(),
             kind: kind.into(),
             leader: leader.map(|(node, _)| name_of(node)),
-            members: group.members.map(name_of).into(),
+            members: group.members.map(name_of),
             term: replicas().map(|(_, replica)| replica.term).max().unwrap_or_default(),
             lag: applied().max().unwrap_or(0) - applied().min().unwrap_or(0),
             in_doubt: shard.map_or(0, |stats| stats.in_doubt),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
-use crate::{GroupId, Invalid, Limits, NodeId, StoreKind, TxnId};
+use crate::{GroupId, Invalid, Limits, Membership, NodeId, StoreKind, TxnId};
 
 /// Partitions hash to this many slots, and a store's shards share the slots evenly.
 const SLOTS: u64 = 1 << 14;
@@ -27,7 +27,7 @@ pub struct Group {
     pub name: String,
     pub kind: GroupKind,
     /// The first leads whenever it is well.
-    pub members: [NodeId; 3],
+    pub members: Membership,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,17 +194,20 @@ impl<'a> Builder<'a> {
         if !is_plain(&name) || self.groups.iter().any(|group| group.name == name) {
             return Err(invalid(format!("its store's name {NAME_RULE}")));
         }
-        let mut members = [NodeId(0); 3];
-        for (seat, member) in names.iter().enumerate() {
+        let is_shard = matches!(kind, GroupKind::Shard { .. });
+        let mut members = Vec::new();
+        for member in names {
             let node = self.nodes.get(member.as_str());
             let node = *node.ok_or_else(|| invalid(format!("there is no node `{member}`")))?;
-            let taken = matches!(kind, GroupKind::Shard { .. })
-                && self.groups.iter().any(|group| group.members.contains(&node));
-            if taken || members[..seat].contains(&node) {
+            let taken = is_shard && self.groups.iter().any(|group| group.members.contains(&node));
+            if taken || members.contains(&node) {
                 return Err(invalid(format!("node `{member}` already holds a replica")));
             }
-            members[seat] = node;
+            members.push(node);
         }
+        let sizes = if is_shard { "three" } else { "three or five" };
+        let members = Membership::new(&members).filter(|it| !is_shard || it.len() == 3);
+        let members = members.ok_or_else(|| invalid(format!("must have {sizes} members")))?;
         let id = u16::try_from(self.groups.len()).map_err(|_| invalid("is one too many".into()))?;
         self.groups.push(Group { id: GroupId(id), name, kind, members });
         Ok(GroupId(id))

@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
+use ledgerline_model::{Group, GroupId, GroupKind, Membership, NodeId, Topology};
 use ledgerline_protocol::{Every, probe};
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,7 @@ impl Streak {
 /// The rounds in which a group's replicas last answered.
 #[derive(Clone, Copy, Default)]
 struct Answers {
-    members: [u64; 3],
+    members: [u64; Membership::MOST],
     leader: Option<(NodeId, u64)>,
 }
 
@@ -118,7 +118,7 @@ impl Reach {
     }
 
     pub fn signal_all(&mut self, group: &Group, signal: Signal) {
-        self.signals.extend(group.members.map(|node| (node, group.id, signal)));
+        self.signals.extend(group.members.into_iter().map(|node| (node, group.id, signal)));
     }
 
     fn is_fresh(&self, round: u64) -> bool {
@@ -127,10 +127,11 @@ impl Reach {
 
     fn has_majority(&self, group: &Group) -> bool {
         let answers = self.answers[usize::from(group.id.0)].members;
-        answers.into_iter().filter(|&round| self.is_fresh(round)).count() >= 2
+        answers.into_iter().filter(|&round| self.is_fresh(round)).count()
+            >= group.members.majority()
     }
 
-    /// With the round of its answer. A timestamp takes a second replica of the catalog too.
+    /// With the round of its answer. A timestamp takes a majority of the catalog too.
     fn leader_of(&self, group: &Group) -> Option<(NodeId, u64)> {
         let is_usable = group.id != Topology::CATALOG || self.has_majority(group);
         self.answers[usize::from(group.id.0)].leader.filter(|it| self.is_fresh(it.1) && is_usable)

@@ -12,7 +12,8 @@ use crate::Position;
 pub struct Entries {
     /// What Raft starts from.
     pub recovered: HardState,
-    /// Two replicas have applied the log up to here (see `hollow`). It is never before `base`.
+    pub group_size: usize,
+    /// A majority has applied the log up to here (see `hollow`). It is never before `base`.
     pub secured_index: u64,
     /// The entry just before the first that is held.
     base: Position,
@@ -26,21 +27,26 @@ fn weight(entry: &Entry) -> usize {
 }
 
 /// What Raft calls a snapshot is only a position to skip to. The table travels separately.
-pub fn snapshot_at(position: Position) -> Snapshot {
+pub fn snapshot_at(position: Position, group_size: usize) -> Snapshot {
     let mut snapshot = Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (position.term, position.index);
-    metadata.set_conf_state(members());
+    metadata.set_conf_state(members(group_size));
     snapshot
 }
 
-fn members() -> ConfState {
-    ConfState::from(([1, 2, 3], []))
+fn members(group_size: usize) -> ConfState {
+    ConfState::from((1..=group_size as u64, []))
 }
 
 impl Entries {
     pub fn after(base: Position) -> Self {
         Self { secured_index: base.index, base, ..Self::default() }
+    }
+
+    /// Gives up every entry, and goes on from `base`.
+    pub fn reset(&mut self, base: Position) {
+        *self = Self { group_size: self.group_size, ..Self::after(base) };
     }
 
     pub fn base(&self) -> Position {
@@ -96,7 +102,7 @@ impl Entries {
 
 impl raft::Storage for Entries {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.recovered.clone(), members()))
+        Ok(RaftState::new(self.recovered.clone(), members(self.group_size)))
     }
 
     fn entries(
@@ -140,6 +146,6 @@ impl raft::Storage for Entries {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(snapshot_at(self.position_of(self.secured_index)))
+        Ok(snapshot_at(self.position_of(self.secured_index), self.group_size))
     }
 }

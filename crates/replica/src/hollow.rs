@@ -19,7 +19,7 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entries, Position, Replica, Seat, persist::Record};
+use crate::{Position, Replica, Seat, persist::Record, reached_by};
 
 /// What every message says of its sender's table.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,12 +57,15 @@ impl Replica {
         Holding { applied_index, secured_index: self.raft.store().secured_index, loss_was_accepted }
     }
 
-    pub(crate) fn note_holding(&mut self, theirs: Holding) {
+    pub(crate) fn note_holding(&mut self, from: Seat, theirs: Holding) {
         if theirs.loss_was_accepted {
             self.set_aside.accept_loss();
         }
-        let both = theirs.applied_index.min(self.holding().applied_index);
-        let known = both.max(theirs.secured_index).min(self.replicated_index());
+        self.links[from.0].applied_index = theirs.applied_index;
+        let peers = self.peers().map(|peer| self.links[peer.0].applied_index);
+        let by_peers = reached_by(self.group.members.majority() - 1, peers);
+        let by_majority = by_peers.min(theirs.applied_index).min(self.holding().applied_index);
+        let known = by_majority.max(theirs.secured_index).min(self.replicated_index());
         let entries = self.raft.mut_store();
         entries.secured_index = entries.secured_index.max(known);
     }
@@ -87,7 +90,7 @@ impl Replica {
         } else if let Some(leader) = Seat::from_raft(self.raft.raft.leader_id) {
             self.transfers.source = leader;
         }
-        *self.raft.mut_store() = Entries::after(position);
+        self.raft.mut_store().reset(position);
         // Raft would learn this only with the next entry. If it stood first, it would look for the
         // old ones.
         self.raft.raft.raft_log.applied = position.index;
@@ -113,7 +116,7 @@ impl Replica {
         entries.trim(dispensable.min(slowest), limit / 8);
         entries.trim(dispensable, limit);
 
-        // A copy may outlast the room for the log. What the two others have applied can go.
+        // A copy may outlast the room for the log. What a majority has applied can go.
         let (base, secured) = (entries.base(), entries.secured_index);
         if self.is_hollow() && self.is_log_full() && secured > base.index {
             self.raft.mut_store().trim(secured, self.tuning.log_bytes / 2);

@@ -6,7 +6,7 @@ use ledgerline_model::{GroupKind, NodeId, Term};
 use ledgerline_protocol::{Moment, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, rejoin::Standing};
+use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
 
 const HEARTBEAT_TICKS: usize = 3;
 /// For this long after hearing from its leader a follower helps nobody to depose it, and a leader
@@ -54,7 +54,7 @@ pub struct Leadership {
     stalled_ticks: u32,
     synced_frame: u64,
     draining: bool,
-    /// The latest round that the owner waits for, that was sent, and that a follower confirmed.
+    /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
     wanted: Round,
     sent: Round,
     confirmed: Round,
@@ -134,7 +134,7 @@ impl Replica {
         }
     }
 
-    /// A hint, which may be wrong. Unless the other follower has it too, nothing comes of it.
+    /// A hint, which may be wrong. Unless a majority has it too, nothing comes of it.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         let Some(seat) = self.seat_of(peer).filter(|&seat| seat != self.me) else { return };
         self.links[seat.0].note_fitness(Fitness::Unfit);
@@ -195,7 +195,7 @@ impl Replica {
     /// `None` while a handover is under way.
     fn heir_better_than(&self, fitness: Fitness) -> Option<Seat> {
         let merit = |&peer: &Seat| (self.links[peer.0].fitness, self.progress(peer).matched);
-        let better = self.me.others().into_iter().filter(|p| self.links[p.0].fitness > fitness);
+        let better = self.peers().filter(|p| self.links[p.0].fitness > fitness);
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
         let heir = better.filter(|&peer| self.keeps_up(peer)).max_by_key(merit);
         heir.filter(|_| self.raft.raft.lead_transferee.is_none())
@@ -337,8 +337,8 @@ impl Replica {
 
         // A leader applies only what it has synced itself, so its disk sets the group's pace.
         let log = &self.raft.raft.raft_log;
-        let outrun =
-            self.me.others().iter().any(|&peer| self.progress(peer).matched > log.persisted);
+        let ahead = self.peers().filter(|&peer| self.progress(peer).matched > log.persisted);
+        let outrun = ahead.count() + 1 >= self.group.members.majority();
         let is_stuck = self.leadership.stalled_ticks > 0;
         let lag = &mut self.leadership.disk_lag;
         *lag = if outrun && is_stuck { *lag + 2 } else { lag.saturating_sub(3) };
@@ -391,7 +391,7 @@ impl Replica {
 
     fn ask_followers(&mut self) {
         self.leadership.sent = self.leadership.sent.max(self.leadership.wanted);
-        for peer in self.me.others() {
+        for peer in self.peers() {
             self.send(peer, Message::Confirm(self.leadership.sent));
         }
     }
@@ -400,10 +400,13 @@ impl Replica {
         self.send(to, Message::Confirmed { round, term: self.raft.raft.term });
     }
 
-    /// Two of three had not moved past this term, so no later leader had been elected.
-    pub(crate) fn handle_confirmed(&mut self, round: Round, term: u64) {
+    /// Once a majority has answered, it had not moved past this term, so no later leader had been elected.
+    pub(crate) fn handle_confirmed(&mut self, from: Seat, round: Round, term: u64) {
         if self.is_serving() && term == self.raft.raft.term {
-            self.leadership.confirmed = self.leadership.confirmed.max(round);
+            self.links[from.0].confirmed = self.links[from.0].confirmed.max(round);
+            let followers = self.peers().map(|peer| self.links[peer.0].confirmed);
+            let by_majority = reached_by(self.group.members.majority() - 1, followers);
+            self.leadership.confirmed = self.leadership.confirmed.max(by_majority);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One member of a group of three: a replicated log, and a table that the log's owner fills.
+//! One member of a group of three or five: a replicated log, and a table that the log's owner fills.
 //!
 //! Raft itself is `raft-rs`, and no other crate knows that. This one adds what Raft leaves open:
 //!
@@ -29,7 +29,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
-use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Topology};
+use ledgerline_model::{Group, GroupId, GroupKind, Membership, NodeId, Term, Topology};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Clock, Moment, Tuning, codec};
 use ledgerline_storage::table::{Run, Verification, Written};
@@ -68,7 +68,8 @@ pub struct Replica {
     allowance: Option<Allowance>,
     to_restore: Option<Bytes>,
 
-    links: [Link; 3],
+    /// By seat. This replica's own is not used.
+    links: Vec<Link>,
     standing: Standing,
     persistence: persist::Persistence,
     checkpoints: checkpoint::Checkpoints,
@@ -134,26 +135,31 @@ struct Position {
     index: u64,
 }
 
-/// One of the group's three members. The first is the preferred leader.
+/// One of the group's members. The first is the preferred leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Seat(usize);
 
 impl Seat {
     fn from_raft(id: u64) -> Option<Self> {
-        (1..=3).contains(&id).then(|| Self(id as usize - 1))
+        (id != raft::INVALID_ID).then(|| Self(id as usize - 1))
     }
 
     fn raft_id(self) -> u64 {
         self.0 as u64 + 1
     }
 
-    fn others(self) -> [Self; 2] {
-        [Self((self.0 + 1) % 3), Self((self.0 + 2) % 3)]
+    /// The other seats of a group of this size, beginning with the next.
+    fn others(self, size: usize) -> impl Iterator<Item = Self> + use<> {
+        (1..size).map(move |step| Self((self.0 + step) % size))
     }
+}
 
-    fn third(self, second: Self) -> Self {
-        Self(3 - self.0 - second.0)
-    }
+/// The highest value that `count` of these have reached. `count` is at least one.
+fn reached_by<T: Copy + Default + Ord>(count: usize, values: impl Iterator<Item = T>) -> T {
+    let mut sorted = [T::default(); Membership::MOST];
+    sorted.iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
+    sorted.sort_unstable();
+    sorted[Membership::MOST - count]
 }
 
 impl Replica {
@@ -175,7 +181,9 @@ impl Replica {
         // Buyers wait for the syncs of decision groups, and of nothing else.
         let is_filled = matches!(group.kind, GroupKind::Decision);
         let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
-        let found = persist::recover(&disk, &owner, &tuning, spec, &mut rng)?;
+        let mut found = persist::recover(&disk, &owner, &tuning, spec, &mut rng)?;
+        let size = group.members.len();
+        found.entries.group_size = size;
 
         let applied = found.checkpoint.position;
         let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));
@@ -187,11 +195,11 @@ impl Replica {
             applied,
             allowance: None,
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
-            links: [Link::new(rng.u64(1..)); 3],
+            links: vec![Link::new(rng.u64(1..)); size],
             standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
             checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             table: found.table,
-            transfers: transfer::Transfers::new(me.others()[0]),
+            transfers: transfer::Transfers::new(Seat((me.0 + 1) % size)),
             leadership: leadership::Leadership::default(),
             scrub: scrub::Scrub::after(None),
             set_aside: found.set_aside,
@@ -229,9 +237,9 @@ impl Replica {
             Message::Answer { nonce, term, reach } => self.handle_answer(from, nonce, term, reach),
             // What this replica remembers may be out of date, so it must not act on it.
             _ if self.standing.is_suspect() => {}
-            Message::Raft(message) => self.step(message.into_raft(from, self.me)),
+            Message::Raft(message) => self.step(message.into_raft(from, self.me, self.links.len())),
             Message::Confirm(round) => self.answer_confirm(from, round),
-            Message::Confirmed { round, term } => self.handle_confirmed(round, term),
+            Message::Confirmed { round, term } => self.handle_confirmed(from, round, term),
             Message::Want { index } => self.handle_want(from, index),
             Message::Offer(manifest) => self.handle_offer(from, manifest),
             Message::Fetch { run, offset } => self.handle_fetch(from, run, offset),
@@ -418,6 +426,10 @@ impl Replica {
 
     fn is_raft_leader(&self) -> bool {
         self.raft.raft.state == StateRole::Leader
+    }
+
+    fn peers(&self) -> impl Iterator<Item = Seat> + use<> {
+        self.me.others(self.group.members.len())
     }
 
     fn seat_of(&self, node: NodeId) -> Option<Seat> {

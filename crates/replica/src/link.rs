@@ -9,7 +9,7 @@
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Replica, Seat, leadership::Fitness, message::Message};
+use crate::{Envelope, Replica, Round, Seat, leadership::Fitness, message::Message};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -27,6 +27,10 @@ pub struct Link {
     pub fitness: Fitness,
     pub fit_for_ticks: u32,
     pub silent_ticks: u32,
+    /// How far the peer last said that its disk can rebuild the table.
+    pub applied_index: u64,
+    /// The latest round in which the peer confirmed that this replica leads.
+    pub confirmed: Round,
 }
 
 impl Link {
@@ -38,6 +42,8 @@ impl Link {
             fitness: Fitness::Unfit,
             fit_for_ticks: 0,
             silent_ticks: 0,
+            applied_index: 0,
+            confirmed: Round::default(),
         }
     }
 
@@ -51,7 +57,7 @@ impl Link {
 
 impl Replica {
     pub(crate) fn introduce(&mut self) {
-        for peer in self.me.others() {
+        for peer in self.peers() {
             self.send(peer, Message::Hello);
         }
     }
@@ -84,13 +90,14 @@ impl Replica {
         }
         link.silent_ticks = 0;
         link.note_fitness(envelope.fitness);
-        self.note_holding(envelope.holding);
+        self.note_holding(from, envelope.holding);
         self.transfers.end_upload_if_held(from, envelope.holding.applied_index);
         Some(envelope.message)
     }
 
     /// The peer has restarted, so it may no longer have what it said it had.
     fn forget_acknowledgments(&mut self, peer: Seat) {
+        self.links[peer.0].applied_index = 0;
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| message.to != peer.raft_id());
         if raft.lead_transferee == Some(peer.raft_id()) {

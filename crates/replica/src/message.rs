@@ -115,13 +115,13 @@ impl RaftMessage {
         })
     }
 
-    pub fn into_raft(self, from: Seat, to: Seat) -> eraftpb::Message {
+    pub fn into_raft(self, from: Seat, to: Seat, group_size: usize) -> eraftpb::Message {
         let entries = (self.entries.into_iter().zip(self.position.index + 1..)).map(
             |((term, data), index)| eraftpb::Entry { term, index, data, ..Default::default() },
         );
         let is_skip = matches!(self.kind, Kind::MsgSnapshot);
         eraftpb::Message {
-            snapshot: is_skip.then(|| entries::snapshot_at(self.position)).into(),
+            snapshot: is_skip.then(|| entries::snapshot_at(self.position, group_size)).into(),
             msg_type: self.kind.to_raft(),
             from: from.raft_id(),
             to: to.raft_id(),

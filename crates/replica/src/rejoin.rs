@@ -14,7 +14,7 @@
 //! A replica that is known to have lost data gives no answers until then, nor while it is hollow.
 //! With two such replicas the group waits for an operator, rather than take the word of the blind.
 
-use ledgerline_model::status;
+use ledgerline_model::{Membership, status};
 use ledgerline_protocol::probe;
 use ledgerline_storage::Provenance;
 use raft::eraftpb::{self, MessageType};
@@ -31,7 +31,7 @@ pub enum Standing {
 pub struct Canvass {
     round: u8,
     nonce: u64,
-    answered: [bool; 3],
+    answered: [bool; Membership::MOST],
     /// The highest heard, in either round.
     term: u64,
     floor: Position,
@@ -49,7 +49,8 @@ impl Standing {
             return Self::Sound;
         }
         let (nonce, floor) = (rng.u64(..), Position::default());
-        let canvass = Canvass { round: 1, nonce, answered: [false; 3], term: 0, floor };
+        let canvass =
+            Canvass { round: 1, nonce, answered: [false; Membership::MOST], term: 0, floor };
         let behind = found == Provenance::Behind;
         Self::Suspect { lost: lost || behind, unused: unused && !behind, canvass }
     }
@@ -110,7 +111,7 @@ impl Replica {
     pub(crate) fn tick_rejoin(&mut self) {
         let Standing::Suspect { canvass, .. } = &self.standing else { return };
         let (nonce, answered) = (canvass.nonce, canvass.answered);
-        for peer in self.me.others().into_iter().filter(|peer| !answered[peer.0]) {
+        for peer in self.peers().filter(|peer| !answered[peer.0]) {
             self.send(peer, Message::Ask { nonce });
         }
     }
@@ -137,13 +138,14 @@ impl Replica {
         canvass.answered[from.0] = true;
         canvass.hear_of_term(term);
         canvass.floor = canvass.floor.max(reach);
-        if !self.me.others().iter().all(|peer| canvass.answered[peer.0]) {
+        if !self.me.others(self.links.len()).all(|peer| canvass.answered[peer.0]) {
             return;
         }
         if canvass.round == 2 {
             return self.end_inquiry();
         }
-        (canvass.round, canvass.nonce, canvass.answered) = (2, self.rng.u64(..), [false; 3]);
+        (canvass.round, canvass.nonce, canvass.answered) =
+            (2, self.rng.u64(..), [false; Membership::MOST]);
         self.tick_rejoin();
     }
 
@@ -178,7 +180,7 @@ impl Replica {
     pub(crate) fn describe_standing(&self) -> status::Standing {
         match &self.standing {
             Standing::Suspect { lost, canvass, .. } => {
-                let silent = self.me.others().into_iter().filter(|peer| !canvass.answered[peer.0]);
+                let silent = self.peers().filter(|peer| !canvass.answered[peer.0]);
                 let silent = silent.map(|peer| self.group.members[peer.0]).collect();
                 status::Standing::Suspect { lost: *lost, silent }
             }

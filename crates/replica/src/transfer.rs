@@ -1,4 +1,4 @@
-//! Copies a checkpoint to a hollow replica, from either of the others.
+//! Copies a checkpoint to a hollow replica, from any of the others.
 //!
 //! The hollow one says what it *wants*, and its source *offers* a manifest. It then fetches the runs
 //! one chunk at a time, which paces the copy to its disk. If its log has skipped further meanwhile it
@@ -8,6 +8,7 @@
 use std::{io, mem, sync::Arc};
 
 use bytes::Bytes;
+use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo};
 use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
@@ -17,13 +18,13 @@ use crate::{Finished, Replica, Seat, message::Message};
 
 /// Ticks without progress after which a request is repeated.
 const REPEAT_TICKS: u32 = 8;
-/// The other peer's runs are not the same, so a copy that has begun is not lightly given up: only
+/// Another peer's runs are not the same, so a copy that has begun is not lightly given up: only
 /// when its source has been silent for the shorter time, or has sent nothing of use for the longer.
 const SILENCE_TICKS: u32 = 40;
 const ABANDON_TICKS: u32 = 400;
 
 pub struct Transfers {
-    uploads: [Option<Upload>; 3],
+    uploads: [Option<Upload>; Membership::MOST],
     pub source: Seat,
     offer: Option<Manifest>,
     idle_ticks: u32,
@@ -182,7 +183,8 @@ impl Replica {
         let is_sending = offer.is_some() && self.links[source.0].silent_ticks < SILENCE_TICKS;
         if *idle_ticks > if is_sending { ABANDON_TICKS } else { SILENCE_TICKS } {
             probe!("a hollow replica turns to its other peer");
-            (*source, *offer, *idle_ticks) = (self.me.third(*source), None, 0);
+            let next = source.others(self.links.len()).find(|&peer| peer != self.me);
+            (*source, *offer, *idle_ticks) = (next.expect("a third member"), None, 0);
             self.ask_for_offer();
         } else if *idle_ticks % REPEAT_TICKS == 0 {
             // The source may have restarted, and forgotten what it offered.

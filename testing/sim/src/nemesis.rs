@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::{GroupId, Membership, NodeId};
 use ledgerline_storage::Lane;
 
 use crate::cluster::drive::Operation;
@@ -287,7 +287,7 @@ impl Nemesis {
 /// Sometimes one of these nodes runs only in snatches for a while.
 fn plan_starvation(
     agenda: &mut Agenda<Step>,
-    nodes: [NodeId; 3],
+    nodes: Membership,
     storm: Range<Time>,
     dice: &mut Dice,
 ) {

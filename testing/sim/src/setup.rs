@@ -88,7 +88,7 @@ impl Shape {
     fn topology(&self) -> Arc<Topology> {
         let mut names: Vec<_> = (0..self.coordinators).map(|n| format!("c{n}")).collect();
         let coordinators_from = |first: usize| -> Members {
-            std::array::from_fn(|seat| names[(first + seat) % self.coordinators].clone())
+            (0..3).map(|seat| names[(first + seat) % self.coordinators].clone()).collect()
         };
         let catalog = coordinators_from(0);
         let decision_groups = (0..self.decision_groups).map(|n| coordinators_from(2 + n)).collect();
@@ -96,7 +96,8 @@ impl Shape {
         let kinds = [StoreKind::Kv, StoreKind::Ledger, StoreKind::Documents];
         let mut stores = Vec::new();
         for ((name, kind), count) in [SEATS, PAYMENTS, ORDERS].iter().zip(kinds).zip(self.shards) {
-            let members = |shard| ["a", "b", "c"].map(|seat| format!("{name}{shard}{seat}"));
+            let members =
+                |shard| Vec::from(["a", "b", "c"].map(|seat| format!("{name}{shard}{seat}")));
             let shards: Vec<_> = (0..count).map(members).collect();
             names.extend(shards.iter().flatten().cloned());
             stores.extend((count > 0).then(|| StoreEntry { name: (*name).into(), kind, shards }));

@@ -149,7 +149,7 @@ struct GroupRow {
     #[serde(skip)]
     leader: Option<NodeId>,
     /// Of each member; `None` if it is silent.
-    standings: [Option<Standing>; 3],
+    standings: Vec<Option<Standing>>,
     /// Timestamps issued, transactions decided, or branches staged.
     work: u64,
     waiters: u64,
@@ -210,9 +210,9 @@ impl Overview {
         group: &Group,
         status: &GroupStatus,
         leader: Option<NodeId>,
-        replicas: [Option<(&ReplicaStatus, &ReplicaStatus)>; 3],
+        replicas: Vec<Option<(&ReplicaStatus, &ReplicaStatus)>>,
     ) {
-        let standings = replicas.map(|replica| Some(replica?.0.standing.clone()));
+        let standings = replicas.iter().map(|&replica| Some(replica?.0.standing.clone())).collect();
         let (mut work, mut waiters, mut sync) = (0, 0, Timing::default());
         for (now, before) in replicas.into_iter().flatten() {
             sync.add(&now.storage.log_syncs, &before.storage.log_syncs);

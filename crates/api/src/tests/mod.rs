@@ -20,7 +20,7 @@ use crate::channel::{Letter, Mailbox, NodeHandle};
 use crate::{Api, caller::Caller, caller::Denial, channel, grpc::stream, http::requests, router};
 
 static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
-    let members = |group: &str| [0, 1, 2].map(|seat| format!("{group}{seat}"));
+    let members = |group: &str| Vec::from([0, 1, 2].map(|seat| format!("{group}{seat}")));
     let store =
         |name: &str, kind| StoreEntry { name: name.into(), kind, shards: vec![members(name)] };
     let names = ["c", "seats", "payments", "orders"].into_iter().flat_map(members);

@@ -187,7 +187,7 @@ async fn a_revoked_token_loses_its_open_streams_and_stays_revoked() {
 async fn what_a_store_node_is_shown_is_of_no_use_elsewhere() {
     let cluster = Cluster::secure().await;
     let (coordinator, [store, sibling, _]) =
-        (cluster.group("catalog").members[0], cluster.group("seats-0").members);
+        (cluster.group("catalog").members[0], cluster.group("seats-0").members.three());
     let root = cluster.keys().read_root_token().unwrap();
     let metrics = fs::read_to_string(cluster.keys().metrics_token()).unwrap().parse().unwrap();
     let status =
@@ -223,8 +223,12 @@ async fn what_a_store_node_is_shown_is_of_no_use_elsewhere() {
 async fn commands_digest_and_drain_a_secure_store_node() {
     let cluster = Cluster::secure().await;
     let shard = cluster.group("seats-0");
-    let digests =
-        || shard.members.map(|it| cluster.run(&["digest", "--name", cluster.name(it)]).unwrap());
+    let digests = || {
+        shard
+            .members
+            .three()
+            .map(|it| cluster.run(&["digest", "--name", cluster.name(it)]).unwrap())
+    };
     let hash = |table: &str| table.split_whitespace().last().map(str::to_owned);
     let empty = hash(&digests()[0]);
     cluster.commit(vec![seats().put("A", "1", "ann").into()]).await;

@@ -65,7 +65,7 @@ async fn dev_keeps_its_data_and_its_nodes_end_with_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_answers_while_nodes_are_down_or_paused() {
     let cluster = Cluster::small().await;
-    let [down, paused, _] = cluster.group("seats-0").members;
+    let [down, paused, _] = cluster.group("seats-0").members.three();
     cluster.kill(down);
     cluster.pause(paused);
     cluster.topology().coordinators().iter().for_each(|&node| cluster.kill(node));
@@ -123,7 +123,7 @@ async fn bootstrap_does_not_form_a_group_that_lost_every_disk() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_refuses_a_directory_that_is_in_use_or_not_its_own() {
     let cluster = Cluster::small().await;
-    let [owner, sibling, _] = cluster.group("seats-0").members;
+    let [owner, sibling, _] = cluster.group("seats-0").members.three();
     let stranger = cluster.group("orders-0").members[0];
     let start_in_owners_directory = |name: &str| {
         let mut command = Command::new(BINARY);

@@ -221,7 +221,7 @@ async fn after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for() {
     let records = Load::start(&cluster).await.finish(&cluster).await;
     let group = cluster.group("seats-0");
     cut_power(&cluster, group);
-    let [rebooted @ .., lost] = group.members;
+    let [rebooted @ .., lost] = group.members.three();
     fs::remove_dir_all(cluster.data_dir(lost)).unwrap();
     cluster.start_all().unwrap();
 
@@ -241,7 +241,7 @@ async fn two_wiped_replicas_wait_until_an_operator_vouches() {
     let cluster = Cluster::small().await;
     let records = Load::start(&cluster).await.finish(&cluster).await;
     let group = cluster.group("seats-0");
-    let [wiped @ .., _] = group.members;
+    let [wiped @ .., _] = group.members.three();
     for node in wiped {
         cluster.kill(node);
         fs::remove_dir_all(cluster.data_dir(node)).unwrap();

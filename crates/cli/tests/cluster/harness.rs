@@ -80,7 +80,7 @@ impl Cluster {
         eventually("a leader", async || {
             let replicas = self.replicas(group).await;
             let serving = (0..3).filter(|&seat| replicas[seat].iter().any(|r| r.serving));
-            let mut members = group.members;
+            let mut members = group.members.three();
             members
                 .rotate_left(serving.max_by_key(|&seat| replicas[seat].as_ref().map(|r| r.term))?);
             Some(members)

@@ -57,7 +57,7 @@ async fn a_leader_that_reads_damaged_data_restarts_in_place_and_answers_nothing_
     let cluster = Cluster::small().await;
     fill(&cluster).await;
     let group = cluster.group("orders-0");
-    let [victim, ..] = group.members;
+    let [victim, ..] = group.members.three();
     until("the preferred leader", async || cluster.roles(group).await[0] == victim).await;
     let pid = cluster.pid(victim);
 

@@ -30,7 +30,7 @@ fn read(keys: &[&str]) -> Ask {
 impl Script {
     fn back_up(&mut self, group: GroupId) -> [Directory; 3] {
         self.run_for(ms(300));
-        let members = self.setup.topology.group(group).members;
+        let members = self.setup.topology.group(group).members.three();
         members.map(|node| self.cluster.host(node).drive.state().directory(group).copy())
     }
 

@@ -26,7 +26,12 @@ impl StandIn {
         script.cluster.crash(preferred);
         script.await_leader(shard)?;
         script.cluster.start(preferred);
-        Ok(Self { script, shard, preferred, deciders: topology.decision_groups()[3].members })
+        Ok(Self {
+            script,
+            shard,
+            preferred,
+            deciders: topology.decision_groups()[3].members.three(),
+        })
     }
 
     fn await_hand_back(&mut self) -> Result<Time> {

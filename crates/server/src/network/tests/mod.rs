@@ -33,8 +33,8 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         id: "test".into(),
         security: None,
         retention: Retention::default(),
-        catalog: names.clone(),
-        decision_groups: vec![names.clone()],
+        catalog: names.clone().into(),
+        decision_groups: vec![names.clone().into()],
         stores: Vec::new(),
         nodes: names.iter().zip(&listeners).map(entry).collect(),
     };
