@@ -5,15 +5,15 @@
 //! other. It is then *hollow*: there is a gap between its table and its log. It applies nothing
 //! until it has fetched a checkpoint that closes the gap (see `transfer`), and is *whole* again.
 //!
-//! What keeps that safe is the *secured* position: the furthest that two replicas have applied.
+//! What keeps that safe is the *secured* position: the furthest that a majority has applied.
 //!
-//! - A follower skips to the secured position, so the two others each have all that it skips.
-//! - No log is cut beyond that position. While one replica is hollow, the log therefore still
-//!   reaches the two others, and neither of them needs to skip.
+//! - A follower skips to the secured position, so a majority has all that it skips.
+//! - No log is cut beyond that position. The log therefore always reaches that majority, none of
+//!   which needs to skip. Only a minority can be hollow at a time.
 //!
-//! So two disks can always rebuild whatever has been replicated. A hollow replica may have entries
-//! that only a dead leader shared with it. That is why it votes and stands as usual: if it wins, it
-//! serves nobody, but brings the third replica up to date and hands over.
+//! So a majority of the disks can each always rebuild whatever has been replicated. A hollow replica
+//! may have entries that only a dead leader shared with it. That is why it votes and stands as
+//! usual: if it wins, it serves nobody, but brings another replica up to date and hands over.
 
 use ledgerline_protocol::probe;
 use raft::eraftpb::{self, MessageType};

@@ -7,7 +7,8 @@
 //! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
 //! - `scrub`: finding damage in data that nobody reads;
 //! - `set_aside`: when files that a start could not use may be deleted;
-//! - `rejoin` and `link`: coming back safely with an old or empty disk, which Raft assumes away;
+//! - `rejoin`, `link` and `hearsay`: coming back safely with an old or empty disk, which Raft
+//!   assumes away;
 //! - `leadership`: elections, handing over, and confirming that a leader still leads.
 //!
 //! Each turn the owner feeds in messages and finished jobs, calls [`Replica::poll`] until it
@@ -15,6 +16,7 @@
 
 mod checkpoint;
 mod entries;
+mod hearsay;
 mod hollow;
 mod leadership;
 mod link;
@@ -70,6 +72,7 @@ pub struct Replica {
 
     /// By seat. This replica's own is not used.
     links: Vec<Link>,
+    hearsay: hearsay::Hearsay,
     standing: Standing,
     persistence: persist::Persistence,
     checkpoints: checkpoint::Checkpoints,
@@ -196,6 +199,7 @@ impl Replica {
             allowance: None,
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
             links: vec![Link::new(rng.u64(1..)); size],
+            hearsay: hearsay::Hearsay::default(),
             standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
             checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             table: found.table,
@@ -232,7 +236,7 @@ impl Replica {
         let Some(from) = self.seat_of(from).filter(|&seat| seat != self.me) else { return };
         let Some(message) = self.unwrap_envelope(from, envelope) else { return };
         match message {
-            Message::Hello => {}
+            Message::Hello => self.probe_again(from),
             Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
             Message::Answer { nonce, term, reach } => self.handle_answer(from, nonce, term, reach),
             // What this replica remembers may be out of date, so it must not act on it.
@@ -308,6 +312,10 @@ impl Replica {
         self.write_frame();
         if let Some(job) = self.table.drop_garbage() {
             self.spawn(job.map(Ok::<(), Fault>), |()| Finished::Chore);
+        }
+        // Only now, because an acknowledgment may have waited for its sync while an answer left.
+        for (_, envelope) in &mut self.output.messages {
+            envelope.rejoins = self.hearsay.rejoins();
         }
         let has_more = self.next_to_apply().is_some() || self.is_about_to_lead();
         let due = if has_more { self.now } else { self.next_tick };

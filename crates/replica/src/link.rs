@@ -15,7 +15,7 @@ use crate::{Envelope, Replica, Round, Seat, leadership::Fitness, message::Messag
 pub struct End {
     /// Random for each start.
     incarnation: u64,
-    /// How often this end has seen the other's incarnation change.
+    /// How often this end has had reason to think that the other has restarted.
     epoch: u64,
 }
 
@@ -47,6 +47,10 @@ impl Link {
         }
     }
 
+    pub fn their_incarnation(&self) -> u64 {
+        self.theirs.incarnation
+    }
+
     pub fn note_fitness(&mut self, fitness: Fitness) {
         self.fitness = fitness;
         if fitness < Fitness::Fit {
@@ -70,7 +74,8 @@ impl Replica {
     pub(crate) fn envelope(&self, to: Seat, message: Message) -> Envelope {
         let link = &self.links[to.0];
         let (fitness, holding) = (self.fitness(), self.holding());
-        Envelope { from: link.mine, to: link.theirs, fitness, holding, message }
+        let rejoins = self.hearsay.rejoins();
+        Envelope { from: link.mine, to: link.theirs, rejoins, fitness, holding, message }
     }
 
     pub(crate) fn unwrap_envelope(&mut self, from: Seat, envelope: Envelope) -> Option<Message> {
@@ -79,9 +84,8 @@ impl Replica {
             link.theirs.epoch = link.theirs.epoch.max(envelope.from.epoch);
         } else {
             link.theirs = envelope.from;
-            link.mine.epoch += 1;
             link.note_fitness(Fitness::Unfit);
-            self.forget_acknowledgments(from);
+            self.renew_link(from);
         }
         let link = &mut self.links[from.0];
         if envelope.to != link.mine {
@@ -90,15 +94,37 @@ impl Replica {
         }
         link.silent_ticks = 0;
         link.note_fitness(envelope.fitness);
+        let is_news = self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
+        if is_news && self.may_go_unasked() {
+            self.peers().filter(|&peer| peer != from).for_each(|peer| self.renew_link(peer));
+        }
         self.note_holding(from, envelope.holding);
         self.transfers.end_upload_if_held(from, envelope.holding.applied_index);
         Some(envelope.message)
     }
 
-    /// The peer has restarted, so it may no longer have what it said it had.
-    fn forget_acknowledgments(&mut self, peer: Seat) {
-        self.links[peer.0].applied_index = 0;
+    /// A `Hello` says that the peer has dropped a message. If that was the leader's probe, Raft would
+    /// send nothing more until the next heartbeat.
+    pub(crate) fn probe_again(&mut self, peer: Seat) {
+        if self.is_raft_leader() && self.progress(peer).state == raft::ProgressState::Probe {
+            let raft = &mut self.raft.raft;
+            raft.mut_prs().get_mut(peer.raft_id()).expect("membership is fixed").resume();
+            raft.send_append(peer.raft_id());
+        }
+    }
+
+    /// The peer has restarted, or may have. It may no longer have what it said it had, or remember
+    /// its vote, so only what it says from now on counts.
+    fn renew_link(&mut self, peer: Seat) {
+        let link = &mut self.links[peer.0];
+        link.mine.epoch += 1;
+        link.applied_index = 0;
         let raft = &mut self.raft.raft;
+        let votes = raft.prs().votes().clone();
+        raft.mut_prs().reset_votes();
+        for (voter, vote) in votes.into_iter().filter(|&(voter, _)| voter != peer.raft_id()) {
+            raft.mut_prs().record_vote(voter, vote);
+        }
         raft.msgs.retain(|message| message.to != peer.raft_id());
         if raft.lead_transferee == Some(peer.raft_id()) {
             probe!("an heir restarts during a handover");

@@ -11,6 +11,8 @@ use crate::{checkpoint::Manifest, hollow::Holding, leadership::Fitness, link::En
 pub struct Envelope {
     pub(crate) from: End,
     pub(crate) to: End,
+    /// See `hearsay`.
+    pub(crate) rejoins: u64,
     pub(crate) fitness: Fitness,
     pub(crate) holding: Holding,
     pub(crate) message: Message,

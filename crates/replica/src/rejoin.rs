@@ -3,16 +3,17 @@
 //! Raft is safe only if a replica remembers its votes and acknowledgments, and an old disk passes
 //! every checksum. So unless the witness vouches for the disk, a starting replica is *suspect*:
 //!
-//! 1. It asks both others how far the group got, twice. The first round makes them deaf to its
-//!    past lives (see `link`). Whatever was replicated with the help of those is by then on one of
-//!    their disks, so the second round hears of it.
+//! 1. It asks the others how far the group got, twice, and needs as many answers as make a majority:
+//!    both of two, or three of four. The first round makes them deaf to its past lives (see `link`,
+//!    and `hearsay` for the fourth). Whatever was replicated with the help of those lives is by then
+//!    on one of their disks, so the second round hears of it.
 //! 2. It adopts the highest term, counts its vote in that term as spent, and takes the furthest
 //!    log position as its *floor*.
 //! 3. It *catches up*: it follows, but neither stands for election nor votes for a log below the
 //!    floor, until its own log is there.
 //!
 //! A replica that is known to have lost data gives no answers until then, nor while it is hollow.
-//! With two such replicas the group waits for an operator, rather than take the word of the blind.
+//! With a majority of those the group waits for an operator, rather than take the word of the blind.
 
 use ledgerline_model::{Membership, status};
 use ledgerline_protocol::probe;
@@ -27,7 +28,7 @@ pub enum Standing {
     Sound,
 }
 
-/// The questions put to the two others, and what they have said.
+/// The questions put to the others, and what they have said.
 pub struct Canvass {
     round: u8,
     nonce: u64,
@@ -127,6 +128,7 @@ impl Replica {
         };
         // An entry that is not synced here may vanish, and leave a floor that nobody can reach.
         let reach = self.synced_position().max(floor);
+        self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
         self.send(from, Message::Answer { nonce, term: self.raft.raft.term, reach });
     }
 
@@ -138,7 +140,8 @@ impl Replica {
         canvass.answered[from.0] = true;
         canvass.hear_of_term(term);
         canvass.floor = canvass.floor.max(reach);
-        if !self.me.others(self.links.len()).all(|peer| canvass.answered[peer.0]) {
+        let answers = canvass.answered.iter().filter(|&&has_answered| has_answered).count();
+        if answers < self.group.members.majority() {
             return;
         }
         if canvass.round == 2 {
@@ -147,6 +150,11 @@ impl Replica {
         (canvass.round, canvass.nonce, canvass.answered) =
             (2, self.rng.u64(..), [false; Membership::MOST]);
         self.tick_rejoin();
+    }
+
+    /// Whether a replica of this group can rejoin without an answer from every other.
+    pub(crate) fn may_go_unasked(&self) -> bool {
+        self.group.members.majority() < self.group.members.len() - 1
     }
 
     fn end_inquiry(&mut self) {

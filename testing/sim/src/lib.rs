@@ -15,6 +15,8 @@ pub mod runner;
 mod setup;
 mod sim;
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
 
 pub use agenda::{Agenda, Time, ms, unix_ms, us};
@@ -25,11 +27,21 @@ use nemesis::Nemesis;
 pub use setup::{ORDERS, PAYMENTS, Pace, SEATS, Setup, Shape};
 pub use sim::Sim;
 
+/// The seeds from here on have groups of five coordinators, and those below have groups of three.
+pub const FIRST_SEED_OF_FIVE: u64 = 5_000_000_000_000;
+
+/// These seeds, and for every third of them one with groups of five.
+pub fn seeds_of_both_sizes(seeds: Range<u64>) -> Vec<u64> {
+    let has_twin = |seed: &u64| seed.is_multiple_of(3) && *seed < FIRST_SEED_OF_FIVE;
+    let twin = |seed| Some(seed).filter(has_twin).map(|seed| FIRST_SEED_OF_FIVE + seed);
+    seeds.flat_map(|seed| [Some(seed), twin(seed)]).flatten().collect()
+}
+
 /// Forms a random cluster, loads it while breaking it, demands that it recovers, and checks
 /// everything that its clients were told.
 pub fn run(seed: u64) -> Result<Sim> {
     let mut dice = Dice::new(seed);
-    let setup = Setup::random(&mut dice);
+    let setup = Setup::random(&mut dice, if seed < FIRST_SEED_OF_FIVE { 3 } else { 5 });
     trace!(Time::ZERO, "{setup:?}");
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
     let mut clients = Clients::new(&mut sim, dice.fork());

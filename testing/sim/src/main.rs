@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use ledgerline_sim::{TRACING, runner};
+use ledgerline_sim::{TRACING, runner, seeds_of_both_sizes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -26,7 +26,7 @@ struct Args {
     /// Print every message, job and fault of that seed.
     #[arg(long, requires = "seed")]
     trace: bool,
-    /// How many seeds to run.
+    /// How many seeds to run. A third as many again are run with groups of five coordinators.
     #[arg(long, value_name = "COUNT", default_value_t = 1_000)]
     seeds: u64,
     /// The first of them [default: a fresh one].
@@ -59,7 +59,7 @@ fn run_many(args: &Args) -> Result<()> {
     println!("{} seeds from {first}, on {threads} threads", args.seeds);
     let started = Instant::now();
     let report =
-        runner::run_seeds(&Vec::from_iter(first..first + args.seeds), threads, args.failures);
+        runner::run_seeds(&seeds_of_both_sizes(first..first + args.seeds), threads, args.failures);
 
     let mut unreached = BTreeSet::new();
     find_probes(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates"), &mut unreached)?;

@@ -24,6 +24,8 @@ pub struct Setup {
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub coordinators: usize,
+    /// Of the catalog and of each decision group.
+    pub replicas: usize,
     pub decision_groups: usize,
     /// Of seats (at least one), payments and orders.
     pub shards: [usize; 3],
@@ -44,7 +46,8 @@ pub struct Pace {
 }
 
 impl Setup {
-    pub fn random(dice: &mut Dice) -> Self {
+    /// `replicas` is the size of the groups of coordinators.
+    pub fn random(dice: &mut Dice, replicas: usize) -> Self {
         let mut retention = Retention::default();
         if dice.percent(40) {
             retention.outcomes_s = dice.u64(1..=6);
@@ -53,7 +56,8 @@ impl Setup {
             retention.versions_s = dice.u64(1..=4);
         }
         let shape = Shape {
-            coordinators: dice.pick(&[3, 3, 3, 4, 5]),
+            coordinators: replicas + dice.pick(&[0, 0, 0, 1, 2]),
+            replicas,
             decision_groups: dice.pick(&[1, 1, 2, 3]),
             shards: [dice.usize(1..=2), dice.pick(&[0, 1, 1, 2]), dice.pick(&[0, 0, 1])],
             retention,
@@ -80,7 +84,7 @@ impl Setup {
 impl Default for Shape {
     fn default() -> Self {
         let retention = Retention::default();
-        Self { coordinators: 3, decision_groups: 1, shards: [1, 1, 1], retention }
+        Self { coordinators: 3, replicas: 3, decision_groups: 1, shards: [1, 1, 1], retention }
     }
 }
 
@@ -88,7 +92,9 @@ impl Shape {
     fn topology(&self) -> Arc<Topology> {
         let mut names: Vec<_> = (0..self.coordinators).map(|n| format!("c{n}")).collect();
         let coordinators_from = |first: usize| -> Members {
-            (0..3).map(|seat| names[(first + seat) % self.coordinators].clone()).collect()
+            (0..self.replicas)
+                .map(|seat| names[(first + seat) % self.coordinators].clone())
+                .collect()
         };
         let catalog = coordinators_from(0);
         let decision_groups = (0..self.decision_groups).map(|n| coordinators_from(2 + n)).collect();

@@ -39,7 +39,7 @@ fn a_mangled_message_is_refused_or_is_a_message() -> Result<()> {
     let (mut refused, mut accepted) = (0, 0);
     for seed in 0..10 {
         let mut dice = Dice::new(seed);
-        let mut sim = Sim::formed(Setup::random(&mut dice), dice.fork())?;
+        let mut sim = Sim::formed(Setup::random(&mut dice, 3), dice.fork())?;
         let seen = Rc::new(RefCell::new(Vec::new()));
         let tap = seen.clone();
         sim.cluster.hold = Some(Box::new(move |_, message| {
@@ -74,7 +74,7 @@ fn mangled_files_cost_nothing_but_a_rebuild() -> Result<()> {
 
 fn mangle_files(seed: u64) -> Result<()> {
     let mut dice = Dice::new(seed);
-    let mut sim = Sim::formed(Setup::random(&mut dice), dice.fork())?;
+    let mut sim = Sim::formed(Setup::random(&mut dice, 3), dice.fork())?;
     let mut clients = Clients::new(&mut sim, dice.fork());
     load(&mut sim, &mut clients);
 

@@ -1,6 +1,6 @@
 //! Every seed that ever failed, and a few hundred others.
 
-use ledgerline_sim::runner;
+use ledgerline_sim::{runner, seeds_of_both_sizes};
 
 fn assert_all_pass(seeds: &[u64]) {
     let threads = std::thread::available_parallelism().unwrap();
@@ -18,5 +18,5 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn ordinary_seeds_pass() {
-    assert_all_pass(&Vec::from_iter(1_000_000..1_000_200));
+    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_200));
 }

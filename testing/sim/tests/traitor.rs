@@ -79,7 +79,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
 
 fn betray(seed: u64) -> Result<()> {
     let mut dice = Dice::new(seed);
-    let mut sim = Sim::formed(Setup::random(&mut dice), dice.fork())?;
+    let mut sim = Sim::formed(Setup::random(&mut dice, 3), dice.fork())?;
     let own = dice.pick(sim.setup.topology.shards());
     let traitor = dice.pick(&own.members);
     let wire = Rc::new(RefCell::new(Vec::new()));

@@ -24,8 +24,8 @@ pub const PATIENCE: Duration = ms(60_000);
 /// Heals a majority of each group and leaves the rest broken. Within five seconds every id must
 /// have its outcome, no key may be held, and a new transaction must have committed in every shard.
 ///
-/// A replica whose disk is in question does not count towards a majority. A group with two of those
-/// is healed whole.
+/// A replica whose disk is in question does not count towards a majority. A group that has no
+/// majority without those is healed whole.
 pub fn within_five_seconds(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
     let topology = sim.setup.topology.clone();
     let minority = choose_minority(&mut sim.cluster, dice);
@@ -45,17 +45,17 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     topology.nodes().for_each(|node| sim.cluster.start(node));
     demand_progress(sim, &[])?;
     for group in topology.groups() {
-        let [a, b, c] = sim.wait(PATIENCE, |sim| {
+        let digests = sim.wait(PATIENCE, |sim| {
             vouch_if_in_doubt(&mut sim.cluster, group);
             digests(&mut sim.cluster, group)
         })?;
-        ensure!(a == b && b == c, "the replicas of {} differ: {a:x}, {b:x}, {c:x}", group.name);
+        ensure!(are_equal(&digests), "the replicas of {} differ: {digests:x?}", group.name);
     }
     Ok(())
 }
 
-/// Takes away the disks of two replicas of a group. Nobody can know what the third is missing, so
-/// the two must not come back, whatever clients ask. Then the disks are found and put back.
+/// Takes away the disks of a majority of a group. Nobody can know what the rest are missing, so
+/// the lost must not come back, whatever clients ask. Then the disks are found and put back.
 pub fn waits_with_two_disks_lost(
     sim: &mut Sim,
     clients: &mut Clients,
@@ -64,7 +64,7 @@ pub fn waits_with_two_disks_lost(
     let mut group = dice.pick(sim.setup.topology.groups());
     dice.shuffle(&mut group.members);
     let mut taken = Vec::new();
-    for &node in &group.members[..2] {
+    for &node in &group.members[..group.members.majority()] {
         dice.pick(&[Cluster::crash, Cluster::cut_power])(&mut sim.cluster, node);
         let doubt = sim.cluster.doubt(node, group.id);
         taken.push((node, doubt, sim.cluster.swap_files(node, group.id, Directory::default())));
@@ -93,9 +93,9 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
         let leader = cluster.leader(group.id).filter(|_| dice.bool());
         let node = leader.unwrap_or_else(|| dice.pick(&group.members));
         let can_be_spared = topology.groups_of(node).all(|group| {
-            let mut others = group.members.into_iter().filter(|&other| other != node);
-            others
-                .all(|other| !minority.contains(&other) && cluster.doubt(other, group.id).is_none())
+            let others = group.members.into_iter().filter(|&other| other != node);
+            let counts = |it: &_| !minority.contains(it) && cluster.doubt(*it, group.id).is_none();
+            others.filter(counts).count() >= group.members.majority()
         });
         if can_be_spared && !minority.contains(&node) && dice.percent(75) {
             minority.push(node);
@@ -156,8 +156,8 @@ fn vouch_if_in_doubt(cluster: &mut Cluster, group: &Group) {
     }
 }
 
-/// Fails unless all three replicas are sound, idle and at the same index.
-fn digests(cluster: &mut Cluster, group: &Group) -> Result<[u64; 3]> {
+/// Fails unless all replicas are sound, idle and at the same index.
+fn digests(cluster: &mut Cluster, group: &Group) -> Result<Vec<u64>> {
     let mut indexes = Vec::new();
     for node in group.members {
         let Some(replica) = cluster.replica(node, group.id) else { bail!("node {node} is down") };
@@ -169,8 +169,8 @@ fn digests(cluster: &mut Cluster, group: &Group) -> Result<[u64; 3]> {
         ensure!(replica.standing == Standing::Sound && is_idle, "node {node} has {replica:?}");
         indexes.push(replica.applied_index);
     }
-    ensure!(indexes == [indexes[0]; 3], "{} has applied {indexes:?}", group.name);
-    let mut digests = [0; 3];
+    ensure!(are_equal(&indexes), "{} has applied {indexes:?}", group.name);
+    let mut digests = vec![0; indexes.len()];
     for (node, slot) in group.members.into_iter().zip(&mut digests) {
         match cluster.admin(node, Admin::Digest(group.id)) {
             Some(Response::Digest { applied_index, digest }) if applied_index == indexes[0] => {
@@ -180,4 +180,8 @@ fn digests(cluster: &mut Cluster, group: &Group) -> Result<[u64; 3]> {
         }
     }
     Ok(digests)
+}
+
+fn are_equal(values: &[u64]) -> bool {
+    values.iter().all(|value| *value == values[0])
 }

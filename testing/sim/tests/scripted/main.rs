@@ -9,6 +9,7 @@ mod commit;
 mod deposed;
 mod disks;
 mod expiry;
+mod five;
 mod growth;
 mod hollow;
 mod last_copy;

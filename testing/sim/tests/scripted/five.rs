@@ -1,0 +1,191 @@
+//! Groups of five coordinators: any two may fail, and one may rejoin while another is away.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_protocol::Response;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::network::{Link, one_way};
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_storage::Lane;
+
+use crate::{LOST_TRACK, Script};
+
+/// Each has a replica of the catalog and of the decision group. They are named for their parts in
+/// the scripts about rejoining. At first `D` leads the catalog, and `LEADER` the decision group.
+const ALL: [NodeId; 5] = [D, E, LEADER, FORGETTER, THIRD];
+const D: NodeId = NodeId(0);
+const E: NodeId = NodeId(1);
+const LEADER: NodeId = NodeId(2);
+const FORGETTER: NodeId = NodeId(3);
+const THIRD: NodeId = NodeId(4);
+const DECISION: GroupId = GroupId(1);
+
+impl Script {
+    fn of_five() -> Self {
+        Self::with(Setup::steady(Shape { coordinators: 5, replicas: 5, ..Shape::default() }))
+    }
+
+    /// As [`Script::hold`], for what the decision group's replicas say to each other.
+    fn hold_in_group(&mut self, mut picks: impl FnMut(Link, &str) -> bool + 'static) {
+        let prefix = format!("Replica({DECISION:?}");
+        self.hold(move |link, text| text.starts_with(&prefix) && picks(link, text));
+    }
+
+    fn replace_disk(&mut self, node: NodeId, files: Directory) {
+        self.cluster.cut_power(node);
+        self.cluster.swap_files(node, DECISION, files);
+        self.cluster.start(node);
+    }
+
+    fn is_suspect(&mut self, node: NodeId) -> bool {
+        let standing = self.cluster.replica(node, DECISION).map(|it| it.standing);
+        matches!(standing, Some(Standing::Suspect { .. }))
+    }
+
+    fn await_rejoining(&mut self, node: NodeId) -> Result<()> {
+        self.until(self.now() + ms(150), "it has rejoined", |script| !script.is_suspect(node))
+    }
+
+    fn sell_through(&mut self, via: NodeId, seat: &str) -> Result<()> {
+        self.commit(via, vec![ops::take("block", seat, "ann")])
+    }
+}
+
+#[test]
+fn any_two_coordinators_may_be_lost_and_then_a_shards_leader() -> Result<()> {
+    for (at, &first) in ALL.iter().enumerate() {
+        for &second in &ALL[at + 1..] {
+            let mut script = Script::of_five();
+            let via = ALL.into_iter().find(|it| ![first, second].contains(it)).context("five")?;
+            script.sell_through(via, "1")?;
+            [first, second].into_iter().for_each(|node| script.cluster.cut_power(node));
+            script.sell_through(via, "2")?;
+            let shard_leader = script.setup.topology.shards()[0].members[0];
+            script.cluster.crash(shard_leader);
+            script.sell_through(via, "3").with_context(|| format!("without {first}, {second}"))?;
+            script.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_cluster_comes_back_from_a_power_cut_without_one_coordinator() -> Result<()> {
+    let mut script = Script::of_five();
+    script.sell_through(E, "1")?;
+    let nodes = Vec::from_iter(script.setup.topology.nodes());
+    nodes.iter().for_each(|&node| script.cluster.cut_power(node));
+    nodes.iter().filter(|&&node| node != LEADER).for_each(|&node| script.cluster.start(node));
+    script.sell_through(E, "2")?;
+    script.finish()
+}
+
+#[test]
+fn two_replicas_that_have_lost_their_disks_rejoin_together() -> Result<()> {
+    let mut script = Script::of_five();
+    script.cut(&[D, E], &[LEADER, FORGETTER, THIRD]);
+    script.sell_through(THIRD, "1")?;
+    [LEADER, FORGETTER].into_iter().for_each(|it| script.replace_disk(it, Directory::default()));
+    script.cluster.heal();
+    script.sell_through(E, "2")?;
+    script.finish()
+}
+
+/// The commit is on the two that are away, and was on the third before its disk went back.
+#[test]
+fn two_answers_are_not_enough() -> Result<()> {
+    let mut script = Script::of_five();
+    let backup = script.cluster.host(FORGETTER).drive.state().directory(DECISION).copy();
+    script.cut(&[D, E], &[LEADER, FORGETTER, THIRD]);
+    script.sell_through(THIRD, "1")?;
+    [LEADER, THIRD].into_iter().for_each(|node| script.cluster.crash(node));
+    script.replace_disk(FORGETTER, backup);
+    script.cluster.heal();
+    script.run_for(ms(3_000));
+    ensure!(script.is_suspect(FORGETTER), "it has rejoined");
+    script.finish()
+}
+
+/// The leader has an entry, and an acknowledgment of it from a replica that then loses its disk and
+/// rejoins without asking the leader. After that a third replica syncs the entry. That makes two
+/// disks, which is no majority. Only the third's acknowledgment can tell the leader so.
+fn counts_no_forgotten_acknowledgment(let_the_third_sync: fn(&mut Script)) -> Result<()> {
+    let mut script = Script::of_five();
+    script.cluster.stall(THIRD, &[Lane::Log]);
+    script.hold_in_group(|(from, to), text| match (from, to) {
+        (LEADER, D | E) | (D | E, LEADER) => true,
+        (THIRD, LEADER) => text.contains("MsgHeartbeatResponse"),
+        _ => false,
+    });
+    let sale = script.begin(LEADER, vec![ops::take("block", "1", "ann")]);
+    let last_index = |it: &mut Script, node| Some(it.cluster.replica(node, DECISION)?.last_index);
+    ensure!(last_index(&mut script, FORGETTER) > last_index(&mut script, D), "{LOST_TRACK}");
+
+    script.cut(&[FORGETTER], &[LEADER]);
+    script.cluster.network.cut(&[(THIRD, LEADER)]);
+    script.replace_disk(FORGETTER, Directory::default());
+    script.await_rejoining(FORGETTER)?;
+    let_the_third_sync(&mut script);
+    script.run_for(ms(120));
+    ensure!(last_index(&mut script, THIRD) == last_index(&mut script, LEADER), "{LOST_TRACK}");
+    let response = script.response(sale);
+    ensure!(!matches!(response, Some(Response::Decided(_))), "on two disks, it is {response:?}");
+    script.lose_held();
+    script.finish()
+}
+
+#[test]
+fn an_acknowledgment_that_waited_for_its_sync_brings_the_news_of_a_rejoining() -> Result<()> {
+    counts_no_forgotten_acknowledgment(|script| {
+        script.cluster.network.mend(&[(THIRD, LEADER)]);
+        script.cluster.stall(THIRD, &[]);
+    })
+}
+
+#[test]
+fn a_replica_that_has_forgotten_whom_it_answered_brings_the_news_too() -> Result<()> {
+    counts_no_forgotten_acknowledgment(|script| {
+        script.cluster.crash(THIRD);
+        script.cluster.stall(THIRD, &[]);
+        script.cluster.network.mend(&[(THIRD, LEADER)]);
+        script.cluster.start(THIRD);
+    })
+}
+
+/// A candidate has the vote of a replica that then loses its disk. That one rejoins on the word of
+/// three who know nothing of the election, and so is free to vote again in the same term.
+#[test]
+fn a_candidate_does_not_win_by_a_forgotten_vote() -> Result<()> {
+    let (mut script, candidate) = (Script::of_five(), LEADER);
+    // It stands when it is handed its group back.
+    script.cluster.crash(candidate);
+    let stand_in = script.await_leader(DECISION)?;
+    let voters = Vec::from_iter(ALL.into_iter().filter(|it| ![candidate, stand_in].contains(it)));
+    let (forgetter, third) = (voters[0], voters[1]);
+    let mut has_stood = false;
+    script.hold_in_group(move |(from, to), text| {
+        has_stood |= from == candidate && text.contains("MsgRequestVote,");
+        has_stood && from == candidate && to != forgetter
+    });
+    script.cluster.start(candidate);
+    script.until(script.now() + ms(5_000), "it stands", |it| !it.cluster.held.is_empty())?;
+    script.run_for(ms(10));
+
+    script.cut(&[forgetter], &[candidate]);
+    script.cluster.network.cut(&one_way(&ALL, &[candidate]));
+    script.replace_disk(forgetter, Directory::default());
+    script.await_rejoining(forgetter)?;
+    script.cluster.network.mend(&[(third, candidate)]);
+    for (link, bytes) in std::mem::take(&mut script.cluster.held) {
+        if link == (candidate, third) {
+            script.cluster.release(link, bytes);
+        }
+    }
+    script.run_for(ms(20));
+    let leader = script.cluster.replica(candidate, DECISION).context("it is down")?.leader;
+    ensure!(leader != Some(candidate), "it has won with two votes that anybody remembers");
+    script.cluster.hold = None;
+    script.finish()
+}
