@@ -8,7 +8,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
-use ledgerline_protocol::{Fence, Place, TxnKey, WritesHash, codec, probe};
+use ledgerline_protocol::{ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe};
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Table};
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ pub enum Record<'a> {
 pub struct Decided {
     pub outcome: Outcome,
     /// Of the transaction's content. `None` if the id was cancelled, whatever its content.
-    pub digest: Option<u64>,
+    pub digest: Option<ContentDigest>,
     /// Its snapshot had expired, for which a commit request is rejected. The abort is logged all the
     /// same: a copy of the request might otherwise commit, under a leader that kept more versions.
     pub is_outdated: bool,

@@ -5,8 +5,10 @@
 mod canonical;
 mod check;
 pub mod codec;
+mod digest;
 mod feed;
 mod gathered;
+mod hash_map;
 mod message;
 mod plan;
 pub mod probe;
@@ -15,8 +17,10 @@ mod time;
 mod tuning;
 pub mod work;
 
+pub use digest::ContentDigest;
 pub use feed::{Commit, Fence, Page, Place, WritesHash};
 pub use gathered::Gathered;
+pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
     ShardRead, Stage, Stamps, ToCoordinator, ToShard,
@@ -25,6 +29,3 @@ pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey}
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
-
-/// Hashes alike in every process, so that a simulated run replays exactly.
-pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

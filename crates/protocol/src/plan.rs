@@ -12,9 +12,8 @@ use ledgerline_model::{
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{canonical, check, codec};
+use crate::{ContentDigest, canonical, check, codec};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,8 +25,7 @@ pub struct TxnKey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitPlan {
     pub key: TxnKey,
-    /// Of the content, to tell a repeat from a reused id.
-    pub digest: u64,
+    pub digest: ContentDigest,
     /// An interactive transaction's snapshot.
     pub snapshot: Option<Timestamp>,
     /// In order of shard: the global order in which it is safe to wait. Shared, since the
@@ -94,9 +92,7 @@ impl CommitPlan {
         }
 
         let branches = encode_together(&bodies.0);
-        let digest = branches.iter().fold(0, |digest, branch| {
-            xxh3_64_with_seed(&branch.body, digest ^ u64::from(branch.shard.0))
-        });
+        let digest = ContentDigest::of(txn.id, &ops, snapshot, &reads);
         let (first, _) = likeliest.expect("there is an operation or a read");
         let first = branches.partition_point(|branch| branch.shard < first);
         let plan = Self { key: TxnKey { id: txn.id, app }, digest, snapshot, branches, first };

@@ -26,7 +26,7 @@ use std::{io, path::PathBuf, sync::Arc, thread};
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_node::Node;
-use ledgerline_protocol::Tuning;
+use ledgerline_protocol::{Tuning, seed_hash_maps_at_random};
 use ledgerline_security::{Keys, tls::NodeTls};
 use socket2::{Domain, Socket, Type};
 use tracing::info;
@@ -69,6 +69,7 @@ pub fn run(config: Config) -> Result<()> {
         );
     }
     os::raise_open_file_limit();
+    seed_hash_maps_at_random();
     let data = DataDir::open(&data_dir, &topology, me)
         .with_context(|| format!("data directory {}", data_dir.display()))?;
     let peers = listen(&listen_peer)?;

@@ -1,6 +1,7 @@
 //! The fronts without a node behind them: what they reject, and that nothing makes them panic.
 
 mod access;
+mod content;
 mod trust;
 
 use std::sync::{Arc, LazyLock};

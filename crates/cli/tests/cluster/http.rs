@@ -7,21 +7,21 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, PATIENCE, until};
 
-struct Http(String);
+pub struct Http(String);
 
 impl Http {
     fn to(cluster: &Cluster, node: NodeId) -> Self {
         Self(format!("http://{}", cluster.topology().node(node).api))
     }
 
-    fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+    pub fn send(&self, method: &str, path: &str, body: &str) -> (u16, String) {
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let request = ureq::http::Request::builder().method(method).uri(self.0.clone() + path);
         let response = agent.build().new_agent().run(request.body(body).unwrap()).unwrap();
         (response.status().as_u16(), response.into_body().read_to_string().unwrap())
     }
 
-    fn json(&self, method: &str, path: &str, body: &str) -> (u16, Value) {
+    pub fn json(&self, method: &str, path: &str, body: &str) -> (u16, Value) {
         let (status, text) = self.send(method, path, body);
         (status, serde_json::from_str(&text).unwrap_or_else(|_| panic!("{status}: {text}")))
     }
@@ -35,7 +35,7 @@ impl Http {
         self.json("POST", path, &body.to_string())
     }
 
-    fn commit(&self, body: Value) -> (u16, Value) {
+    pub fn commit(&self, body: Value) -> (u16, Value) {
         self.post("/v1/transactions", body)
     }
 
@@ -49,7 +49,7 @@ impl Http {
 
     /// Returns the timestamp.
     #[track_caller]
-    fn commits(&self, ops: &[Value]) -> Value {
+    pub fn commits(&self, ops: &[Value]) -> Value {
         let (status, mut told) = self.commit(json!({"ops": ops}));
         assert_eq!((status, &told["outcome"]), (200, &json!("committed")), "{ops:?}: {told}");
         told["timestamp"].take()
@@ -91,14 +91,14 @@ fn patience_ms() -> u64 {
     PATIENCE.as_millis() as u64
 }
 
-async fn start() -> (Cluster, Http) {
+pub async fn start() -> (Cluster, Http) {
     let cluster = Cluster::small().await;
     let http = Http::to(&cluster, cluster.topology().coordinators()[0]);
     (cluster, http)
 }
 
 /// Fills in the store that goes with the operation's name, and one partition for all.
-fn op(name: &str, mut fields: Value) -> Value {
+pub fn op(name: &str, mut fields: Value) -> Value {
     let store = match name.split_once('.').unwrap().0 {
         "kv" => "seats",
         "doc" => "orders",
@@ -120,7 +120,7 @@ fn get(key: &str) -> Value {
 }
 
 #[track_caller]
-fn assert_problem((status, problem): (u16, Value), expected: u16, field: &str) {
+pub fn assert_problem((status, problem): (u16, Value), expected: u16, field: &str) {
     assert_eq!((status, &problem["field"]), (expected, &json!(field)), "{problem}");
 }
 

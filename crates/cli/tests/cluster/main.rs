@@ -6,6 +6,7 @@ mod audit;
 mod bench;
 mod client_commands;
 mod commands;
+mod content;
 mod faults;
 mod grpc;
 mod harness;

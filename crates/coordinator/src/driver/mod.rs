@@ -16,8 +16,8 @@ use std::{mem, time::Duration};
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{GroupId, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Decision, Every, Fence, Finish, HashMap, Inquiry, Moment,
-    Request, Response, TxnKey, Unavailable, codec, probe,
+    AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
+    Moment, Request, Response, TxnKey, Unavailable, codec, probe,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
@@ -68,7 +68,7 @@ pub struct Context<'a> {
 struct Asker {
     caller: Caller,
     /// Of the content that it sent. A `resolve` sends none.
-    digest: Option<u64>,
+    digest: Option<ContentDigest>,
 }
 
 struct Pending {
@@ -295,7 +295,13 @@ impl Driver {
         Ok(true)
     }
 
-    fn propose(&mut self, txn: TxnKey, digest: Option<u64>, outcome: Outcome, cx: &Context) {
+    fn propose(
+        &mut self,
+        txn: TxnKey,
+        digest: Option<ContentDigest>,
+        outcome: Outcome,
+        cx: &Context,
+    ) {
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
         // Only an attempt that commits is still here.
@@ -310,14 +316,18 @@ impl Driver {
 const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
 
 /// The answer, if the applied log has one. It can never change, so any replica could give it.
-fn known(txn: TxnKey, digest: Option<u64>, cx: &Context) -> Result<Option<Response>, Fault> {
+fn known(
+    txn: TxnKey,
+    digest: Option<ContentDigest>,
+    cx: &Context,
+) -> Result<Option<Response>, Fault> {
     if cx.state.has_expired(txn) {
         return Ok(Some(response(None, digest)));
     }
     Ok(outcomes::find(cx.replica.table(), txn)?.map(|decided| response(Some(decided), digest)))
 }
 
-fn response(decided: Option<Decided>, sent: Option<u64>) -> Response {
+fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Response {
     match (decided, sent) {
         (None, _) => Response::Rejected(Rejection::IdExpired),
         (Some(Decided { digest: Some(logged), .. }), Some(sent)) if logged != sent => {

@@ -1,0 +1,198 @@
+//! Tells a repeated commit request from one that reuses its id for something else.
+//!
+//! A decision group keeps a [`ContentDigest`] with each outcome. If two contents had the same one, the
+//! second would be answered "committed" although it never ran, so the hash is cryptographic.
+//!
+//! The digest is of what the client asked for. It does not depend on the API that carried the request,
+//! on shards, or on [`codec`](crate::codec), so it still holds after an upgrade or a restore into
+//! another shape. The bytes that are hashed are therefore written out here, and must never change:
+//!
+//! | what | bytes |
+//! |---|---|
+//! | a transaction | its id's 16 bytes, the list of operations, the optional snapshot, the list of reads |
+//! | an operation or a read | its store, its name in the HTTP API, and its fields in the order below |
+//! | a string or a canonical document | its length in 4 bytes, and its UTF-8 |
+//! | a list | its length in 4 bytes, and its elements |
+//! | a number, a flag or a timestamp | 8 bytes |
+//! | an optional field | a 0, or else a 1 and the field |
+//!
+//! All numbers are big-endian. A new option of a transaction goes at the end, by its name, and only if
+//! it is set, so that the digests of other transactions stay as they are.
+//! `journal/content-digest.md` has the reasons and the costs.
+
+use ledgerline_model::{
+    Action, Condition, Json, Op, Query, Read, Text, Timestamp, TxnId, doc, kv, ledger,
+};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+/// The first 128 bits of the SHA-256 of a transaction's content.
+///
+/// To find two contents with one digest takes about 2^64 hashes. The id is hashed too, so that work
+/// would have to be done again for each transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentDigest([u8; 16]);
+
+impl ContentDigest {
+    /// Every JSON text must be canonical, and every length within its limit.
+    pub(crate) fn of(id: TxnId, ops: &[Op], snapshot: Option<Timestamp>, reads: &[Read]) -> Self {
+        let mut content = Content(Sha256::new());
+        content.bytes(&id.to_bytes()).add(ops).add(&snapshot).add(reads);
+        Self(*content.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+}
+
+/// The bytes that are hashed, as far as they have been written.
+struct Content(Sha256);
+
+impl Content {
+    fn add(&mut self, field: &(impl Field + ?Sized)) -> &mut Self {
+        field.add_to(self)
+    }
+
+    fn length(&mut self, length: usize) -> &mut Self {
+        self.bytes(&u32::try_from(length).expect("a request is limited in size").to_be_bytes())
+    }
+
+    #[inline]
+    fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
+        self.0.update(bytes);
+        self
+    }
+}
+
+/// A part of a transaction. No value's bytes begin with those of another value of its type, so two
+/// contents that differ anywhere give different bytes.
+///
+/// The patterns below name every field, so the compiler objects if a new one is left out.
+trait Field {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content;
+}
+
+impl Field for Op {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        let Self { store, action } = self;
+        content.add(store);
+        match action {
+            Action::Kv(kv::Op { partition, key, change, condition }) => {
+                match change {
+                    kv::Change::Put(value) => content.add("kv.put").add(value),
+                    kv::Change::Delete => content.add("kv.delete"),
+                    kv::Change::Check => content.add("kv.check"),
+                    kv::Change::Add { delta, min, max } => {
+                        content.add("kv.add").add(delta).add(min).add(max)
+                    }
+                };
+                content.add(partition).add(key).add(condition)
+            }
+            Action::Doc(doc::Op { partition, key, change, condition }) => {
+                match change {
+                    doc::Change::Put(body) => content.add("doc.put").add(body),
+                    doc::Change::Patch(body) => content.add("doc.patch").add(body),
+                    doc::Change::Delete => content.add("doc.delete"),
+                    doc::Change::Check => content.add("doc.check"),
+                };
+                content.add(partition).add(key).add(condition)
+            }
+            Action::Ledger(ledger::Op::Open { account, overdraft }) => {
+                content.add("ledger.open").add(account).add(&i64::from(*overdraft))
+            }
+            Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
+                content.add("ledger.transfer").add(from).add(to).add(amount).add(memo)
+            }
+        }
+    }
+}
+
+impl Field for Read {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        let Self { store, query } = self;
+        content.add(store);
+        match query {
+            Query::Kv(kv::Query::Get { partition, key }) => {
+                content.add("kv.get").add(partition).add(key)
+            }
+            Query::Kv(kv::Query::Scan { partition, after, limit }) => {
+                content.add("kv.scan").add(partition).add(after).add(&i64::from(*limit))
+            }
+            Query::Doc(doc::Query::Get { partition, key }) => {
+                content.add("doc.get").add(partition).add(key)
+            }
+            Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
+                content.add("doc.scan").add(partition).add(after).add(&i64::from(*limit));
+                content.add(filter)
+            }
+            Query::Ledger(ledger::Query::Balance { account }) => {
+                content.add("ledger.balance").add(account)
+            }
+            Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
+                content.add("ledger.entries").add(account).add(after).add(&i64::from(*limit))
+            }
+        }
+    }
+}
+
+impl<V: Field> Field for Condition<V> {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        match self {
+            Self::Absent => content.add("absent"),
+            Self::Present => content.add("present"),
+            Self::Equals(value) => content.add("equals").add(value),
+            Self::Version(version) => content.add("version").add(version),
+        }
+    }
+}
+
+impl Field for kv::Value {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        match self {
+            Self::Text(text) => content.add("text").add(text),
+            Self::Counter(count) => content.add("counter").add(count),
+        }
+    }
+}
+
+impl<T: Field> Field for [T] {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        self.iter().fold(content.length(self.len()), Content::add)
+    }
+}
+
+impl<T: Field> Field for Option<T> {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        match self {
+            None => content.bytes(&[0]),
+            Some(field) => content.bytes(&[1]).add(field),
+        }
+    }
+}
+
+impl Field for str {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        content.length(self.len()).bytes(self.as_bytes())
+    }
+}
+
+impl Field for Text {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        content.add(self.as_str())
+    }
+}
+
+impl Field for Json {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        content.add(self.as_str())
+    }
+}
+
+impl Field for i64 {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        content.bytes(&self.to_be_bytes())
+    }
+}
+
+impl Field for Timestamp {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        content.bytes(&self.0.to_be_bytes())
+    }
+}
