@@ -3,6 +3,7 @@
 mod compare;
 mod plant;
 mod python;
+mod search;
 
 use std::{ffi::OsString, path::Path, process::Command};
 
@@ -22,6 +23,8 @@ enum Task {
     Sim(Rest),
     /// Break real processes under load: --seed N, --seconds N, --shape S
     Chaos(Rest),
+    /// Look for collapses: run random workloads, each with a burst, on real processes
+    Search(search::Args),
     /// Plant known mistakes in a scratch copy, and show that a test catches each
     Plant {
         /// Files in testing/planted, without their ending [default: all]
@@ -55,6 +58,7 @@ fn main() -> Result<()> {
             cargo("build --release -p ledgerline", &[])?;
             cargo("run --release -p ledgerline-chaos --", &rest.arguments)
         }
+        Task::Search(args) => search::run(&args),
         Task::Plant { names } => plant::run(root(), &names),
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {
