@@ -15,6 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .build_transport(false)
         .codec_path("crate::codec::Codec")
         .extern_path(".ledgerline.v1.Call", "crate::Call")
+        .extern_path(".ledgerline.v1.ItemPage", "crate::page::ItemPage")
         .compile_fds_with_config(descriptors, messages)?;
     Ok(())
 }

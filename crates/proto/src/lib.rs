@@ -6,6 +6,7 @@
 pub mod codec;
 mod inline;
 mod outcome;
+pub mod page;
 mod read;
 mod transaction;
 

@@ -96,7 +96,10 @@ impl From<Answer> for pb::Answer {
             Answer::Value(found) => answer::Kind::KvGet(found.into()),
             Answer::Document(found) => answer::Kind::DocGet(found.into()),
             Answer::Values(page) => answer::Kind::KvScan(page.into()),
-            Answer::Documents(page) => answer::Kind::DocScan(page.into()),
+            Answer::Documents(Page { items, next }) => {
+                let items = items.into_iter().map(as_text).collect();
+                answer::Kind::DocScan(Page { items, next }.into())
+            }
             Answer::Balance(balance) => answer::Kind::Balance(pb::Balance { balance }),
             Answer::Entries(Page { items, next }) => {
                 answer::Kind::Entries(pb::EntryPage { items: convert_all(items), next })
@@ -113,29 +116,24 @@ impl TryFrom<pb::Answer> for Answer {
         Ok(match required("kind", answer.kind)? {
             answer::Kind::KvGet(item) => Self::Value(found(item)?),
             answer::Kind::DocGet(item) => Self::Document(found(item)?),
-            answer::Kind::KvScan(page) => Self::Values(page_of(page.items, page.next)?),
-            answer::Kind::DocScan(page) => Self::Documents(page_of(page.items, page.next)?),
+            answer::Kind::KvScan(page) => Self::Values(required("value", page.into_page())?),
+            answer::Kind::DocScan(page) => {
+                let Page { items, next } = required("value", page.into_page())?;
+                let items = items.into_iter().map(as_document).collect::<Result<_, _>>()?;
+                Self::Documents(Page { items, next })
+            }
             answer::Kind::Balance(pb::Balance { balance }) => Self::Balance(balance),
-            answer::Kind::Entries(page) => Self::Entries(page_of(page.items, page.next)?),
+            answer::Kind::Entries(pb::EntryPage { items, next }) => {
+                Self::Entries(Page { items: try_all("items", items)?, next })
+            }
         })
     }
 }
 
 impl<V: Into<pb::Value>> From<Option<Versioned<V>>> for pb::Item {
     fn from(found: Option<Versioned<V>>) -> Self {
-        found.map(|found| item(Text::default(), found.value, found.version)).unwrap_or_default()
-    }
-}
-
-impl<T: Into<pb::Item>> From<Page<T>> for pb::ItemPage {
-    fn from(Page { items, next }: Page<T>) -> Self {
-        Self { items: items.into_iter().map(Into::into).collect(), next }
-    }
-}
-
-impl From<kv::Item> for pb::Item {
-    fn from(kv::Item { key, value, version }: kv::Item) -> Self {
-        item(key, value, version)
+        let Some(Versioned { value, version }) = found else { return Self::default() };
+        Self { key: Text::default(), value: Some(value.into()), version: version.0 }
     }
 }
 
@@ -144,20 +142,6 @@ impl TryFrom<pb::Item> for kv::Item {
 
     fn try_from(pb::Item { key, value, version }: pb::Item) -> Result<Self, Invalid> {
         Ok(Self { key, value: required("value", value)?.try_into()?, version: Timestamp(version) })
-    }
-}
-
-impl From<doc::Item> for pb::Item {
-    fn from(doc::Item { key, body, version }: doc::Item) -> Self {
-        item(key, body, version)
-    }
-}
-
-impl TryFrom<pb::Item> for doc::Item {
-    type Error = Invalid;
-
-    fn try_from(pb::Item { key, value, version }: pb::Item) -> Result<Self, Invalid> {
-        Ok(Self { key, body: required("value", value)?.try_into()?, version: Timestamp(version) })
     }
 }
 
@@ -179,8 +163,12 @@ impl TryFrom<pb::Entry> for ledger::Entry {
     }
 }
 
-fn item(key: Text, value: impl Into<pb::Value>, version: Timestamp) -> pb::Item {
-    pb::Item { key, value: Some(value.into()), version: version.0 }
+fn as_text(doc::Item { key, body, version }: doc::Item) -> kv::Item {
+    kv::Item { key, value: kv::Value::Text(body.0.into()), version }
+}
+
+fn as_document(kv::Item { key, value, version }: kv::Item) -> Result<doc::Item, Invalid> {
+    Ok(doc::Item { key, body: pb::Value::from(value).try_into()?, version })
 }
 
 fn found<V>(item: pb::Item) -> Result<Option<Versioned<V>>, Invalid>
@@ -189,11 +177,4 @@ where
 {
     let value = item.value.map(V::try_from).transpose()?;
     Ok(value.map(|value| Versioned { value, version: Timestamp(item.version) }))
-}
-
-fn page_of<A, B>(items: Vec<A>, next: Option<Text>) -> Result<Page<B>, Invalid>
-where
-    B: TryFrom<A, Error = Invalid>,
-{
-    Ok(Page { items: try_all("items", items)?, next })
 }
