@@ -34,7 +34,7 @@ fn a_digest_is_the_same_in_a_cluster_of_another_shape() {
         let members = [0, 1, 2].map(|seat| format!("n{store}-{shard}-{seat}"));
         let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
         file.nodes.extend(members.clone().map(node));
-        file.stores[store].shards.push(members);
+        file.stores[store].shards.push(members.into());
     }
     let before = plan(&TOPOLOGY, EVERYTHING).unwrap();
     let after = plan(&Topology::new(file).unwrap(), EVERYTHING).unwrap();
