@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use crate::stranger::{Sipped, Standing};
-use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
+use crate::{Api, answers::Collection, caller::Need, held::holding, keyring::Bearer, router};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
@@ -142,8 +142,13 @@ impl Door {
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
         let stream = TokioIo::new(Sipped::new(stream, standing.clone()));
-        let service =
-            service_fn(|request| self.respond(request, standing).map(Ok::<_, Infallible>));
+        let collection = Arc::new(Collection::default());
+        let service = service_fn(|request| {
+            let (collection, account) = (collection.clone(), self.api.node.answers().clone());
+            self.respond(request, standing).map(|response| {
+                Ok::<_, Infallible>(response.map(|body| collection.meter(body, account)))
+            })
+        });
         let mut connection = pin!(self.http.serve_connection(stream, service));
         // However a connection ends, it is the client's affair.
         tokio::select! {
@@ -153,7 +158,10 @@ impl Door {
         if standing.is_stranger() {
             connection.as_mut().graceful_shutdown();
         }
-        let _ = connection.await;
+        tokio::select! {
+            _ = connection => {}
+            () = collection.abandoned() => {}
+        }
     }
 
     /// What this does before it returns is done before any more of the connection is read.

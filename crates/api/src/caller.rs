@@ -10,6 +10,8 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{CommitPlan, ReadPlan, Request, Response, TxnKey, Unavailable};
 
+use crate::costly::NoRoom;
+
 /// The default is every caller of a cluster without authentication.
 #[derive(Clone, Debug, Default)]
 pub struct Caller {
@@ -43,6 +45,7 @@ pub enum Need {
 pub enum Denial {
     Rejected(Rejection),
     Unverified,
+    Overloaded,
 }
 
 impl Caller {
@@ -176,11 +179,18 @@ impl From<Invalid> for Denial {
     }
 }
 
+impl From<NoRoom> for Denial {
+    fn from(_: NoRoom) -> Self {
+        Self::Overloaded
+    }
+}
+
 impl From<Denial> for Response {
     fn from(denial: Denial) -> Self {
         match denial {
             Denial::Rejected(rejection) => Self::Rejected(rejection),
             Denial::Unverified => Self::Unavailable(Unavailable::Unverified),
+            Denial::Overloaded => Self::Unavailable(Unavailable::Overloaded),
         }
     }
 }

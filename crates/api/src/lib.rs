@@ -1,14 +1,19 @@
 //! A node's public face: HTTP/JSON and gRPC on one port.
 //!
 //! A connection comes in through `accept`, as a `stranger`. The `guard` has the `keyring` say who is
-//! calling, and checks that against the rule that `routes` has for the path.
-//! Each front (`http`, `grpc`) decodes a request into the model. The `Caller` checks it and splits
-//! it by shard, still on the API's threads, and the `channel` carries the plan to the node's own
-//! thread and the response back. Nothing here decides anything about a transaction.
+//! calling, and checks that against the rule that `routes` has for the path. Each front (`http`,
+//! `grpc`) decodes a request into the model. The `Caller` checks it and splits it by shard, still on
+//! the API's threads, and the `channel` carries the plan to the node's own thread and the response
+//! back. Nothing here decides anything about a transaction.
+//!
+//! Three budgets bound what callers can make a node hold: `uploads` for requests that are still
+//! arriving, `costly` for large ones that are being decoded, and `answers` for what is on its way out.
 
 mod accept;
+mod answers;
 mod caller;
 mod channel;
+mod costly;
 mod grpc;
 mod guard;
 mod held;
@@ -24,12 +29,15 @@ mod uploads;
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{NodeId, Topology, status::NodeStatus};
+use ledgerline_model::{NodeId, ReadResponse, Topology, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
 use tokio::{net::TcpListener, time::Instant};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
-use self::{caller::Denial, keyring::Keyring, latest::Latest, routes::router, uploads::Uploads};
+use self::{
+    caller::Denial, costly::Costly, keyring::Keyring, latest::Latest, routes::router,
+    uploads::Uploads,
+};
 pub use channel::{Inbox, NodeHandle, channel};
 
 /// The HTTP API's JSON, for tools that take it and print it.
@@ -72,6 +80,7 @@ struct Api {
     console: Arc<http::Console>,
     keyring: Arc<Keyring>,
     uploads: Uploads,
+    costly: Costly,
     /// Whoever can connect is let in, on the grounds that they are on this machine.
     trusts_loopback: bool,
     readiness: Arc<Latest<bool>>,
@@ -81,8 +90,19 @@ struct Api {
 impl Api {
     fn new(topology: Arc<Topology>, me: NodeId, node: NodeHandle) -> Self {
         let keyring = Arc::new(Keyring::new(&topology, me));
-        let (console, uploads, readiness, metrics, trusts_loopback) = Default::default();
-        Self { topology, me, node, console, keyring, uploads, trusts_loopback, readiness, metrics }
+        let (console, uploads, costly, readiness, metrics, trusts_loopback) = Default::default();
+        Self {
+            topology,
+            me,
+            node,
+            console,
+            keyring,
+            uploads,
+            costly,
+            trusts_loopback,
+            readiness,
+            metrics,
+        }
     }
 
     /// The node's response, unless the request has been denied already.
@@ -91,6 +111,25 @@ impl Api {
             Ok(request) => self.node.call(request, timeout).await,
             Err(denial) => denial.into(),
         }
+    }
+
+    /// A read's answer in the form that `encode` gives it, or else the response that says why not.
+    async fn answer_read<T: Send + 'static>(
+        &self,
+        planned: Result<Request, Denial>,
+        timeout: Duration,
+        encode: fn(ReadResponse) -> T,
+    ) -> Result<T, Response> {
+        let delivery = self.node.exchange(planned?, timeout).await;
+        let bytes = delivery.bytes();
+        let encode = move || {
+            let _charge = delivery.charge;
+            match delivery.response.decoded() {
+                Response::Read(response) => Ok(encode(response)),
+                other => Err(other),
+            }
+        };
+        self.costly.encode(bytes, encode).await
     }
 
     fn is_coordinator(&self) -> bool {

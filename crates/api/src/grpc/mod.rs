@@ -10,6 +10,7 @@ use ledgerline_model::{Invalid, Rejection, TxnId};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
+use prost::Message;
 use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
@@ -61,18 +62,20 @@ impl Ledgerline for Api {
             request.id = TxnId::generate().to_bytes().into();
         }
         let (id, timeout) = (request.id.clone(), timeout(request.timeout_ms).map_err(rejected)?);
-        let plan = caller.commit(&self.topology, &request.try_into().map_err(rejected)?);
+        let (bytes, topology) = (request.encoded_len(), self.topology.clone());
+        let decode = move || caller.commit(&topology, &request.try_into()?);
+        let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
         outcome(id, self.call(plan, timeout).await)
     }
 
     async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Served<pb::ReadResponse> {
         let (caller, request) = self.admit(request)?;
         let timeout = timeout(request.timeout_ms).map_err(rejected)?;
-        let plan = caller.read(&self.topology, &request.try_into().map_err(rejected)?);
-        match self.call(plan, timeout).await {
-            Response::Read(response) => Ok(tonic::Response::new(response.into())),
-            other => Err(failure(other)),
-        }
+        let (bytes, topology) = (request.encoded_len(), self.topology.clone());
+        let decode = move || caller.read(&topology, &request.try_into()?);
+        let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
+        let answer = self.answer_read(plan, timeout, pb::ReadResponse::from).await;
+        answer.map(tonic::Response::new).map_err(failure)
     }
 
     async fn lookup(&self, request: tonic::Request<pb::IdRequest>) -> Served<pb::Outcome> {

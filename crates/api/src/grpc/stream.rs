@@ -3,7 +3,8 @@
 //! A [`Session`] is the stream of replies, and does all its work when HTTP/2 polls it for more:
 //! it reads a batch of calls, submits them together, and returns whatever responses have come.
 //! So there is no task for a call or even for a stream, and a client that stops reading replies
-//! stops being read.
+//! stops being read. Only a call or an answer that is [`costly`](crate::costly) gets a task, so that
+//! it holds up neither its own stream nor any other.
 
 use std::task::{Context, Poll};
 use std::{collections::VecDeque, pin::Pin};
@@ -15,12 +16,14 @@ use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
 use ledgerline_protocol::{Request, Response, Unavailable};
 use prost::Message;
+use tokio::task::JoinSet;
 use tonic::{Status, Streaming};
 
 use super::timeout;
 use crate::caller::{Caller, Denial};
-use crate::channel::{Letter, Mailbox};
-use crate::{Api, UNDECIDED, keyring::Bearer};
+use crate::channel::{Delivery, Letter, Mailbox};
+use crate::costly::{Costly, is_costly};
+use crate::{Api, UNDECIDED, answers::Charge, keyring::Bearer};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
@@ -34,13 +37,24 @@ pub struct Session {
     mailbox: Mailbox,
     unanswered: usize,
     /// Responses that have yet to be sent.
-    ready: VecDeque<(u64, Response)>,
+    ready: VecDeque<Delivery>,
+    aside: JoinSet<SetAside>,
+}
+
+/// What a task for something costly ends with.
+enum SetAside {
+    /// It was a call, and its response will come to the mailbox.
+    Submitted,
+    Reply {
+        reply: pb::Reply,
+        _charge: Option<[Charge; 2]>,
+    },
 }
 
 impl Session {
     pub(crate) fn new(api: Api, bearer: Bearer, calls: Streaming<pb::Calls>) -> Self {
-        let (mailbox, ready) = Default::default();
-        Self { api, bearer, calls: Some(calls), mailbox, unanswered: 0, ready }
+        let (mailbox, ready, aside) = Default::default();
+        Self { api, bearer, calls: Some(calls), mailbox, unanswered: 0, ready, aside }
     }
 
     /// Returns whether there may be more to read at once.
@@ -58,32 +72,83 @@ impl Session {
             return Err(Status::resource_exhausted(invalid.to_string()));
         }
         self.unanswered += calls.len();
-        let mut letters = Vec::with_capacity(calls.len());
-        let caller = self.api.keyring.identify(&self.bearer);
+        let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
+        let (caller, room) =
+            (self.api.keyring.identify(&self.bearer), node.room_for(&self.mailbox));
         for call in calls {
+            let work_bytes = match &call.request {
+                Some(Encoded::Commit(bytes) | Encoded::Read(bytes)) => Some(bytes.len()),
+                _ => None,
+            };
             let tag = call.tag;
-            let caller = caller.as_ref().map_err(Denial::clone);
-            match caller.and_then(|caller| plan(&self.api.topology, caller, call)) {
+            let planned = match (&caller, work_bytes) {
+                (Err(denial), _) => Err(denial.clone()),
+                // Decoding and planning are most of a call's cost here, so overload skips them.
+                (_, Some(_)) if letters.len() >= room => Err(Denial::Overloaded),
+                (Ok(caller), Some(bytes)) if is_costly(bytes) => {
+                    let (api, mailbox) = (self.api.clone(), self.mailbox.clone());
+                    self.aside.spawn(submit_costly(api, mailbox, caller.clone(), call, bytes));
+                    continue;
+                }
+                (Ok(caller), _) => plan(&self.api.topology, caller, call),
+            };
+            match planned {
                 Ok(letter) => letters.push(letter),
-                Err(denial) => self.ready.push_back((tag, denial.into())),
+                Err(denial) => self.ready.push_back(Delivery::new(tag, denial.into())),
             }
         }
-        self.api.node.submit(&self.mailbox, letters);
+        node.submit(&self.mailbox, letters);
         Ok(true)
     }
 
-    fn next_replies(&mut self) -> pb::Replies {
+    /// The replies that can be sent now. If there are none, `context` is woken when there may be.
+    fn next_replies(&mut self, context: &mut Context) -> Vec<pb::Reply> {
+        while self.mailbox.poll_take(context, &mut self.ready).is_ready() {}
         let (mut replies, mut bytes) = (Vec::with_capacity(self.ready.len().min(BATCH_CALLS)), 0);
-        while bytes < BATCH_BYTES
-            && let Some((tag, response)) = self.ready.pop_front()
-        {
-            let reply = pb::Reply { tag, response: Some(reply_with(response)) };
+        while bytes < BATCH_BYTES {
+            let reply = match self.aside.poll_join_next(context) {
+                Poll::Ready(Some(Ok(SetAside::Reply { reply, .. }))) => reply,
+                Poll::Ready(Some(_)) => continue,
+                Poll::Ready(None) | Poll::Pending => match self.ready.pop_front() {
+                    Some(delivery) if is_costly(delivery.bytes()) => {
+                        self.aside.spawn(encode_costly(self.api.costly.clone(), delivery));
+                        continue;
+                    }
+                    Some(Delivery { tag, response, .. }) => reply(tag, response),
+                    None => break,
+                },
+            };
             bytes += reply.encoded_len();
             replies.push(reply);
         }
         self.unanswered -= replies.len();
-        pb::Replies { replies }
+        replies
     }
+}
+
+async fn submit_costly(
+    api: Api,
+    mailbox: Mailbox,
+    caller: Caller,
+    call: Call,
+    bytes: usize,
+) -> SetAside {
+    let (tag, topology) = (call.tag, api.topology.clone());
+    let planned = api.costly.decode(bytes, move || plan(&topology, &caller, call)).await;
+    match planned.unwrap_or_else(|no_room| Err(no_room.into())) {
+        Ok(letter) => {
+            api.node.submit(&mailbox, [letter]);
+            SetAside::Submitted
+        }
+        Err(denial) => SetAside::Reply { reply: reply(tag, denial.into()), _charge: None },
+    }
+}
+
+async fn encode_costly(costly: Costly, delivery: Delivery) -> SetAside {
+    let (bytes, Delivery { tag, response, charge }) = (delivery.bytes(), delivery);
+    costly
+        .encode(bytes, move || SetAside::Reply { reply: reply(tag, response), _charge: charge })
+        .await
 }
 
 impl Stream for Session {
@@ -93,12 +158,9 @@ impl Stream for Session {
         let this = &mut *self;
         loop {
             let more_to_read = this.read_calls(context)?;
-            // What a slow client has yet to read stays in the mailbox, which bounds it.
-            if this.ready.is_empty() {
-                let _ = this.mailbox.poll_take(context, &mut this.ready);
-            }
-            if !this.ready.is_empty() {
-                return Poll::Ready(Some(Ok(this.next_replies())));
+            let replies = this.next_replies(context);
+            if !replies.is_empty() {
+                return Poll::Ready(Some(Ok(pb::Replies { replies })));
             } else if this.calls.is_none() && this.unanswered == 0 {
                 return Poll::Ready(None);
             } else if !more_to_read {
@@ -127,9 +189,9 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
     Ok(Letter { tag: call.tag, request: request?, timeout: timeout(call.timeout_ms)? })
 }
 
-fn reply_with(response: Response) -> reply::Response {
+fn reply(tag: u64, response: Response) -> pb::Reply {
     let unavailable = |cause: pb::Unavailable| reply::Response::Unavailable(cause.into());
-    match response.decoded() {
+    let response = match response.decoded() {
         Response::Decided(outcome) => reply::Response::Outcome(outcome.into()),
         Response::Undecided => reply::Response::Outcome(pb::Outcome::unknown(UNDECIDED)),
         Response::Read(response) => reply::Response::Read(response.into()),
@@ -140,5 +202,6 @@ fn reply_with(response: Response) -> reply::Response {
         ) => unavailable(pb::Unavailable::TimedOut),
         Response::Unavailable(Unavailable::Overloaded) => unavailable(pb::Unavailable::Overloaded),
         other => unreachable!("the node answered another kind of request: {other:?}"),
-    }
+    };
+    pb::Reply { tag, response: Some(response) }
 }

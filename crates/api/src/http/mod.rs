@@ -12,9 +12,9 @@ mod tokens;
 
 use axum::extract::{Extension, State};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router, http::StatusCode};
+use axum::{Json, Router, http::StatusCode, response::IntoResponse};
 use axum::{body::Bytes, http::header::CONTENT_TYPE};
-use ledgerline_model::TxnId;
+use ledgerline_model::{Invalid, TxnId};
 use ledgerline_protocol::Response;
 
 use crate::caller::{Caller, Need};
@@ -86,9 +86,12 @@ type Told = Result<(StatusCode, Json<Outcome>), Problem>;
     (status = 504, description = "Unknown: no outcome came before the timeout.", body = Outcome),
 ))]
 async fn commit(State(api): State<Api>, Extension(caller): Extension<Caller>, body: Body) -> Told {
-    let (transaction, timeout) = requests::commit(&body.0)?;
-    let (id, plan) = (transaction.id, caller.commit(&api.topology, &transaction));
-    drop((body, transaction));
+    let (bytes, topology) = (body.0.len(), api.topology.clone());
+    let decode = move || {
+        let (transaction, timeout) = requests::commit(&body.0)?;
+        Ok::<_, Invalid>((transaction.id, caller.commit(&topology, &transaction), timeout))
+    };
+    let (id, plan, timeout) = api.costly.decode(bytes, decode).await??;
     tell(id, api.call(plan, timeout).await, StatusCode::CONFLICT)
 }
 
@@ -130,12 +133,14 @@ async fn read(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     body: Body,
-) -> Result<Json<ReadResults>, Problem> {
-    let (request, timeout) = requests::reads(&body.0)?;
-    match api.call(caller.read(&api.topology, &request), timeout).await {
-        Response::Read(response) => Ok(Json(response.into())),
-        other => Err(other.into()),
-    }
+) -> Result<impl IntoResponse, Problem> {
+    let (bytes, topology) = (body.0.len(), api.topology.clone());
+    let decode = move || {
+        requests::reads(&body.0).map(|(request, wait)| (caller.read(&topology, &request), wait))
+    };
+    let (plan, timeout) = api.costly.decode(bytes, decode).await??;
+    let encode = |response| Json(ReadResults::from(response)).into_response();
+    Ok(api.answer_read(plan, timeout, encode).await?)
 }
 
 fn tell(id: TxnId, response: Response, if_aborted: StatusCode) -> Told {

@@ -25,10 +25,19 @@ const LOCKS: u32 = 1_000;
 #[derive(Serialize, ToSchema)]
 pub struct Done {}
 
-/// Is the process alive?
-#[utoipa::path(get, path = "/healthz", responses((status = 200, description = "It is.", body = str)))]
-pub async fn healthz() -> &'static str {
-    "ok\n"
+/// Is the node alive?
+///
+/// It is unless its core thread is stuck. An overloaded node, or one that is cut off, is alive.
+#[utoipa::path(get, path = "/healthz", responses(
+    (status = 200, description = "It is.", body = str),
+    (status = 503, description = "Its core thread has taken no turn for a second.", body = str),
+))]
+pub async fn healthz(State(api): State<Api>) -> (StatusCode, &'static str) {
+    if api.node.is_turning().await {
+        (StatusCode::OK, "ok\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "the core thread is stuck\n")
+    }
 }
 
 /// Can this node do its work?

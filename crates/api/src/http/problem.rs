@@ -7,6 +7,8 @@ use ledgerline_protocol::{Response, Unavailable};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::costly::NoRoom;
+
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
 /// An RFC 9457 problem. With a 4xx status, the request changed nothing.
@@ -56,6 +58,12 @@ impl From<Rejection> for Problem {
 impl From<Invalid> for Problem {
     fn from(invalid: Invalid) -> Self {
         Rejection::from(invalid).into()
+    }
+}
+
+impl From<NoRoom> for Problem {
+    fn from(_: NoRoom) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "too many large requests are waiting")
     }
 }
 

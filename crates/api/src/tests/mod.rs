@@ -146,9 +146,25 @@ async fn silence_is_unknown_and_gives_the_id_that_the_server_made() {
 async fn overload_is_unknown() {
     let (node, timeout) = (channel(|| ()).0, limits::TIMEOUT);
     let letter = |tag| Letter { tag, request: protocol::Request::Registry, timeout };
-    node.submit(&Mailbox::default(), (0..100_000).map(letter));
+    (0..100_000).for_each(|tag| node.submit(&Mailbox::default(), [letter(tag)]));
     let (status, _, told) = post_to(node, "/v1/transactions", EVERYTHING).await;
     assert_eq!((status, &told["outcome"]), (503, &json!("unknown")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_healthy_while_it_takes_turns_however_full_its_queue() {
+    let ((node, mut inbox), timeout) = (channel(|| ()), limits::TIMEOUT);
+    let letter = |tag| Letter { tag, request: protocol::Request::Registry, timeout };
+    (0..100_000).for_each(|tag| node.submit(&Mailbox::default(), [letter(tag)]));
+    let router = router(Api::new(TOPOLOGY.clone(), NodeId(0), node));
+    let health = async || {
+        let request = Request::get("/healthz").body(Body::empty()).unwrap();
+        router.clone().oneshot(request).await.unwrap().status().as_u16()
+    };
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(health().await, 503);
+    inbox.drain().for_each(drop);
+    assert_eq!(health().await, 200);
 }
 
 #[test]

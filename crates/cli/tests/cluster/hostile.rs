@@ -1,6 +1,6 @@
 //! Hostile input costs bounded memory, stops no node and changes no data.
 
-use std::{fs, io::Write, thread, time::Duration};
+use std::{fs, io::Read, io::Write, thread, time::Duration};
 
 use ledgerline_client::{Client, Credentials};
 use ledgerline_model::{NodeId, TxnId};
@@ -144,6 +144,38 @@ async fn the_metrics_token_writes_nothing_and_crowds_out_no_upload() {
         Vec::from_iter((0..40).map(|_| wire.begin(&(head.clone() + &" ".repeat(4_000_000)))));
     let large = PUT.replace("\"1\"", "\"2\"") + &" ".repeat(3_000_000);
     assert_eq!(wire.call("POST /v1/transactions", &root, &large).0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_that_nobody_collects_share_one_budget_and_small_reads_go_on() {
+    let (cluster, node, bearer) = target().await;
+    // JSON spells each of these bytes with six, so an answer is too large for a socket's buffers.
+    cluster.commit(vec![seats().put("large", "1", "\u{1}".repeat(250_000)).into()]).await;
+    let get = r#"{"op": "kv.get", "store": "seats", "partition": "large", "key": "1"}"#;
+    let body = format!(r#"{{"reads": [{}]}}"#, [get; 10].join(","));
+    let length = body.len();
+    let request =
+        format!("POST /v1/reads HTTP/1.0\r\n{bearer}Content-Length: {length}\r\n\r\n{body}");
+    let (wire, before) = (Wire::to(&cluster, node), peak_mib(&cluster, node));
+    let status_of = |stream: &mut dyn Read| {
+        let mut start = [0; b"HTTP/1.0 200".len()];
+        stream.read_exact(&mut start).unwrap();
+        String::from_utf8_lossy(&start[9..]).parse::<u16>().unwrap()
+    };
+    let mut readers = Vec::new();
+    for _ in 0..60 {
+        let mut reader = wire.begin(&request);
+        assert!(matches!(status_of(&mut reader), 200 | 503));
+        readers.push(reader);
+    }
+    let grown = peak_mib(&cluster, node) - before;
+    assert!(grown < 500, "900 MB of answers took {grown} MiB");
+    let small = format!(r#"{{"reads": [{}]}}"#, get.replace("large", "A"));
+    assert_eq!(wire.call("POST /v1/reads", &bearer, &small).0, 200);
+    assert_unharmed(&cluster, node).await;
+
+    drop(readers);
+    until("room for large answers", async || status_of(&mut wire.begin(&request)) == 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -15,4 +15,5 @@ mod http;
 mod large;
 mod on_sale;
 mod sales;
+mod stuck;
 mod wire;

@@ -5,8 +5,10 @@
 //! after all of that turn's responses are in it.
 //!
 //! A turn takes only so many requests. Otherwise a flood of them would make each turn long, and the
-//! transactions under way, which need several turns each, would crawl. What does not fit waits here
-//! or is turned away here, at no cost to the node.
+//! transactions under way, which need several turns each, would crawl. What does not fit waits in
+//! the `queue`, is turned away there, or times out there, at no cost to the node.
+
+mod queue;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -14,22 +16,25 @@ use std::{collections::VecDeque, future::poll_fn, time::Duration};
 
 use ledgerline_protocol::{Request, RequestId, Response, Unavailable};
 use slab::Slab;
+use tokio::time::{Instant, sleep};
 
-/// What may wait for the node's next turn. The node bounds what it has taken.
-const QUEUED_REQUESTS: usize = 32_768;
-const QUEUED_BYTES: usize = 64 << 20;
-const REQUESTS_PER_TURN: usize = 4_096;
-/// Further places, at the front, for status, leaders and tokens: an overloaded node must not look
-/// dead. Half are open to `resolve`: it must not hide outcomes either.
-const URGENT_REQUESTS: usize = 1_024;
-/// Once a mailbox holds this much that was read, further reads are answered as overloaded.
-const UNTAKEN_BYTES: usize = 64 << 20;
+use self::queue::{Queue, Waiting};
+use crate::answers::{self, Account, Charge};
+
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
 const GRACE: Duration = Duration::from_millis(250);
+/// The node's timers give it several turns a second. Its peers replace a leader that has taken none
+/// for about this long, so from here on it is of no use to them.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 /// `wake` must make the node's thread call [`Inbox::drain`] again, even if it is awake just now.
 pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
-    let shared = Arc::new(Shared { queue: Mutex::default(), wake: Box::new(wake) });
+    let shared = Arc::new(Shared {
+        queue: Mutex::default(),
+        last_turn: Mutex::new(Instant::now()),
+        answers: Account::default(),
+        wake: Box::new(wake),
+    });
     let inbox = Inbox {
         shared: shared.clone(),
         taken: Vec::new(),
@@ -42,14 +47,10 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
 
 struct Shared {
     queue: Mutex<Queue>,
+    last_turn: Mutex<Instant>,
+    /// What all clients have yet to collect.
+    answers: Account,
     wake: Box<dyn Fn() + Send + Sync>,
-}
-
-#[derive(Default)]
-struct Queue {
-    urgent: Vec<(Mailbox, Letter)>,
-    letters: VecDeque<(Mailbox, Letter)>,
-    bytes: usize,
 }
 
 /// A request, and the tag under which its response comes back.
@@ -59,6 +60,25 @@ pub(crate) struct Letter {
     pub timeout: Duration,
 }
 
+/// The response to a [`Letter`].
+pub(crate) struct Delivery {
+    pub tag: u64,
+    pub response: Response,
+    /// A read's answer counts as uncollected until this is dropped.
+    pub charge: Option<[Charge; 2]>,
+}
+
+impl Delivery {
+    pub fn new(tag: u64, response: Response) -> Self {
+        Self { tag, response, charge: None }
+    }
+
+    /// The size of the answer that has yet to be decoded, if this is one.
+    pub fn bytes(&self) -> usize {
+        if let Response::Gathered(read) = &self.response { read.bytes() } else { 0 }
+    }
+}
+
 /// The API's end.
 #[derive(Clone)]
 pub struct NodeHandle(Arc<Shared>);
@@ -66,54 +86,53 @@ pub struct NodeHandle(Arc<Shared>);
 impl NodeHandle {
     /// Each letter gets one response in `mailbox`: at once, if the queue is full.
     pub(crate) fn submit(&self, mailbox: &Mailbox, letters: impl IntoIterator<Item = Letter>) {
-        let mut queue = lock(&self.0.queue);
+        let (mut queue, mut reader) = (lock(&self.0.queue), None);
         let was_empty = queue.is_empty();
-        letters.into_iter().for_each(|letter| queue.push(mailbox, letter));
+        queue.push(mailbox, letters, Instant::now(), |tag| {
+            let shed = Delivery::new(tag, Response::Unavailable(Unavailable::Overloaded));
+            reader = mailbox.deliver(shed).or(reader.take());
+        });
         let needs_waking = was_empty && !queue.is_empty();
         drop(queue);
+        reader.into_iter().for_each(Waker::wake);
         if needs_waking {
             (self.0.wake)();
         }
     }
 
-    /// One request on its own.
+    /// How many commits and reads it is worth decoding for this mailbox. Any more would be shed.
+    pub(crate) fn room_for(&self, mailbox: &Mailbox) -> usize {
+        lock(&self.0.queue).room_for(mailbox)
+    }
+
+    /// One request on its own, other than a read.
     pub async fn call(&self, request: Request, timeout: Duration) -> Response {
-        let (mailbox, mut responses) = (Mailbox::default(), VecDeque::new());
+        self.exchange(request, timeout).await.response
+    }
+
+    pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
+        let (mailbox, mut deliveries) = (Mailbox::default(), VecDeque::new());
         self.submit(&mailbox, [Letter { tag: 0, request, timeout }]);
-        let arrival = poll_fn(|context| mailbox.poll_take(context, &mut responses));
+        let arrival = poll_fn(|context| mailbox.poll_take(context, &mut deliveries));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
-            Ok(()) => responses.pop_front().expect("it has arrived").1.decoded(),
-            Err(_) => Response::Unavailable(Unavailable::TimedOut),
-        }
-    }
-}
-
-impl Queue {
-    fn is_empty(&self) -> bool {
-        self.urgent.is_empty() && self.letters.is_empty()
-    }
-
-    fn push(&mut self, mailbox: &Mailbox, letter: Letter) {
-        let urgent_places = match letter.request {
-            Request::Leaders | Request::Admin(..) | Request::Registry => URGENT_REQUESTS,
-            Request::Resolve(_) => URGENT_REQUESTS / 2,
-            _ => 0,
-        };
-        let bytes = self.bytes + letter.bytes();
-        if self.urgent.len() < urgent_places {
-            self.urgent.push((mailbox.clone(), letter));
-        } else if self.letters.len() < QUEUED_REQUESTS && bytes <= QUEUED_BYTES {
-            self.bytes = bytes;
-            self.letters.push_back((mailbox.clone(), letter));
-        } else {
-            mailbox.deliver(letter.tag, Response::Unavailable(Unavailable::Overloaded));
+            Ok(()) => deliveries.pop_front().expect("it has arrived"),
+            Err(_) => Delivery::new(0, Response::Unavailable(Unavailable::TimedOut)),
         }
     }
 
-    fn take(&mut self, taken: &mut Vec<(Mailbox, Letter)>) {
-        taken.append(&mut self.urgent);
-        let letters = self.letters.drain(..self.letters.len().min(REQUESTS_PER_TURN));
-        taken.extend(letters.inspect(|(_, letter)| self.bytes -= letter.bytes()));
+    /// Whether the node's thread is taking turns. This asks nothing of it, so neither a full queue
+    /// nor a flood of such questions changes the answer.
+    pub(crate) async fn is_turning(&self) -> bool {
+        let has_turned = || lock(&self.0.last_turn).elapsed() < STUCK_AFTER;
+        // If the whole process was paused, this thread may merely have been the first to wake.
+        has_turned() || {
+            sleep(GRACE).await;
+            has_turned()
+        }
+    }
+
+    pub(crate) fn answers(&self) -> &Account {
+        &self.0.answers
     }
 }
 
@@ -130,7 +149,7 @@ impl Letter {
 /// The node's end.
 pub struct Inbox {
     shared: Arc<Shared>,
-    taken: Vec<(Mailbox, Letter)>,
+    taken: Vec<Waiting>,
     unanswered: Slab<(Mailbox, u64)>,
     /// A request's id is this, then its place in `unanswered`. Places are reused at once, and a
     /// late message about an earlier request must not be taken for the answer to a new one.
@@ -141,7 +160,8 @@ pub struct Inbox {
 const PLACE_BITS: u32 = 24;
 
 impl Inbox {
-    /// One turn's requests. If more are waiting, the node is woken again.
+    /// One turn's requests, each with what is left of its timeout. If more are waiting, the node is
+    /// woken again. The node must call this in every turn, or it counts as stuck.
     pub fn drain(&mut self) -> impl Iterator<Item = (RequestId, Request, Duration)> {
         let mut queue = lock(&self.shared.queue);
         queue.take(&mut self.taken);
@@ -150,19 +170,35 @@ impl Inbox {
         if has_more {
             (self.shared.wake)();
         }
-        self.taken.drain(..).map(|(mailbox, Letter { tag, request, timeout })| {
-            let place = self.unanswered.insert((mailbox, tag)) as u64;
+        let now = Instant::now();
+        *lock(&self.shared.last_turn) = now;
+        let Self { taken, unanswered, serial, to_wake, .. } = self;
+        taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
+            let timeout = letter.timeout.saturating_sub(now - since);
+            if timeout.is_zero() {
+                let late = Delivery::new(letter.tag, Response::Unavailable(Unavailable::TimedOut));
+                to_wake.extend(mailbox.deliver(late));
+                return None;
+            }
+            let place = unanswered.insert((mailbox, letter.tag)) as u64;
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
-            self.serial += 1;
-            (RequestId(self.serial << PLACE_BITS | place), request, timeout)
+            *serial += 1;
+            Some((RequestId(*serial << PLACE_BITS | place), letter.request, timeout))
         })
     }
 
-    /// Delivers one turn's responses.
+    /// Delivers one turn's responses. A read's answer for which there is no room is dropped.
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {
             let (mailbox, tag) = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
-            self.to_wake.extend(mailbox.deliver(tag, response));
+            let mut delivery = Delivery::new(tag, response);
+            if let bytes @ 1.. = delivery.bytes() {
+                delivery.charge = answers::admit(&self.shared.answers, &mailbox.0.answers, bytes);
+                if delivery.charge.is_none() {
+                    delivery.response = Response::Unavailable(Unavailable::Overloaded);
+                }
+            }
+            self.to_wake.extend(mailbox.deliver(delivery));
         }
         self.to_wake.drain(..).for_each(Waker::wake);
     }
@@ -171,40 +207,43 @@ impl Inbox {
 /// Where the responses for one stream, or one call, collect. Its owner must poll it after
 /// submitting, and bounds it by bounding what it submits.
 #[derive(Clone, Default)]
-pub(crate) struct Mailbox(Arc<Mutex<Mail>>);
+pub(crate) struct Mailbox(Arc<Slot>);
+
+#[derive(Default)]
+struct Slot {
+    mail: Mutex<Mail>,
+    /// What this mailbox's client has yet to collect.
+    answers: Account,
+}
 
 #[derive(Default)]
 struct Mail {
-    responses: Vec<(u64, Response)>,
-    read_bytes: usize,
+    deliveries: Vec<Delivery>,
     reader: Option<Waker>,
 }
 
 impl Mailbox {
     /// Moves whatever has arrived to the end of `taken`.
-    pub fn poll_take(&self, context: &Context, taken: &mut VecDeque<(u64, Response)>) -> Poll<()> {
-        let mut mail = lock(&self.0);
-        if mail.responses.is_empty() {
+    pub fn poll_take(&self, context: &Context, taken: &mut VecDeque<Delivery>) -> Poll<()> {
+        let mut mail = lock(&self.0.mail);
+        if mail.deliveries.is_empty() {
             mail.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        taken.extend(mail.responses.drain(..));
-        mail.read_bytes = 0;
+        taken.extend(mail.deliveries.drain(..));
         Poll::Ready(())
     }
 
     /// Returns the reader, if it is waiting.
-    fn deliver(&self, tag: u64, mut response: Response) -> Option<Waker> {
-        let mut mail = lock(&self.0);
-        match &response {
-            Response::Gathered(_) if mail.read_bytes >= UNTAKEN_BYTES => {
-                response = Response::Unavailable(Unavailable::Overloaded);
-            }
-            Response::Gathered(read) => mail.read_bytes += read.bytes(),
-            _ => {}
-        }
-        mail.responses.push((tag, response));
+    fn deliver(&self, delivery: Delivery) -> Option<Waker> {
+        let mut mail = lock(&self.0.mail);
+        mail.deliveries.push(delivery);
         mail.reader.take()
+    }
+
+    /// Unique among the mailboxes that exist.
+    fn id(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
     }
 }
 
@@ -220,6 +259,7 @@ mod tests {
     use ledgerline_model::Timestamp;
     use ledgerline_protocol::{Gathered, Readings};
 
+    use super::queue::{QUEUED_REQUESTS, REQUESTS_PER_TURN};
     use super::*;
 
     #[derive(Default)]
@@ -236,7 +276,7 @@ mod tests {
     }
 
     fn letters(count: usize, request: Request) -> impl Iterator<Item = Letter> {
-        let timeout = Duration::from_secs(1);
+        let timeout = Duration::from_secs(600);
         (0..count as u64).map(move |tag| Letter { tag, request: request.clone(), timeout })
     }
 
@@ -255,42 +295,60 @@ mod tests {
         inbox.respond(turn.iter().cloned().rev());
         assert_eq!((node.0.load(SeqCst), reader.0.load(SeqCst)), (1, 1));
         assert!(mailbox.poll_take(&context, &mut responses).is_ready());
-        assert_eq!(responses.iter().map(|(tag, _)| *tag).collect::<Vec<_>>(), [1, 0, 2, 1, 0]);
+        assert_eq!(responses.iter().map(|it| it.tag).collect::<Vec<_>>(), [1, 0, 2, 1, 0]);
 
         handle.submit(&mailbox, letters(5, work()));
         assert_eq!(node.0.load(SeqCst), 2);
         assert!(inbox.drain().all(|(id, ..)| turn.iter().all(|(earlier, _)| *earlier != id)));
     }
 
+    fn take(mailbox: &Mailbox) -> VecDeque<Delivery> {
+        let mut taken = VecDeque::new();
+        let _ = mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut taken);
+        taken
+    }
+
     #[test]
     fn reads_that_nobody_takes_are_not_kept_without_bound() {
         let mut gathered = Gathered::new(Timestamp(1));
-        gathered
-            .add(vec![0], Readings { answers: vec![0; UNTAKEN_BYTES / 2].into(), stale: false });
-        let read = Response::Gathered(gathered);
-        let mailbox = Mailbox::default();
+        let answers = vec![0; answers::STREAM_BYTES / 2].into();
+        gathered.add(vec![0], Readings { answers, stale: false });
+        let ((handle, mut inbox), mailbox) = (channel(|| ()), Mailbox::default());
         for _ in 0..2 {
-            (0..3).for_each(|tag| drop(mailbox.deliver(tag, read.clone())));
-            let mut taken = VecDeque::new();
-            let _ = mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut taken);
-            let kept = taken.iter().map(|(_, response)| matches!(response, Response::Gathered(_)));
+            handle.submit(&mailbox, letters(3, work()));
+            let answer = |(id, _, _)| (id, Response::Gathered(gathered.clone()));
+            let turn = Vec::from_iter(inbox.drain().map(answer));
+            inbox.respond(turn);
+            let kept = take(&mailbox).into_iter().map(|it| it.bytes() > 0);
             assert!(kept.eq([true, true, false]));
         }
     }
 
     #[test]
     fn a_full_queue_sheds_work_but_still_takes_questions_about_health() {
-        let (handle, mut inbox) = channel(|| ());
-        let (mailbox, mut shed) = (Mailbox::default(), VecDeque::new());
-        handle.submit(&mailbox, letters(QUEUED_REQUESTS + 1, work()));
+        let ((handle, mut inbox), mailbox) = (channel(|| ()), Mailbox::default());
+        (0..QUEUED_REQUESTS).for_each(|_| handle.submit(&Mailbox::default(), letters(1, work())));
+        handle.submit(&mailbox, letters(1, work()));
         handle.submit(&mailbox, letters(1, Request::Leaders));
-        assert!(mailbox.poll_take(&Context::from_waker(Waker::noop()), &mut shed).is_ready());
         assert!(matches!(
-            Vec::from(shed)[..],
-            [(_, Response::Unavailable(Unavailable::Overloaded))]
+            Vec::from(take(&mailbox))[..],
+            [Delivery { response: Response::Unavailable(Unavailable::Overloaded), .. }]
         ));
         let turns = std::iter::repeat_with(|| inbox.drain().count()).take_while(|&count| count > 0);
         assert_eq!(turns.sum::<usize>(), QUEUED_REQUESTS + 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_the_queue_counts_and_a_request_that_has_none_left_is_not_begun() {
+        let ((handle, mut inbox), mailbox) = (channel(|| ()), Mailbox::default());
+        let letter = |tag| Letter { tag, request: work(), timeout: Duration::from_secs(tag) };
+        handle.submit(&mailbox, [2, 5].map(letter));
+        sleep(Duration::from_secs(3)).await;
+        assert!(inbox.drain().map(|(.., left)| left).eq([Duration::from_secs(2)]));
+        assert!(matches!(
+            Vec::from(take(&mailbox))[..],
+            [Delivery { tag: 2, response: Response::Unavailable(Unavailable::TimedOut), .. }]
+        ));
     }
 
     #[test]
