@@ -67,7 +67,7 @@ impl Recorder {
 
     pub fn terms(&self) -> Terms {
         let retention = self.topology().file().retention;
-        Terms { retention, fastest_start_unix_ms: self.started_unix_ms }
+        Terms { retention, fastest_start_unix_ms: self.started_unix_ms, ..Terms::default() }
     }
 
     pub fn unsettled(&self) -> Vec<TxnId> {

@@ -7,6 +7,7 @@ pub mod check;
 mod history;
 mod script;
 
+use ledgerline_model::Limits;
 use ledgerline_model::cluster::Retention;
 
 pub use history::{Ask, Call, History, RECEIPTS, Stamp};
@@ -15,9 +16,10 @@ pub use script::Script;
 /// How long the history has lasted.
 pub type Time = std::time::Duration;
 
-/// What decides when an id or a snapshot may expire.
+/// What decides when a request may be too large, and when an id or a snapshot may expire.
 #[derive(Clone, Copy, Default)]
 pub struct Terms {
+    pub limits: Limits,
     pub retention: Retention,
     /// What the wall clock that is furthest ahead, of those that are honest, read at time zero.
     pub fastest_start_unix_ms: u64,

@@ -3,8 +3,8 @@
 use ledgerline_client::{Kv, Ledger};
 use ledgerline_history::{Ask, Script, Terms, check};
 use ledgerline_model::{
-    Answer, Basis, Op, Outcome, Page, Read, ReadRequest, Reason, Rejection, Timestamp, Transaction,
-    TxnId, Versioned, kv, limits,
+    Answer, Basis, Invalid, Op, Outcome, Page, Read, ReadRequest, ReadResponse, Reason, Rejection,
+    Timestamp, Transaction, TxnId, Versioned, kv, limits,
 };
 use ledgerline_protocol::{Response, Unavailable};
 
@@ -187,5 +187,57 @@ fn a_fresh_snapshot_called_expired() {
         script.read(2, []);
         let again = ReadRequest { snapshot: Some(Timestamp(2)), reads: Vec::new() };
         script.call(Ask::Read(again), Response::Rejected(Rejection::SnapshotExpired));
+    });
+}
+
+#[test]
+fn a_page_with_a_cursor_though_nothing_follows() {
+    assert_breaks("exact reads", |script, _| {
+        let page = Page { items: Vec::new(), next: Some("z".into()) };
+        script.read(2, [(Kv::new("seats").scan("B").into(), Answer::Values(page))]);
+    });
+}
+
+/// Reads the takings as they were at timestamp 2, perhaps after a second sale.
+fn broken_by_rereading(sells_again: bool, stale: bool) -> Option<String> {
+    broken_by(|script, _| {
+        if sells_again {
+            script.send(checkout("2"), committed(3));
+        }
+        let ((read, answer), snapshot) = (takings(10), Timestamp(2));
+        let request = ReadRequest { snapshot: Some(snapshot), reads: vec![read] };
+        let response = ReadResponse { snapshot, results: vec![answer], stale };
+        script.call(Ask::Read(request), Response::Read(response));
+    })
+}
+
+#[test]
+fn a_read_that_is_wrong_about_being_stale_either_way() {
+    for has_changed in [false, true] {
+        assert_eq!(broken_by_rereading(has_changed, has_changed), None);
+        assert_eq!(broken_by_rereading(has_changed, !has_changed).as_deref(), Some("exact reads"));
+    }
+}
+
+#[test]
+fn a_small_transaction_called_too_large() {
+    assert_breaks("true refusals", |script, _| {
+        script.send(checkout("2"), Outcome::Aborted { reason: Reason::TooLarge, op: None });
+    });
+}
+
+#[test]
+fn a_small_read_called_too_large() {
+    assert_breaks("just rejections", |script, _| {
+        let request = ReadRequest { snapshot: None, reads: vec![takings(10).0] };
+        let invalid = Invalid::too_large("reads", 1, "bytes");
+        script.call(Ask::Read(request), Response::Rejected(invalid.into()));
+    });
+}
+
+#[test]
+fn a_commit_of_a_name_that_is_too_long() {
+    assert_breaks("serializable commits", |script, _| {
+        script.send(checkout(&"x".repeat(limits::NAME_BYTES + 1)), committed(3));
     });
 }

@@ -6,9 +6,9 @@ use std::num::NonZero;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use ledgerline_sim::{TRACING, runner, seeds_of_both_sizes};
+use ledgerline_sim::{Story, TRACING, runner, seeds_of_both_sizes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,6 +23,9 @@ struct Args {
     /// Run this seed alone. It goes the same way every time.
     #[arg(long, conflicts_with_all = ["seeds", "first"])]
     seed: Option<u64>,
+    /// The stories that each seed tells.
+    #[arg(long, value_delimiter = ',', default_values_t = Story::ALL)]
+    story: Vec<Story>,
     /// Print every message, job and fault of that seed.
     #[arg(long, requires = "seed")]
     trace: bool,
@@ -44,12 +47,14 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let Some(seed) = args.seed else { return run_many(&args) };
     TRACING.set(args.trace);
-    let sim = ledgerline_sim::run(seed)?;
-    let (requests, fingerprint) = (sim.history.calls.len(), sim.cluster.fingerprint());
-    println!(
-        "seed {seed} passed: {requests} requests in {:.1?}, fingerprint {fingerprint:x}",
-        sim.now()
-    );
+    for &story in &args.story {
+        let sim = story.tell(seed).with_context(|| format!("seed {seed}, story {story}"))?;
+        let (requests, fingerprint) = (sim.history.calls.len(), sim.cluster.fingerprint());
+        println!(
+            "seed {seed}, story {story}, passed: {requests} requests in {:.1?}, fingerprint {fingerprint:x}",
+            sim.now()
+        );
+    }
     Ok(())
 }
 
@@ -58,23 +63,29 @@ fn run_many(args: &Args) -> Result<()> {
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     println!("{} seeds from {first}, on {threads} threads", args.seeds);
     let started = Instant::now();
-    let report =
-        runner::run_seeds(&seeds_of_both_sizes(first..first + args.seeds), threads, args.failures);
+    let report = runner::run_seeds(
+        &seeds_of_both_sizes(first..first + args.seeds),
+        &args.story,
+        threads,
+        args.failures,
+    );
 
     let mut unreached = BTreeSet::new();
-    find_probes(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates"), &mut unreached)?;
+    for sources in ["../../crates", "../history"] {
+        find_probes(&Path::new(env!("CARGO_MANIFEST_DIR")).join(sources), &mut unreached)?;
+    }
     unreached.retain(|name| !report.probes.contains_key(&**name));
-    for (name, seeds) in &report.probes {
-        println!("{seeds:>8} seeds: {name}");
+    for (name, runs) in &report.probes {
+        println!("{runs:>8} runs: {name}");
     }
     for name in &unreached {
         println!("   NOT REACHED: {name}");
     }
-    for (seed, failure) in &report.failures {
-        println!("\nseed {seed} FAILED: {failure}");
+    for ((seed, story), failure) in &report.failures {
+        println!("\nseed {seed} --story {story} FAILED: {failure}");
     }
     println!(
-        "\n{} passed and {} failed in {:.0?}: {:.1} simulated hours, {} requests, {} acknowledged commits",
+        "\n{} runs passed and {} failed in {:.0?}: {:.1} simulated hours, {} requests, {} acknowledged commits",
         report.passed,
         report.failures.len(),
         started.elapsed(),
@@ -82,8 +93,12 @@ fn run_many(args: &Args) -> Result<()> {
         report.requests,
         report.commits,
     );
-    ensure!(report.failures.is_empty(), "replay one with `cargo xtask sim --seed N --trace`");
-    ensure!(unreached.is_empty() || args.seeds < SEEDS_FOR_ALL_PROBES, "a probe was not reached");
+    ensure!(
+        report.failures.is_empty(),
+        "replay one with `cargo xtask sim --seed N --story S --trace`"
+    );
+    let is_thorough = args.seeds >= SEEDS_FOR_ALL_PROBES && args.story == Story::ALL;
+    ensure!(unreached.is_empty() || !is_thorough, "a probe was not reached");
     Ok(())
 }
 

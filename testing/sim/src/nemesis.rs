@@ -119,6 +119,16 @@ impl Nemesis {
         Self { dice, kinds, favourite, agenda, moments, starving: None, backups: BTreeMap::new() }
     }
 
+    /// Leaves out the faults after which a group may have to wait for an operator.
+    pub fn sparing_disks(mut self) -> Self {
+        for (kind, _) in &mut self.kinds {
+            if matches!(kind, Kind::RollBack | Kind::Wipe | Kind::BitFlip) {
+                *kind = Kind::Crash;
+            }
+        }
+        self
+    }
+
     /// When faults begin and end.
     pub fn moments(&self) -> &[Time] {
         &self.moments

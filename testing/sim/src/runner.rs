@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use ledgerline_model::Outcome;
 use ledgerline_protocol::{Response, probe};
 
-use crate::{Sim, Time};
+use crate::{Sim, Story, Time};
 
 /// One seed in this many is run twice, to show that nothing but the seed decides a run.
 const REPLAYED: u64 = 50;
@@ -19,22 +19,29 @@ const REPLAYED: u64 = 50;
 #[derive(Default)]
 pub struct Report {
     pub passed: u64,
-    pub failures: BTreeMap<u64, String>,
-    /// In how many seeds each probe was reached.
+    pub failures: BTreeMap<(u64, Story), String>,
+    /// In how many runs each probe was reached.
     pub probes: BTreeMap<&'static str, u64>,
     pub simulated: Time,
     pub requests: u64,
     pub commits: u64,
 }
 
-/// Stops early once `most_failures` seeds have failed.
-pub fn run_seeds(seeds: &[u64], threads: NonZero<usize>, most_failures: usize) -> Report {
+/// Tells each of the stories with each seed. Stops early once `most_failures` runs have failed.
+pub fn run_seeds(
+    seeds: &[u64],
+    stories: &[Story],
+    threads: NonZero<usize>,
+    most_failures: usize,
+) -> Report {
     let (next, report) = (AtomicUsize::new(0), Mutex::new(Report::default()));
+    let runs =
+        Vec::from_iter(seeds.iter().flat_map(|&seed| stories.iter().map(move |&it| (seed, it))));
     let work = || {
-        while let Some(&seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
-            let result = run_caught(seed);
+        while let Some(&(seed, story)) = runs.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let result = run_caught(seed, story);
             let mut report = report.lock().expect("panics are caught");
-            report.add(seed, result);
+            report.add((seed, story), result);
             if report.failures.len() >= most_failures {
                 return;
             }
@@ -45,11 +52,11 @@ pub fn run_seeds(seeds: &[u64], threads: NonZero<usize>, most_failures: usize) -
 }
 
 impl Report {
-    fn add(&mut self, seed: u64, result: Result<Sim>) {
+    fn add(&mut self, run: (u64, Story), result: Result<Sim>) {
         probe::take().into_iter().for_each(|name| *self.probes.entry(name).or_default() += 1);
         let sim = match result {
             Ok(sim) => sim,
-            Err(error) => return drop(self.failures.insert(seed, format!("{error:#}"))),
+            Err(error) => return drop(self.failures.insert(run, format!("{error:#}"))),
         };
         let answers = sim.history.calls.iter().filter_map(|call| call.answer.as_ref());
         let commits = answers.filter(|it| matches!(it.1, Response::Decided(Outcome::Committed(_))));
@@ -65,7 +72,7 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
-fn run_caught(seed: u64) -> Result<Sim> {
+fn run_caught(seed: u64, story: Story) -> Result<Sim> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -79,9 +86,9 @@ fn run_caught(seed: u64) -> Result<Sim> {
     });
     PANIC.set(Some(String::new()));
     let result = panic::catch_unwind(|| {
-        let sim = crate::run(seed)?;
+        let sim = story.tell(seed)?;
         if seed.is_multiple_of(REPLAYED) {
-            let again = crate::run(seed)?.cluster.fingerprint();
+            let again = story.tell(seed)?.cluster.fingerprint();
             ensure!(again == sim.cluster.fingerprint(), "a second run went differently");
         }
         Ok(sim)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_model::cluster::{ClusterFile, Members, NodeEntry, Retention, StoreEntry};
-use ledgerline_model::{StoreKind, Topology};
+use ledgerline_model::{Limits, StoreKind, Topology, limits};
 use ledgerline_protocol::Tuning;
 use ledgerline_storage::PAGE_BYTES;
 
@@ -43,6 +43,8 @@ pub struct Pace {
     pub background: Duration,
     /// How wrong a wall clock can be.
     pub skew: Duration,
+    /// A turn also takes this many times what [`ledgerline_protocol::work`] estimates for it.
+    pub slowdown: u64,
 }
 
 impl Setup {
@@ -68,14 +70,78 @@ impl Setup {
             log: dice.span(us(200), ms(15)),
             background: dice.span(ms(1), ms(80)),
             skew: dice.pick(&[ms(0), ms(200)]),
+            slowdown: 0,
         };
         Self { topology: shape.topology(), tuning: random_tuning(dice), pace }
     }
 
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { topology: Arc::new(Topology::clone(&self.topology).with_limits(limits)), ..self }
+    }
+
+    /// Shrinks the limits on a request until a few small rows reach them.
+    pub fn with_small_limits(mut self, dice: &mut Dice) -> Self {
+        let limits = random_limits(dice);
+        // A coordinator's queues must have room for the largest transaction.
+        let tuning = &mut self.tuning;
+        tuning.transaction_bytes = tuning.transaction_bytes.max(2 * limits.request_bytes);
+        tuning.feed_bytes = tuning.feed_bytes.max(4 * limits.request_bytes);
+        self.with_limits(limits)
+    }
+
+    /// Makes work take time, on machines so slow that a small load keeps them busy. Their
+    /// allowances shrink at least in step, and often until work is set aside after every row.
+    pub fn with_slow_machines(mut self, dice: &mut Dice) -> Self {
+        let slowdown = dice.scale(1, 128);
+        let mut shrink = |work: u64, most| match dice.bool() {
+            true => work / slowdown,
+            false => work / slowdown / dice.scale(1, most),
+        };
+        let usual = Tuning::default();
+        self.tuning.turn_work = shrink(usual.turn_work, 8);
+        self.tuning.slice_work = shrink(usual.slice_work, 1_024).max(1);
+        self.tuning.replay_work = shrink(usual.replay_work, 64);
+        self.pace.slowdown = slowdown;
+        self
+    }
+
+    /// Gives every queue its length in production.
+    pub fn with_long_queues(self) -> Self {
+        let Tuning {
+            backlog_bytes,
+            waiters,
+            shard_reads,
+            attempts,
+            transactions,
+            transaction_bytes,
+            requests,
+            feed_bytes,
+            ..
+        } = Tuning::default();
+        let tuning = Tuning {
+            backlog_bytes,
+            waiters,
+            shard_reads,
+            attempts,
+            transactions,
+            transaction_bytes,
+            requests,
+            feed_bytes,
+            ..self.tuning
+        };
+        Self { tuning, ..self }
+    }
+
     /// For scripted runs: quick parts, small files, and queues that do not fill.
     pub fn steady(shape: Shape) -> Self {
-        let pace =
-            Pace { network: us(200), turn: us(50), log: ms(1), background: ms(2), skew: ms(0) };
+        let pace = Pace {
+            network: us(200),
+            turn: us(50),
+            log: ms(1),
+            background: ms(2),
+            skew: ms(0),
+            slowdown: 0,
+        };
         let tuning = Tuning { segment_bytes: 64 * PAGE_BYTES as u64, ..Tuning::default() };
         Self { topology: shape.topology(), tuning, pace }
     }
@@ -119,6 +185,30 @@ impl Shape {
             nodes: names.into_iter().map(entry).collect(),
         };
         Arc::new(Topology::new(file).expect("every shape is a valid cluster"))
+    }
+}
+
+/// As in production, one page always fits in what a request may examine and return, and the
+/// simulator's own transactions fit in everything.
+fn random_limits(dice: &mut Dice) -> Limits {
+    let mut bytes = |least, most| dice.scale(least, most) as usize;
+    let (name_bytes, value_bytes, memo_bytes) = (bytes(44, 128), bytes(72, 1_024), bytes(8, 64));
+    let page_bytes = bytes(1, 2_048).max(bytes(1, 512));
+    // A balance, and a last row that is the largest of documents or of entries.
+    let one_page = page_bytes + 2 * limits::row_bytes(name_bytes, 0) + value_bytes.max(128);
+    Limits {
+        ops: bytes(8, 32),
+        reads: bytes(2, 32),
+        request_bytes: bytes(1_024, 8_192),
+        name_bytes,
+        value_bytes,
+        memo_bytes,
+        json_depth: bytes(3, 32),
+        page_items: bytes(1, 1_000) as u32,
+        page_bytes,
+        examined_bytes: one_page + bytes(1, 8 * one_page as u64),
+        effects_bytes: bytes(768, 8_192),
+        answer_bytes: one_page + bytes(1, 8 * one_page as u64),
     }
 }
 

@@ -11,6 +11,7 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{Admin, CommitPlan, ReadPlan, Request, RequestId, Response, TxnKey};
 
+use crate::clients::ops;
 use crate::cluster::Cluster;
 use crate::{Dice, History, Setup, Time, ms, recovery, trace, unix_ms};
 
@@ -86,18 +87,22 @@ impl Sim {
         let (topology, app) = (&self.setup.topology, AppId::default());
         let request = match &ask {
             Ask::Commit { id, content } => {
-                self.unsettled.insert(*id);
                 let transaction = &self.history.contents[id][*content];
                 trace!(self.now(), "{transaction:?}");
-                Request::Commit(CommitPlan::new(topology, app, transaction).expect("it is valid"))
+                let plan = CommitPlan::new(topology, app, transaction);
+                self.unsettled.extend(plan.is_ok().then_some(*id));
+                plan.map(Request::Commit)
             }
-            Ask::Lookup(id) => Request::Lookup(TxnKey { id: *id, app }),
-            Ask::Resolve(id) => Request::Resolve(TxnKey { id: *id, app }),
-            Ask::Read(read) => Request::Read(ReadPlan::new(topology, read).expect("it is valid")),
+            Ask::Lookup(id) => Ok(Request::Lookup(TxnKey { id: *id, app })),
+            Ask::Resolve(id) => Ok(Request::Resolve(TxnKey { id: *id, app })),
+            Ask::Read(read) => ReadPlan::new(topology, read).map(Request::Read),
         };
         let id = self.history.sent(ask, Some(node), self.now());
         trace!(self.now(), "client -> {node} {id:?} {:?}", self.history.call(id).ask);
-        self.cluster.submit(node, id, request, timeout, delay);
+        match request {
+            Ok(request) => self.cluster.submit(node, id, request, timeout, delay),
+            Err(invalid) => self.cluster.reject(id, invalid),
+        }
         id
     }
 
@@ -158,27 +163,50 @@ impl Sim {
     /// Heals everything, settles every id, reads all the data, and checks the whole history.
     pub fn finish(&mut self) -> Result<()> {
         recovery::converges(self).context("converging")?;
-        let coordinator = self.setup.topology.coordinators()[0];
-        for reads in self.everything().chunks(limits::READS) {
-            let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.into() });
-            let read = |sim: &mut Self| match sim.call(coordinator, ask.clone(), ms(1_000)) {
-                Some(Response::Read(_)) => Ok(()),
-                other => bail!("{other:?}"),
-            };
-            self.wait(recovery::PATIENCE, read).context("reading everything")?;
-        }
+        self.read_everything().context("reading everything")?;
         let retention = self.setup.topology.file().retention;
-        let terms = Terms { retention, fastest_start_unix_ms: unix_ms(self.setup.pace.skew) };
+        let fastest_start_unix_ms = unix_ms(self.setup.pace.skew);
+        let terms =
+            Terms { limits: *self.setup.topology.limits(), retention, fastest_start_unix_ms };
         check::history(&terms, &self.history)
     }
 
-    /// A read of every partition that any transaction named.
+    /// Follows every cursor, and splits a request that is too large.
+    fn read_everything(&mut self) -> Result<()> {
+        let topology = self.setup.topology.clone();
+        let mut requests =
+            Vec::from_iter(self.everything().chunks(topology.limits().reads).map(Vec::from));
+        while let Some(mut reads) = requests.pop() {
+            let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
+            let read =
+                |sim: &mut Self| match sim.call(topology.coordinators()[0], ask.clone(), ms(1_000))
+                {
+                    Some(Response::Read(response)) => Ok(Some(response.results)),
+                    Some(Response::Rejected(Rejection::Invalid(it)))
+                        if it.too_large && reads.len() > 1 =>
+                    {
+                        Ok(None)
+                    }
+                    other => bail!("{other:?}"),
+                };
+            match self.wait(recovery::PATIENCE, read)? {
+                Some(answers) => reads = ops::next_pages(&reads, &answers),
+                None => requests.push(reads.split_off(reads.len() / 2)),
+            }
+            requests.extend((!reads.is_empty()).then_some(reads));
+        }
+        Ok(())
+    }
+
+    /// A read of every partition that any transaction named, if it is a name that the API takes.
     fn everything(&self) -> Vec<Read> {
         let ops = self.history.contents.values().flatten().flat_map(|it| &it.ops);
         let places = ops.flat_map(|op| op.action.partitions().map(|name| (&op.store, name)));
+        let limits = self.setup.topology.limits();
+        let places = places.filter(|(_, name)| (1..=limits.name_bytes).contains(&name.len()));
         let mut reads = Vec::new();
         for (store, name) in places.collect::<BTreeSet<_>>() {
-            let (name, after, limit) = (Text::from(name), None, limits::PAGE_ITEMS);
+            let (name, after, limit) = (Text::from(name), None, limits.page_items);
             let queries = match self.setup.topology.store_named(store).map(|store| store.kind) {
                 Some(StoreKind::Ledger) => vec![
                     Query::Ledger(ledger::Query::Balance { account: name.clone() }),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use anyhow::{Context, Result};
 use ledgerline_node::Message;
 use ledgerline_protocol::codec;
-use ledgerline_sim::clients::Clients;
+use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::cluster::platter::Edit;
 use ledgerline_sim::{Dice, Setup, Sim, ms};
 
@@ -46,7 +46,7 @@ fn a_mangled_message_is_refused_or_is_a_message() -> Result<()> {
             tap.borrow_mut().push(codec::encode(message));
             false
         }));
-        let mut clients = Clients::new(&mut sim, dice.fork());
+        let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
         load(&mut sim, &mut clients);
 
         let seen = seen.take();
@@ -75,7 +75,7 @@ fn mangled_files_cost_nothing_but_a_rebuild() -> Result<()> {
 fn mangle_files(seed: u64) -> Result<()> {
     let mut dice = Dice::new(seed);
     let mut sim = Sim::formed(Setup::random(&mut dice, 3), dice.fork())?;
-    let mut clients = Clients::new(&mut sim, dice.fork());
+    let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
     load(&mut sim, &mut clients);
 
     let group = dice.pick(sim.setup.topology.groups());

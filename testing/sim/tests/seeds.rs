@@ -1,11 +1,11 @@
 //! Every seed that ever failed, and a few hundred others.
 
-use ledgerline_sim::{runner, seeds_of_both_sizes};
+use ledgerline_sim::{Story, runner, seeds_of_both_sizes};
 
 fn assert_all_pass(seeds: &[u64]) {
     let threads = std::thread::available_parallelism().unwrap();
-    let report = runner::run_seeds(seeds, threads, 5);
-    let replay = "replay one with `cargo xtask sim --seed N --trace`";
+    let report = runner::run_seeds(seeds, &Story::ALL, threads, 5);
+    let replay = "replay one with `cargo xtask sim --seed N --story S --trace`";
     assert!(report.failures.is_empty(), "{replay}: {:#?}", report.failures);
 }
 

@@ -10,7 +10,8 @@ use ledgerline_protocol::{
     self as protocol, Admin, Decision, Fence, Finish, Inquiry, Leader, Page, Place, RequestId,
     Stage, ToCoordinator, ToShard, codec,
 };
-use ledgerline_sim::{Dice, Setup, Sim, clients::Clients, ms, us};
+use ledgerline_sim::clients::{Clients, Everyday};
+use ledgerline_sim::{Dice, Setup, Sim, ms, us};
 
 /// What the traitor makes of a message that it has overheard: a copy, and some harmful variants.
 /// A store's own word on a branch, a read or a survey is left out, because that is believed.
@@ -89,7 +90,8 @@ fn betray(seed: u64) -> Result<()> {
         false
     }));
 
-    let (mut clients, end) = (Clients::new(&mut sim, dice.fork()), sim.now() + ms(1_000));
+    let (mut clients, end) =
+        (Clients::new(&mut sim, Everyday::new, dice.fork()), sim.now() + ms(1_000));
     clients.plan(sim.now(), end, &[sim.now()]);
     let mut forged = 0;
     // Another shard loses its leader, so that there is a takeover to meddle in.

@@ -113,7 +113,8 @@ impl Leader {
     fn answer(&self, read: &Read, cx: &Context) -> Result<Result<Readings, ReadFailure>, Stop> {
         let limits = *cx.setup.topology.limits();
         let then = View::new(cx.replica.table(), read.snapshot, limits);
-        let now = then.at(Timestamp::MAX);
+        // Beyond `now` an addition may be in while an earlier one is pending: a total that never was.
+        let now = then.at(read.now);
         let (mut answers, mut stale) = (Vec::new(), false);
         for query in &read.queries {
             let answer = cx.setup.store.read(query, &then)?;

@@ -8,19 +8,21 @@
 //! | [`outcomes`] | An id has one outcome, and nobody is told otherwise. |
 //! | [`order`] | Timestamps respect real time. |
 //! | [`commits`] | Run one at a time in timestamp order, every commit's conditions and bounds hold. |
-//! | [`reads`] | A read sees exactly the commits up to its snapshot. The last reads everything. |
+//! | [`reads`] | A read sees exactly the commits up to its snapshot, and `stale` is true. The last reads everything. |
 //! | [`refusals`] | A reason for an abort was true at some instant while the client waited. |
 //! | [`rejections`] | Nothing is rejected, or expires, without cause. |
 //!
 //! The five-second bound and equal replicas are demanded by whoever runs the cluster.
 
 pub mod commits;
+mod form;
 mod model;
 pub mod order;
 pub mod outcomes;
 pub mod reads;
 pub mod refusals;
 pub mod rejections;
+mod sizes;
 
 use anyhow::{Context, Result};
 
@@ -29,9 +31,9 @@ use crate::{History, Terms};
 pub fn history(terms: &Terms, history: &History) -> Result<()> {
     let fates = outcomes::check(history).context("one outcome for each id")?;
     let order = order::check(history, &fates).context("real-time order")?;
-    let model = commits::check(&order).context("serializable commits")?;
-    reads::check(history, &model).context("exact reads")?;
+    let model = commits::check(terms, &order).context("serializable commits")?;
+    reads::check(history, &order, &model).context("exact reads")?;
     let snapshots = rejections::Snapshots::new(terms, history, &fates);
     refusals::check(history, &fates, &order, &model, &snapshots).context("true refusals")?;
-    rejections::check(terms, history, &snapshots).context("just rejections")
+    rejections::check(terms, history, &order, &model, &snapshots).context("just rejections")
 }

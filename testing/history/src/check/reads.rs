@@ -1,45 +1,69 @@
-//! A read sees exactly the commits at or below its snapshot, in every store.
+//! A read sees exactly the commits at or below its snapshot, in every store, and its pages end
+//! exactly where the visible rows say. `stale` is the truth about one instant while the client waited.
 //!
 //! A run ends with a read of everything, so this also shows that no commit was lost, that no abort
 //! left a trace, and that every counter is the sum of its committed additions.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Answer, Limits, Query, Timestamp, kv};
-use ledgerline_protocol::codec;
+use ledgerline_model::{Read, Timestamp};
+use ledgerline_protocol::probe;
 
-use super::model::Model;
+use super::model::{Ending, Model, Reading};
+use super::order::Order;
+use super::{form, sizes};
 use crate::History;
 
-pub fn check(history: &History, model: &Model) -> Result<()> {
+pub fn check(history: &History, order: &Order, model: &Model) -> Result<()> {
     for call in &history.calls {
-        let Some((request, _, response)) = call.as_read() else { continue };
-        let snapshot = response.snapshot;
+        let Some((request, heard, response)) = call.as_read() else { continue };
+        let (reads, snapshot) = (&request.reads, response.snapshot);
         ensure!(request.snapshot.is_none_or(|asked| asked == snapshot), "wrong snapshot: {call:?}");
-        ensure!(request.reads.len() == response.results.len(), "answers are missing: {call:?}");
-        for (read, answer) in request.reads.iter().zip(&response.results) {
-            let expected = model.answer(&as_far_as_answered(&read.query, answer), snapshot);
+        ensure!(reads.len() == response.results.len(), "answers are missing: {call:?}");
+        let form = form::of_reads(&model.limits, reads);
+        ensure!(form.is_ok(), "answered in spite of {form:?}: {call:?}");
+
+        let expected = Vec::from_iter(reads.iter().map(|read| model.read(&read.query, snapshot)));
+        for ((read, answer), expected) in reads.iter().zip(&response.results).zip(&expected) {
             ensure!(
                 expected.admits(answer),
                 "{read:?} at {snapshot}, sent at {:?}\n     got {answer:?}\nexpected {expected:?}",
                 call.sent.at
             );
+            match expected.ending {
+                Ending::Complete => {}
+                Ending::AtItems => probe!("limit: a page ends at its items"),
+                Ending::AtBytes if expected.returned == 0 => probe!("limit: a page ends empty"),
+                Ending::AtBytes => probe!("limit: a page ends at its bytes"),
+            }
         }
-        let mut queries = request.reads.iter().map(|read| &read.query);
-        let is_stale = queries.any(|query| model.was_written(query, snapshot, Timestamp::MAX));
-        ensure!(is_stale || !response.stale, "called stale, though nothing changed: {call:?}");
+        let is_too_large = sizes::must_examine_too_much(model, reads, &expected)
+            || sizes::must_return_too_much(model, reads, &expected);
+        ensure!(!is_too_large, "answered, though it is over a limit: {call:?}");
+
+        let mut states = order.states_between(call.sent, heard).map(|state| state.max(snapshot));
+        let differs = |state| any_differs(model, reads, &expected, snapshot, state);
+        if response.stale {
+            // Reads that have outgrown the limit could no longer be the basis of a transaction.
+            let is_stale = |at| differs(at) || sizes::may_examine_too_much(model, reads, at);
+            let was_written = |it: &Read| model.was_written(&it.query, snapshot, Timestamp::MAX);
+            let has_cause = reads.iter().any(was_written) && states.any(is_stale);
+            ensure!(has_cause, "called stale, though nothing changed: {call:?}");
+            probe!("a read is stale");
+        } else {
+            ensure!(!states.all(differs), "not called stale, though it had changed: {call:?}");
+        }
     }
     Ok(())
 }
 
-/// A page may end before its limit, but only if it is as large as a page may be, and its cursor
-/// skips nothing.
-fn as_far_as_answered(query: &Query, answer: &Answer) -> Query {
-    let mut query = query.clone();
-    if let (Query::Kv(kv::Query::Scan { limit, .. }), Answer::Values(page)) = (&mut query, answer)
-        && page.next.as_ref() == page.items.last().map(|last| &last.key)
-        && codec::encode(page).len() >= Limits::DEFAULT.page_bytes
-    {
-        *limit = (page.items.len() as u32).min(*limit);
-    }
-    query
+fn any_differs(
+    model: &Model,
+    reads: &[Read],
+    earlier: &[Reading],
+    snapshot: Timestamp,
+    state: Timestamp,
+) -> bool {
+    reads.iter().zip(earlier).any(|(read, earlier)| {
+        snapshot < state && model.read(&read.query, state).answer != earlier.answer
+    })
 }

@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Outcome, Rejection, Timestamp};
-use ledgerline_protocol::Response;
+use ledgerline_model::{Invalid, Outcome, ReadRequest, Rejection, Timestamp};
+use ledgerline_protocol::{Response, probe};
 
+use super::form::{self, Flaw};
+use super::model::Model;
+use super::order::Order;
 use super::outcomes::Fates;
+use super::sizes;
 use crate::history::{Ask, History, Stamp};
 use crate::{Terms, Time};
 
@@ -43,7 +47,13 @@ impl Snapshots {
     }
 }
 
-pub fn check(terms: &Terms, history: &History, snapshots: &Snapshots) -> Result<()> {
+pub fn check(
+    terms: &Terms,
+    history: &History,
+    order: &Order,
+    model: &Model,
+    snapshots: &Snapshots,
+) -> Result<()> {
     for call in &history.calls {
         let Some((heard, Response::Rejected(rejection))) = &call.answer else { continue };
         let id = call.ask.id();
@@ -68,11 +78,69 @@ pub fn check(terms: &Terms, history: &History, snapshots: &Snapshots) -> Result<
             },
             // To a coordinator whose clock has jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
-            Rejection::Invalid(_) => {
+            Rejection::Invalid(invalid) if invalid.field == "snapshot" => {
                 snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent))
             }
+            Rejection::Invalid(invalid) => match &call.ask {
+                Ask::Commit { id, content } => {
+                    let transaction = &history.contents[id][*content];
+                    let form = form::of_transaction(&terms.limits, transaction);
+                    is_malformed(terms, invalid, form, &(&transaction.ops, &transaction.basis))
+                }
+                Ask::Read(request) => {
+                    let form = form::of_reads(&terms.limits, &request.reads);
+                    let states = order.states_between(call.sent, *heard);
+                    form.is_ok() && invalid.too_large && asks_too_much(model, request, states)
+                        || is_malformed(terms, invalid, form, &request.reads)
+                }
+                Ask::Lookup(_) | Ask::Resolve(_) => false,
+            },
         };
         ensure!(has_cause, "rejected without cause: {call:?}");
     }
     Ok(())
+}
+
+fn is_malformed(
+    terms: &Terms,
+    told: &Invalid,
+    form: form::Form,
+    request: &impl serde::Serialize,
+) -> bool {
+    match form {
+        Err(Flaw::ManyOperations) => probe!("limit: a transaction has too many operations"),
+        Err(Flaw::ManyReads) => probe!("limit: a request has too many reads"),
+        Err(Flaw::LongName) => probe!("limit: a name is too long"),
+        Err(Flaw::LongValue) => probe!("limit: a value is too long"),
+        Err(Flaw::LongDocument) => probe!("limit: a document is too long"),
+        Err(Flaw::DeepDocument) => probe!("limit: a document is nested too deeply"),
+        Err(Flaw::LongMemo) => probe!("limit: a memo is too long"),
+        Err(Flaw::PageItems) => probe!("limit: a read asks for too many items"),
+        Err(Flaw::NotADocument) => probe!("text is rejected as not a document"),
+        Err(Flaw::Nonsense) => {}
+        Ok(()) if told.too_large && form::may_be_too_long(&terms.limits, request) => {
+            probe!("limit: a request is too long");
+        }
+        Ok(()) => return false,
+    }
+    true
+}
+
+/// A read that names no snapshot was given one of `states`.
+fn asks_too_much(
+    model: &Model,
+    request: &ReadRequest,
+    mut states: impl Iterator<Item = Timestamp>,
+) -> bool {
+    let is_too_much = |at| {
+        if sizes::may_examine_too_much(model, &request.reads, at) {
+            probe!("limit: a read examines too much");
+        } else if sizes::may_return_too_much(model, &request.reads, at) {
+            probe!("limit: a read returns too much");
+        } else {
+            return false;
+        }
+        true
+    };
+    request.snapshot.map_or_else(|| states.any(is_too_much), is_too_much)
 }

@@ -3,23 +3,37 @@
 //! They arrive on their own schedule, whether or not earlier ones were answered. Most come in
 //! bursts around the moments when a fault begins or ends, because that is where bugs live.
 
+mod crowd;
+mod everyday;
+mod extremes;
+mod oddities;
 pub mod ops;
-mod workload;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_history::{Ask, RECEIPTS};
 use ledgerline_model::cluster::Retention;
-use ledgerline_model::{Basis, Op, Outcome, Read, ReadRequest, Timestamp, Transaction, TxnId};
+use ledgerline_model::{
+    Basis, Op, Outcome, Read, ReadRequest, ReadResponse, Timestamp, Topology, Transaction, TxnId,
+};
 use ledgerline_protocol::{RequestId, Response};
 
-use self::workload::Workload;
+pub use self::{crowd::Crowd, everyday::Everyday, extremes::Extremes};
 use crate::{Agenda, Dice, Sim, Time, ms, us};
+
+/// What clients ask for. When and how they ask is up to [`Clients`].
+pub trait Workload {
+    /// Transactions that prepare the data, to be committed one after another.
+    fn opening(&mut self) -> Vec<Vec<Op>>;
+    fn transaction(&mut self) -> Vec<Op>;
+    fn reads(&mut self) -> Vec<Read>;
+    fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]);
+}
 
 pub struct Clients {
     dice: Dice,
-    workload: Workload,
+    workload: Box<dyn Workload>,
     habits: Vec<(Habit, u32)>,
     agenda: Agenda<Step>,
     /// Interactive transactions, by the read that each waits for, with the reads made so far.
@@ -28,6 +42,8 @@ pub struct Clients {
     snapshots: Vec<Timestamp>,
     /// Outcomes are kept so briefly that every transaction needs a receipt.
     is_forgetful: bool,
+    /// How likely a reader is to follow its cursors, or else to ask whether it has gone stale.
+    curiosity_percent: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,18 +61,24 @@ enum Habit {
 enum Step {
     Arrive,
     Send(Ask),
+    /// A read that follows from another, with the reads so far if that was in a transaction.
+    ReadOn(ReadRequest, Option<Vec<Read>>),
     /// An interactive transaction has had time to think.
     Continue(Basis),
 }
 
 impl Clients {
-    pub fn new(sim: &mut Sim, mut dice: Dice) -> Self {
+    pub fn new<W: Workload + 'static>(
+        sim: &mut Sim,
+        workload: fn(&Topology, Dice) -> W,
+        mut dice: Dice,
+    ) -> Self {
         use Habit::*;
         let topology = sim.setup.topology.clone();
         let mut habits = dice.swarm(&[Interactive, Read, Read, ReadOld, Revisit, Misbehave]);
         habits.push((Commit, dice.scale(8, 40) as u32));
         let mut clients = Self {
-            workload: Workload::new(&topology, dice.fork()),
+            workload: Box::new(workload(&topology, dice.fork())),
             dice,
             habits,
             agenda: Agenda::default(),
@@ -64,25 +86,40 @@ impl Clients {
             ids: Vec::new(),
             snapshots: Vec::new(),
             is_forgetful: topology.file().retention.outcomes_s < Retention::default().outcomes_s,
+            curiosity_percent: None,
         };
-        let (id, opening) = (sim.new_id(0), clients.workload.opening());
-        let opening = clients.prepare(sim, id, opening, None);
-        sim.call(topology.coordinators()[0], opening, ms(2_000));
+        for ops in clients.workload.opening() {
+            let id = sim.new_id(0);
+            let opening = clients.prepare(sim, id, ops, None);
+            sim.call(topology.coordinators()[0], opening, ms(2_000));
+        }
         clients
+    }
+
+    /// Makes readers page by cursor and read again, and interactive transactions common.
+    pub fn curious(mut self) -> Self {
+        self.curiosity_percent = Some(self.dice.u32(20..=75));
+        self.habits.push((Habit::Interactive, self.dice.scale(1, 32) as u32));
+        self
+    }
+
+    /// Plans so many arrivals, spread evenly from `start` to `end`.
+    pub fn plan_arrivals(&mut self, count: u64, start: Time, end: Time) {
+        for _ in 0..count {
+            self.agenda.add(start + self.dice.within(end - start), Step::Arrive);
+        }
     }
 
     /// Plans a trickle of arrivals from `start` to `end`, and a burst around each of `moments`.
     pub fn plan(&mut self, start: Time, end: Time, moments: &[Time]) {
-        for _ in 0..self.dice.scale(64, 1_024) {
-            self.agenda.add(start + self.dice.within(end - start), Step::Arrive);
-        }
+        let trickle = self.dice.scale(64, 1_024);
+        self.plan_arrivals(trickle, start, end);
         let largest = 16 + 2_000 / (moments.len() as u64 + 1);
         for &moment in moments {
             let width = self.dice.span(ms(2), ms(1_500));
             let first = moment.saturating_sub(self.dice.within(width.min(ms(60)))).max(start);
-            for _ in 0..self.dice.scale(4, largest) {
-                self.agenda.add(first + self.dice.within(width), Step::Arrive);
-            }
+            let burst = self.dice.scale(4, largest);
+            self.plan_arrivals(burst, first, first + width);
         }
     }
 
@@ -95,6 +132,7 @@ impl Clients {
             match self.agenda.take_due(until) {
                 Some((_, Step::Arrive)) => self.arrive(sim),
                 Some((_, Step::Send(ask))) => drop(self.send(sim, ask)),
+                Some((_, Step::ReadOn(request, session))) => self.send_read(sim, request, session),
                 Some((_, Step::Continue(basis))) => self.continue_session(sim, basis),
                 None => return,
             }
@@ -143,11 +181,25 @@ impl Clients {
         self.send(sim, Ask::Read(ReadRequest { snapshot, reads }));
     }
 
-    fn read_in_session(&mut self, sim: &mut Sim, snapshot: Option<Timestamp>, mut all: Vec<Read>) {
+    fn read_in_session(&mut self, sim: &mut Sim, snapshot: Option<Timestamp>, all: Vec<Read>) {
         let reads = self.workload.reads();
-        all.extend(reads.iter().cloned());
-        let call = self.send(sim, Ask::Read(ReadRequest { snapshot, reads }));
-        self.sessions.insert(call, all);
+        self.send_read(sim, ReadRequest { snapshot, reads }, Some(all));
+    }
+
+    fn send_read(&mut self, sim: &mut Sim, request: ReadRequest, session: Option<Vec<Read>>) {
+        let all = session.map(|earlier| [earlier, request.reads.clone()].concat());
+        let call = self.send(sim, Ask::Read(request));
+        self.sessions.extend(all.map(|all| (call, all)));
+    }
+
+    /// The next pages if there are any, or else now and then the same reads again.
+    fn read_on(&mut self, request: &ReadRequest, response: &ReadResponse) -> Option<ReadRequest> {
+        let is_curious = self.curiosity_percent.is_some_and(|percent| self.dice.percent(percent));
+        let mut reads = is_curious.then(|| ops::next_pages(&request.reads, &response.results))?;
+        if reads.is_empty() && self.dice.bool() {
+            reads.clone_from(&request.reads);
+        }
+        (!reads.is_empty()).then_some(ReadRequest { snapshot: Some(response.snapshot), reads })
     }
 
     fn continue_session(&mut self, sim: &mut Sim, basis: Basis) {
@@ -208,7 +260,10 @@ impl Clients {
             (Ask::Read(request), Some(Response::Read(response))) => {
                 let snapshot = response.snapshot;
                 self.snapshots.extend(request.snapshot.is_none().then_some(snapshot));
-                if let Some(reads) = session {
+                if let Some(next) = self.read_on(request, response) {
+                    let at = sim.now() + self.dice.span(us(10), ms(1_000));
+                    self.agenda.add(at, Step::ReadOn(next, session));
+                } else if let Some(reads) = session {
                     let at = sim.now() + self.dice.span(us(10), ms(3_000)) / self.dice.u32(1..20);
                     self.agenda.add(at, Step::Continue(Basis { snapshot, reads }));
                 }

@@ -1,6 +1,6 @@
 //! Short ways to write operations and reads for the three stores.
 
-use ledgerline_model::{Action, Condition, Json, Op, Query, Read, Store, doc, kv, ledger};
+use ledgerline_model::{Action, Answer, Condition, Json, Op, Query, Read, Store, doc, kv, ledger};
 
 use crate::{ORDERS, PAYMENTS, SEATS};
 
@@ -54,6 +54,27 @@ pub fn read(query: Query) -> Read {
 
 pub fn get(partition: &str, key: &str) -> Read {
     read(Query::Kv(kv::Query::Get { partition: partition.into(), key: key.into() }))
+}
+
+/// For each answer that has a cursor, the read that goes on from there.
+pub fn next_pages(reads: &[Read], answers: &[Answer]) -> Vec<Read> {
+    let next_page = |(read, answer): (&Read, &Answer)| {
+        let next = match answer {
+            Answer::Values(page) => page.next.clone(),
+            Answer::Documents(page) => page.next.clone(),
+            Answer::Entries(page) => page.next.clone(),
+            Answer::Value(_) | Answer::Document(_) | Answer::Balance(_) => None,
+        };
+        let mut read = read.clone();
+        if let Query::Kv(kv::Query::Scan { after, .. })
+        | Query::Doc(doc::Query::Scan { after, .. })
+        | Query::Ledger(ledger::Query::Entries { after, .. }) = &mut read.query
+        {
+            after.clone_from(&next);
+        }
+        next.map(|_| read)
+    };
+    reads.iter().zip(answers).filter_map(next_page).collect()
 }
 
 /// The name of some partition of the store's shard of that number.

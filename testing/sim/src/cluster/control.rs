@@ -8,6 +8,7 @@ use ledgerline_protocol::Admin;
 use ledgerline_storage::{Fault, Lane};
 
 use super::host::{Doubt, Process};
+use super::inbox::Inbox;
 use super::network::both_ways;
 use super::platter::Directory;
 use super::{Cluster, Event, Local};
@@ -30,7 +31,7 @@ impl Cluster {
         let (seed, clock) = (self.dice.u64(..), host.clocks.read(self.now));
         match Node::open(topology, node, tuning, seed, clock, |group| host.drive.mount(group.id)) {
             Ok(opened) => {
-                host.process = Some(Process::new(opened));
+                host.process = Some(Process::new(opened, Inbox::new(self.pace.slowdown)));
                 self.turn(node);
             }
             Err(fault) => self.stop(node, Some(fault)),

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, NodeId};
-use ledgerline_node::{Done, Message, Node, Output};
-use ledgerline_protocol::{Clock, Moment, Request, RequestId};
+use ledgerline_model::GroupId;
+use ledgerline_node::{Done, Node, Output};
+use ledgerline_protocol::{Clock, Moment, RequestId};
 use ledgerline_storage::{Fault, Job, Lane};
 
 use super::drive::Drive;
+use super::inbox::{Inbox, Input};
 use crate::{Time, unix_ms};
 
 #[derive(Default)]
@@ -58,7 +59,7 @@ pub struct Clocks {
     pub skew_ms: i64,
     /// ...and how much further it has jumped.
     pub jump_ms: i64,
-    /// The process's CPU time. Ordinary turns are too short to count.
+    /// The process's CPU time: that of the work which it has been charged for.
     pub worked: Duration,
     /// What the monotonic clock adds to true time. Each start of the process chooses it anew.
     pub(super) offset_us: i64,
@@ -80,21 +81,16 @@ impl Clocks {
 
 pub(super) struct Process {
     node: Node,
-    pub inbox: Vec<Input>,
+    pub inbox: Inbox,
     /// When its next turn is on the agenda.
     pub wake_at: Time,
     /// A turn takes time, and what arrives meanwhile makes a batch for the next.
     pub busy_until: Time,
+    /// When the work that it has been charged for is done, and its messages leave.
+    pub worked_until: Time,
     pub lanes: BTreeMap<(GroupId, Lane), JobQueue>,
     /// Requests that it owes a response, and by when.
     pub owed: BTreeMap<RequestId, Time>,
-}
-
-pub(super) enum Input {
-    Message(NodeId, Message),
-    Request(RequestId, Request, Duration),
-    Done(GroupId, Done),
-    PeerGone(NodeId),
 }
 
 #[derive(Default)]
@@ -107,20 +103,21 @@ pub(super) struct JobQueue {
 }
 
 impl Process {
-    pub fn new(node: Node) -> Self {
+    pub fn new(node: Node, inbox: Inbox) -> Self {
         Self {
             node,
-            inbox: Vec::new(),
+            inbox,
             wake_at: Time::MAX,
             busy_until: Time::ZERO,
+            worked_until: Time::ZERO,
             lanes: BTreeMap::new(),
             owed: BTreeMap::new(),
         }
     }
 
-    pub fn turn(&mut self, clock: Clock, output: &mut Output) -> Result<Moment, Fault> {
+    pub fn turn(&mut self, now: Time, clock: Clock, output: &mut Output) -> Result<Moment, Fault> {
         self.node.set_clock(clock);
-        for input in self.inbox.drain(..) {
+        for input in self.inbox.take() {
             match input {
                 Input::Message(from, message) => self.node.handle_message(from, message)?,
                 Input::Request(id, request, timeout) => {
@@ -130,6 +127,13 @@ impl Process {
                 Input::PeerGone(peer) => self.node.handle_peer_gone(peer),
             }
         }
-        self.node.turn(output)
+        // A node's timeouts run from when it is handed the request.
+        for input in self.inbox.waiting() {
+            if let Input::Request(id, _, timeout) = input {
+                self.owed.insert(*id, now + *timeout);
+            }
+        }
+        let due = self.node.turn(output)?;
+        Ok(if self.inbox.waiting().is_empty() { due } else { clock.now })
     }
 }

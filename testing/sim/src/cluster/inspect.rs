@@ -6,7 +6,8 @@ use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing, Work};
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::{Admin, Request, RequestId, Response};
 
-use super::host::{Doubt, Input};
+use super::host::Doubt;
+use super::inbox::Input;
 use super::{Cluster, Event};
 use crate::{TRACING, growth, ms, trace};
 

@@ -7,6 +7,7 @@
 mod control;
 pub mod drive;
 mod host;
+mod inbox;
 mod inspect;
 pub mod network;
 pub mod platter;
@@ -15,14 +16,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_model::{GroupId, Invalid, NodeId, Topology};
 use ledgerline_node::{Message, Output};
-use ledgerline_protocol::{Request, RequestId, Response, Tuning, codec, probe};
+use ledgerline_protocol::{Request, RequestId, Response, Tuning, Unavailable, codec, probe, work};
 use ledgerline_storage::Lane;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::host::Process;
 pub use self::host::{Doubt, Host};
-use self::host::{Input, Process};
+use self::inbox::Input;
 use self::network::{Link, Network};
 use crate::{Agenda, Dice, Pace, Setup, Time, trace, us};
 
@@ -138,6 +140,11 @@ impl Cluster {
         self.agenda.add(at, Event::Request(node, id, Box::new(request), timeout));
     }
 
+    /// Answers a request that never reaches a node, because it cannot be planned.
+    pub fn reject(&mut self, id: RequestId, invalid: Invalid) {
+        self.replies.push_back((id, Some(Response::Rejected(invalid.into()))));
+    }
+
     /// Puts a message that was held back on its way.
     pub fn release(&mut self, link: Link, bytes: Vec<u8>) {
         self.agenda.add(self.now, Event::Message(link, bytes));
@@ -164,12 +171,16 @@ impl Cluster {
                 self.deliver(to, Input::Message(from, message));
             }
             Event::Request(node, id, request, timeout) => {
-                let due = self.now + timeout;
+                let (due, input) = (self.now + timeout, Input::Request(id, *request, timeout));
                 match self.process(node) {
+                    Some(process) if !process.inbox.has_room_for(&input) => {
+                        let shed = Response::Unavailable(Unavailable::Overloaded);
+                        return self.replies.push_back((id, Some(shed)));
+                    }
                     Some(process) => drop(process.owed.insert(id, due)),
                     None => self.replies.push_back((id, None)),
                 }
-                self.deliver(node, Input::Request(id, *request, timeout));
+                self.deliver(node, input);
             }
             Event::PeerGone((peer, node)) => self.deliver(node, Input::PeerGone(peer)),
             Event::Inspect => self.inspect(),
@@ -215,15 +226,24 @@ impl Cluster {
     fn turn(&mut self, node: NodeId) {
         let host = &mut self.hosts[usize::from(node.0)];
         let Some(process) = host.process.as_mut().filter(|_| !host.paused) else { return };
-        process.busy_until = self.now + us(1) + self.dice.within(self.pace.turn);
+        let overhead = us(1) + self.dice.within(self.pace.turn);
         let mut output = std::mem::take(&mut self.output);
-        let probes = probe::count();
-        let result = process.turn(host.clocks.read(self.now), &mut output);
+        let (probes, spent) = (probe::count(), work::spent());
+        let result = process.turn(self.now, host.clocks.read(self.now), &mut output);
+        let work = work::spent() - spent;
+        let took = us(work * self.pace.slowdown / work::MICROSECOND);
+        if took > self.pace.turn {
+            trace!(self.now, "{node} does {work} units of work, which take {took:?}");
+        }
+        // An operator's question is answered at once, even in the middle of a turn's work.
+        let done_at = process.worked_until.max(self.now) + took;
+        (process.worked_until, process.busy_until) = (done_at, done_at + overhead);
+        host.clocks.worked += took;
         let next = result.map(|next| host.clocks.when(next).max(process.busy_until));
         match next {
             Ok(next) if !host.drive.state().blown => {
                 self.wake(node, next);
-                self.carry_out(node, &mut output);
+                self.carry_out(node, &mut output, done_at);
                 self.output = output;
                 if probe::count() > probes && self.dice.percent(self.ambush_percent) {
                     self.ambush(node);
@@ -233,10 +253,10 @@ impl Cluster {
         }
     }
 
-    fn carry_out(&mut self, node: NodeId, output: &mut Output) {
+    fn carry_out(&mut self, node: NodeId, output: &mut Output, done_at: Time) {
         for (to, message) in output.messages.drain(..) {
             assert_ne!(to, node, "a node sends nothing to itself");
-            self.send((node, to), &message);
+            self.send((node, to), &message, done_at);
         }
         for (id, response) in output.responses.drain(..) {
             if let Some(response) = self.inspector.intercept(id, response.decoded()) {
@@ -254,13 +274,13 @@ impl Cluster {
         }
     }
 
-    fn send(&mut self, link: Link, message: &Message) {
+    fn send(&mut self, link: Link, message: &Message, at: Time) {
         let mut bytes = codec::encode(message);
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
         if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
             return self.held.push((link, bytes));
         }
-        let [first, second] = self.network.arrivals(link, self.now, &mut self.dice);
+        let [first, second] = self.network.arrivals(link, at, &mut self.dice);
         if let Some(at) = second {
             self.agenda.add(at, Event::Message(link, bytes.clone()));
         }

@@ -20,9 +20,9 @@ use crate::clients::{self, ops};
 use crate::{Sim, Time, ms};
 
 pub const BOUND: Duration = ms(5_000);
-const POLL: Duration = ms(100);
+pub const POLL: Duration = ms(100);
 /// How long a client waits for an answer before it tries another coordinator.
-const TIMEOUT: Duration = ms(400);
+pub const TIMEOUT: Duration = ms(400);
 /// For an attempt that nothing holds up: 150 ms, and the poll by which its keys may be dated early.
 const ONE_ATTEMPT: Duration = ms(250);
 
@@ -334,7 +334,7 @@ fn awaits_only(sim: &mut Sim, shard: GroupId, groups: &BTreeSet<GroupId>) -> boo
     })
 }
 
-fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {
+pub fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {
     let leader = sim.cluster.leader(shard);
     match leader.and_then(|leader| sim.cluster.admin(leader, Admin::Locks { limit: u32::MAX })) {
         Some(Response::Locks(locks)) => Ok(locks),
@@ -343,7 +343,7 @@ fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {
 }
 
 /// Writes to every shard, under keys that nothing else uses.
-fn write_everywhere(sim: &Sim, id: TxnId) -> Vec<Op> {
+pub fn write_everywhere(sim: &Sim, id: TxnId) -> Vec<Op> {
     let mut writes = vec![clients::receipt(sim, id)];
     for store in sim.setup.topology.stores() {
         for shard in 0..store.shards.len() {

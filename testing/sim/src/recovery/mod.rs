@@ -1,6 +1,7 @@
 //! What the cluster owes its clients after the faults.
 
 mod demand;
+mod under_load;
 
 use std::time::Duration;
 
@@ -10,7 +11,9 @@ use ledgerline_model::{Group, NodeId};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_storage::Lane;
 
-use self::demand::{BOUND, Demand, Verdict};
+pub use self::demand::BOUND;
+use self::demand::{Demand, Verdict};
+pub use self::under_load::{keys_keep_clearing, within_five_seconds_under_load};
 use crate::clients::Clients;
 use crate::cluster::network::both_ways;
 use crate::cluster::platter::Directory;
@@ -27,6 +30,12 @@ pub const PATIENCE: Duration = ms(60_000);
 /// A replica whose disk is in question does not count towards a majority. A group that has no
 /// majority without those is healed whole.
 pub fn within_five_seconds(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
+    let minority = heal_a_majority(sim, dice);
+    demand_progress(sim, &minority)
+}
+
+/// Returns the nodes that stay broken.
+pub fn heal_a_majority(sim: &mut Sim, dice: &mut Dice) -> Vec<NodeId> {
     let topology = sim.setup.topology.clone();
     let minority = choose_minority(&mut sim.cluster, dice);
     sim.cluster.heal();
@@ -35,7 +44,7 @@ pub fn within_five_seconds(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
         .filter(|node| !minority.contains(node))
         .for_each(|node| sim.cluster.start(node));
     minority.iter().for_each(|&node| keep_broken(&mut sim.cluster, node, dice));
-    demand_progress(sim, &minority)
+    minority
 }
 
 /// Heals everything. Every id must settle, and every group's replicas become sound and equal.

@@ -14,6 +14,7 @@ mod growth;
 mod hollow;
 mod last_copy;
 mod leaders;
+mod limits;
 mod losses;
 mod overload;
 mod reach;

@@ -1,17 +1,17 @@
-//! What clients want: transactions and reads over so few keys that they collide all the time.
+//! A shop's everyday transactions and reads, over so few keys that they collide all the time.
 
 use ledgerline_model::{
     Action, Condition, Json, Op, Query, Read, Timestamp, Topology, doc, kv, ledger,
 };
 use serde_json::json;
 
-use super::ops;
+use super::{Workload, ops};
 use crate::{Dice, ORDERS, PAYMENTS, SEATS};
 
-const BANK: &str = "bank";
+pub const BANK: &str = "bank";
 const COUNTER: &str = "left";
 
-pub struct Workload {
+pub struct Everyday {
     dice: Dice,
     kinds: Vec<(Kind, u32)>,
     has_payments: bool,
@@ -39,7 +39,7 @@ enum Kind {
     Medley,
 }
 
-impl Workload {
+impl Everyday {
     pub fn new(topology: &Topology, mut dice: Dice) -> Self {
         use Kind::*;
         Self {
@@ -55,9 +55,11 @@ impl Workload {
             dice,
         }
     }
+}
 
+impl Workload for Everyday {
     /// Opens and funds most accounts. The rest are opened later, or never.
-    pub fn opening(&mut self) -> Vec<Op> {
+    fn opening(&mut self) -> Vec<Vec<Op>> {
         let mut opening = vec![ops::add("block-0", COUNTER, 5, None, None)];
         if self.has_payments {
             opening.push(ops::open(BANK, true));
@@ -70,10 +72,10 @@ impl Workload {
                 ]);
             }
         }
-        opening
+        vec![opening]
     }
 
-    pub fn transaction(&mut self) -> Vec<Op> {
+    fn transaction(&mut self) -> Vec<Op> {
         let count = self.dice.scale(1, 4);
         match self.dice.pick_weighted(&self.kinds) {
             Kind::Sale if !self.refunds.is_empty() && self.dice.percent(40) => {
@@ -98,18 +100,20 @@ impl Workload {
         }
     }
 
-    pub fn reads(&mut self) -> Vec<Read> {
+    fn reads(&mut self) -> Vec<Read> {
         (0..self.dice.scale(1, 5)).map(|_| ops::read(self.query())).collect()
     }
 
-    pub fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
+    fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
         self.versions.push(timestamp);
         let refund = Vec::from_iter(committed.iter().filter_map(reverse));
         if refund.iter().any(|op| op.store == SEATS) {
             self.refunds.push(refund);
         }
     }
+}
 
+impl Everyday {
     fn checkout(&mut self) -> Vec<Op> {
         let (order, block, first) = (self.text(), self.block(), self.dice.u32(..self.keys));
         let seats = (first..self.keys).take(self.dice.usize(1..=3));

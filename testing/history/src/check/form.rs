@@ -1,0 +1,121 @@
+//! What is wrong with a request on its face, whatever the data. Such a request must be rejected, and
+//! no other may be rejected for its form.
+
+use ledgerline_model::{
+    Action, Condition, Json, Limits, Query, Read, Text, Transaction, doc, kv, ledger,
+};
+use ledgerline_protocol::codec;
+
+use super::model::document;
+
+pub type Form = Result<(), Flaw>;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Flaw {
+    ManyOperations,
+    ManyReads,
+    LongName,
+    LongValue,
+    LongDocument,
+    DeepDocument,
+    NotADocument,
+    LongMemo,
+    PageItems,
+    /// Such as an empty name, or a transfer of nothing.
+    Nonsense,
+}
+
+pub fn of_transaction(limits: &Limits, transaction: &Transaction) -> Form {
+    let reads = transaction.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
+    require(transaction.ops.len() <= limits.ops, Flaw::ManyOperations)?;
+    require(transaction.ops.len() + reads.len() > 0, Flaw::Nonsense)?;
+    transaction.ops.iter().try_for_each(|op| of_action(limits, &op.action))?;
+    of_reads(limits, reads)
+}
+
+pub fn of_reads(limits: &Limits, reads: &[Read]) -> Form {
+    require(reads.len() <= limits.reads, Flaw::ManyReads)?;
+    reads.iter().try_for_each(|read| of_query(limits, &read.query))
+}
+
+/// The limit is on a request as it is split by shard, where a transfer appears twice. That is never
+/// more than twice its size as sent.
+pub fn may_be_too_long(limits: &Limits, request: &impl serde::Serialize) -> bool {
+    2 * codec::encoded_len(request) > limits.request_bytes
+}
+
+fn of_action(limits: &Limits, action: &Action) -> Form {
+    action.partitions().try_for_each(|partition| of_name(limits, partition))?;
+    match action {
+        Action::Kv(op) => {
+            of_name(limits, &op.key)?;
+            match &op.change {
+                kv::Change::Put(text) => require(text.len() <= limits.value_bytes, Flaw::LongValue),
+                kv::Change::Add { min: Some(min), max: Some(max), .. } => {
+                    require(min <= max, Flaw::Nonsense)
+                }
+                _ => Ok(()),
+            }
+        }
+        Action::Doc(op) => {
+            of_name(limits, &op.key)?;
+            if let Some(Condition::Equals(wanted)) = &op.condition {
+                of_document(limits, wanted)?;
+            }
+            match &op.change {
+                doc::Change::Put(body) | doc::Change::Patch(body) => of_document(limits, body),
+                doc::Change::Delete | doc::Change::Check => Ok(()),
+            }
+        }
+        Action::Ledger(ledger::Op::Open { .. }) => Ok(()),
+        Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
+            require(from != to && *amount > 0, Flaw::Nonsense)?;
+            require(memo.iter().all(|memo| memo.len() <= limits.memo_bytes), Flaw::LongMemo)
+        }
+    }
+}
+
+fn of_query(limits: &Limits, query: &Query) -> Form {
+    of_name(limits, query.partition())?;
+    match query {
+        Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
+            of_name(limits, key)
+        }
+        Query::Kv(kv::Query::Scan { after, limit, .. }) => of_page(limits, after, *limit),
+        Query::Doc(doc::Query::Scan { after, limit, filter, .. }) => {
+            if let Some(filter) = filter {
+                of_document(limits, filter)?;
+                require(filter.as_str().trim_start().starts_with('{'), Flaw::Nonsense)?;
+            }
+            of_page(limits, after, *limit)
+        }
+        Query::Ledger(ledger::Query::Balance { .. }) => Ok(()),
+        Query::Ledger(ledger::Query::Entries { after, limit, .. }) => {
+            let is_cursor = |it: &Text| {
+                [16, 20].contains(&it.len()) && it.chars().all(|digit| digit.is_ascii_hexdigit())
+            };
+            require(after.iter().all(is_cursor), Flaw::Nonsense)?;
+            of_page(limits, after, *limit)
+        }
+    }
+}
+
+fn of_page(limits: &Limits, after: &Option<Text>, limit: u32) -> Form {
+    require(after.iter().all(|after| after.len() <= limits.name_bytes), Flaw::LongName)?;
+    require((1..=limits.page_items).contains(&limit), Flaw::PageItems)
+}
+
+fn of_document(limits: &Limits, json: &Json) -> Form {
+    require(json.as_str().len() <= limits.value_bytes, Flaw::LongDocument)?;
+    let depth = document::depth(json).ok_or(Flaw::NotADocument)?;
+    require(depth <= limits.json_depth, Flaw::DeepDocument)
+}
+
+fn of_name(limits: &Limits, name: &str) -> Form {
+    require(!name.is_empty(), Flaw::Nonsense)?;
+    require(name.len() <= limits.name_bytes, Flaw::LongName)
+}
+
+fn require(holds: bool, flaw: Flaw) -> Form {
+    if holds { Ok(()) } else { Err(flaw) }
+}

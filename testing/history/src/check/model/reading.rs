@@ -1,0 +1,178 @@
+//! What a read answers, to the last row of a page and its cursor, as `docs/api.md` says.
+
+use ledgerline_model::limits::{COUNTER_BYTES, row_bytes};
+use ledgerline_model::{Answer, Page, Query, Text, Timestamp, doc, kv, ledger};
+use ledgerline_protocol::codec;
+
+use super::{Model, document, value_bytes};
+
+/// An entry's key is a letter, a timestamp and an operation's index.
+const ENTRY_KEY_BYTES: usize = 1 + 8 + 2;
+
+#[derive(Debug)]
+pub struct Reading {
+    pub answer: Answer,
+    pub ending: Ending,
+    /// What it counts towards the limits of those names.
+    pub examined: usize,
+    pub returned: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Complete,
+    AtItems,
+    AtBytes,
+}
+
+/// A visible row. It has no item if the filter rejects it.
+struct Row<T> {
+    cursor: Text,
+    bytes: usize,
+    item: Option<T>,
+}
+
+impl Reading {
+    fn of_one(answer: Answer, bytes: Option<usize>) -> Self {
+        let bytes = bytes.unwrap_or(0);
+        Self { answer, ending: Ending::Complete, examined: bytes, returned: bytes }
+    }
+
+    /// Whether the cluster's answer is this one, however its documents are spelt.
+    pub fn admits(&self, answer: &Answer) -> bool {
+        let mut answer = answer.clone();
+        match &mut answer {
+            Answer::Document(Some(found)) => found.value = document::canonical(&found.value),
+            Answer::Documents(page) => {
+                page.items.iter_mut().for_each(|item| item.body = document::canonical(&item.body));
+            }
+            _ => {}
+        }
+        answer == self.answer
+    }
+}
+
+impl Model {
+    pub fn read(&self, query: &Query, at: Timestamp) -> Reading {
+        match query {
+            Query::Kv(kv::Query::Get { partition, key }) => {
+                let found = self.values.get(partition, key, at);
+                let bytes = found.as_ref().map(|it| row_bytes(key.len(), value_bytes(&it.value)));
+                Reading::of_one(Answer::Value(found), bytes)
+            }
+            Query::Kv(kv::Query::Scan { partition, after, limit }) => {
+                let rows = self.values.scan(partition, after, at).map(|(key, it)| Row {
+                    cursor: key.clone(),
+                    bytes: row_bytes(key.len(), value_bytes(&it.value)),
+                    item: Some(kv::Item { key, value: it.value, version: it.version }),
+                });
+                self.page(rows, *limit, Answer::Values)
+            }
+            Query::Doc(doc::Query::Get { partition, key }) => {
+                let found = self.documents.get(partition, key, at);
+                let bytes = found.as_ref().map(|it| row_bytes(key.len(), it.value.0.len()));
+                Reading::of_one(Answer::Document(found), bytes)
+            }
+            Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
+                let rows = self.documents.scan(partition, after, at).map(|(key, it)| Row {
+                    cursor: key.clone(),
+                    bytes: row_bytes(key.len(), it.value.0.len()),
+                    item: (filter.iter().all(|filter| document::matches(&it.value, filter)))
+                        .then_some(doc::Item { key, body: it.value, version: it.version }),
+                });
+                self.page(rows, *limit, Answer::Documents)
+            }
+            Query::Ledger(ledger::Query::Balance { account }) => self.balance(account, at),
+            Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
+                self.page(self.entries(account, after, at), *limit, Answer::Entries)
+            }
+        }
+    }
+
+    fn balance(&self, account: &str, at: Timestamp) -> Reading {
+        let balance = self.accounts.get(account, "", at).map(|it| it.value.balance);
+        Reading::of_one(Answer::Balance(balance), balance.map(|_| row_bytes(0, COUNTER_BYTES)))
+    }
+
+    fn entries(
+        &self,
+        account: &str,
+        after: &Option<Text>,
+        at: Timestamp,
+    ) -> impl Iterator<Item = Row<ledger::Entry>> {
+        let cursor = |(entry, op): &(ledger::Entry, u16)| format!("{}{op:04x}", entry.timestamp);
+        // A timestamp alone stands for the last entry that has it.
+        let after = after.as_deref().map(|after| format!("{after:f<20}").to_lowercase());
+        let all = self.entries.get(account).map_or(&[][..], Vec::as_slice);
+        let later = &all[all.partition_point(|it| Some(cursor(it)) <= after)..];
+        later.iter().take_while(move |(entry, _)| entry.timestamp <= at).map(move |it| {
+            let ledger::Entry { transaction, amount, counterparty, memo, .. } = &it.0;
+            let value = codec::encoded_len(&(transaction, amount, counterparty, memo));
+            let bytes = row_bytes(ENTRY_KEY_BYTES, value);
+            Row { cursor: cursor(it).into(), bytes, item: Some(it.0.clone()) }
+        })
+    }
+
+    fn page<T>(
+        &self,
+        rows: impl Iterator<Item = Row<T>>,
+        limit: u32,
+        wrap: fn(Page<T>) -> Answer,
+    ) -> Reading {
+        let (mut items, mut last, mut ending) = (Vec::new(), None, Ending::Complete);
+        let (mut examined, mut returned) = (0, 0);
+        for row in rows {
+            if examined > self.limits.page_bytes {
+                ending = Ending::AtBytes;
+                break;
+            }
+            examined += row.bytes;
+            if items.len() < limit as usize {
+                returned += if row.item.is_some() { row.bytes } else { 0 };
+                items.extend(row.item);
+                last = Some(row.cursor);
+            } else if row.item.is_some() {
+                ending = Ending::AtItems;
+                break;
+            }
+        }
+        let next = last.filter(|_| ending != Ending::Complete);
+        Reading { answer: wrap(Page { items, next }), ending, examined, returned }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_client::Documents;
+    use ledgerline_model::{Limits, Read, Transaction};
+    use serde_json::json;
+
+    use super::*;
+
+    /// Every page of a history must be the model's, so this holds of the cluster's pages too.
+    #[test]
+    fn pages_that_follow_their_cursors_have_every_matching_row_once() {
+        let orders = Documents::new("orders");
+        let is_paid = |number: &usize| number % 7 < 2;
+        let put = |number: usize| {
+            let body = json!({"paid": is_paid(&number), "note": "x".repeat(number * 13 % 50)});
+            orders.put("shop", format!("{number:02}"), body).into()
+        };
+        let paid = Vec::from_iter((0..40).filter(is_paid).map(|number| format!("{number:02}")));
+        for (page_bytes, limit) in (0..600).step_by(9).flat_map(|it| [(it, 1), (it, 3), (it, 99)]) {
+            let mut model = Model::new(Limits { page_bytes, ..Limits::DEFAULT });
+            model.commit(&Transaction::new((0..40).map(put).collect()), Timestamp(1));
+            let (mut keys, mut after) = (Vec::new(), Some(Text::from("")));
+            while let Some(cursor) = after {
+                let scan = orders.scan("shop").matching(json!({"paid": true})).limit(limit);
+                let read = Read::from(scan.after(cursor));
+                let Answer::Documents(page) = model.read(&read.query, Timestamp(1)).answer else {
+                    panic!("that is a scan of documents");
+                };
+                keys.extend(page.items.iter().map(|item| item.key.to_string()));
+                after = page.next;
+            }
+            assert_eq!(keys, paid, "pages of {page_bytes} bytes or {limit} items");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The five-second bound while new requests keep coming. Nothing is excused here: the queues are as
+//! long as in production, and no disk has been harmed.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::status::LockState;
+use ledgerline_model::{NodeId, Outcome, Transaction, TxnId};
+use ledgerline_protocol::{RequestId, Response};
+
+use super::demand::{BOUND, POLL, TIMEOUT, locks_of, write_everywhere};
+use super::heal_a_majority;
+use crate::clients::Clients;
+use crate::{Dice, Sim, Time, ms};
+
+/// Heals a majority of each group. Within five seconds, the ids that were left in doubt must have
+/// their outcomes, no key may still be held from before, and a new transaction must have committed
+/// in every shard.
+///
+/// To resolve an id also frees its keys. So some runs ask about few of the ids, and the keys of the
+/// others must come free unprompted.
+pub fn within_five_seconds_under_load(
+    sim: &mut Sim,
+    clients: &mut Clients,
+    dice: &mut Dice,
+) -> Result<()> {
+    let minority = heal_a_majority(sim, dice);
+    let deadline = sim.now() + BOUND;
+    let mut nodes = sim.setup.topology.coordinators().to_vec();
+    nodes.retain(|node| !minority.contains(node));
+    let asked_percent = dice.pick(&[2, 100]);
+    let in_doubt = sim.unsettled.iter().filter(|_| dice.percent(asked_percent));
+    let mut questions: BTreeMap<TxnId, Option<RequestId>> =
+        in_doubt.map(|&id| (id, None)).collect();
+    let mut canaries = Vec::new();
+
+    while sim.now() < deadline {
+        for (&id, call) in &mut questions {
+            if is_over(sim, *call) {
+                *call = Some(sim.send(dice.pick(&nodes), Ask::Resolve(id), TIMEOUT));
+            }
+        }
+        if !any_committed(sim, &canaries) {
+            canaries.push(send_canary(sim, dice.pick(&nodes)));
+        }
+        clients.run_until(sim, deadline.min(sim.now() + POLL));
+        questions.retain(|id, _| sim.unsettled.contains(id));
+    }
+    let (count, first) = (questions.len(), questions.keys().next());
+    ensure!(count == 0, "at {deadline:?}, {count} ids have no outcome, such as {first:?}");
+    ensure!(any_committed(sim, &canaries), "at {deadline:?}, no new transaction has committed");
+    keys_keep_clearing(sim, clients, deadline + ms(1_000))
+}
+
+/// From now until `end`, every shard has a leader, and none has held a key for five seconds.
+pub fn keys_keep_clearing(sim: &mut Sim, clients: &mut Clients, end: Time) -> Result<()> {
+    while sim.now() < end {
+        for shard in sim.setup.topology.clone().shards() {
+            let mut locks = locks_of(sim, shard.id)?.into_iter();
+            let old = locks.find(|it| it.state != LockState::Waiting && ms(it.age_ms) >= BOUND);
+            ensure!(old.is_none(), "at {:?}, {} has {old:?}", sim.now(), shard.name);
+        }
+        clients.run_until(sim, sim.now() + 2 * POLL);
+    }
+    Ok(())
+}
+
+fn is_over(sim: &Sim, call: Option<RequestId>) -> bool {
+    let call = call.map(|call| sim.history.call(call));
+    call.is_none_or(|call| call.answer.is_some() || call.sent.at + TIMEOUT < sim.now())
+}
+
+fn send_canary(sim: &mut Sim, node: NodeId) -> RequestId {
+    let id = sim.new_id(0);
+    let canary = sim.history.add(Transaction { id, ops: write_everywhere(sim, id), basis: None });
+    sim.send(node, canary, BOUND)
+}
+
+fn any_committed(sim: &Sim, calls: &[RequestId]) -> bool {
+    let mut responses = calls.iter().map(|&call| sim.response(call));
+    responses.any(|it| matches!(it, Some(Response::Decided(Outcome::Committed(_)))))
+}

@@ -1,0 +1,141 @@
+//! What happens in a run. Each seed tells every story, on a cluster of its own.
+
+use std::{collections::BTreeSet, fmt};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::{GroupId, Term};
+
+use crate::clients::{Clients, Crowd, Everyday, Extremes};
+use crate::cluster::network::both_ways;
+use crate::nemesis::Nemesis;
+use crate::recovery::{self, BOUND};
+use crate::{Dice, FIRST_SEED_OF_FIVE, Setup, Sim, Time, ms, trace};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Story {
+    /// Everyday requests, under every fault.
+    Storm,
+    /// The whole API, with limits so small that requests reach them all the time.
+    Limits,
+    /// As much load as slow machines can bear, and more, with or without an outage.
+    Rush,
+}
+
+impl Story {
+    /// `Rush` is told only on request, until a shard's turns are bounded.
+    pub const ALL: [Self; 2] = [Self::Storm, Self::Limits];
+
+    /// Forms a random cluster, loads it, demands that it recovers from whatever was done to it, and
+    /// checks everything that its clients were told.
+    pub fn tell(self, seed: u64) -> Result<Sim> {
+        // Otherwise the stories of one seed would all have a cluster of the same shape.
+        let mut dice = (0..self as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
+        let setup = Setup::random(&mut dice, if seed < FIRST_SEED_OF_FIVE { 3 } else { 5 });
+        let setup = match self {
+            Self::Storm => setup,
+            Self::Limits => setup.with_small_limits(&mut dice),
+            Self::Rush => setup.with_long_queues().with_slow_machines(&mut dice),
+        };
+        trace!(Time::ZERO, "{setup:?}");
+        let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
+        match self {
+            Self::Storm => {
+                let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
+                storm(&mut sim, &mut clients, &mut dice)?;
+            }
+            Self::Limits => limits(&mut sim, &mut dice)?,
+            Self::Rush => rush(&mut sim, &mut dice)?,
+        }
+        sim.finish()?;
+        Ok(sim)
+    }
+}
+
+impl fmt::Display for Story {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+fn storm(sim: &mut Sim, clients: &mut Clients, dice: &mut Dice) -> Result<()> {
+    let calm_at = sim.now() + dice.span(ms(2_000), ms(24_000));
+    let nemesis = Nemesis::new(&mut sim.cluster, calm_at, dice.fork());
+    clients.plan(sim.now(), calm_at, nemesis.moments());
+    endure(sim, clients, nemesis, calm_at);
+    if dice.percent(5) {
+        recovery::waits_with_two_disks_lost(sim, clients, dice)
+            .context("waiting while two disks are lost")?;
+    }
+    recovery::within_five_seconds(sim, dice).context("the five-second bound")?;
+    if dice.percent(20) {
+        recovery::converges(sim).context("converging")?;
+        sim.setup.topology.nodes().for_each(|node| sim.cluster.cut_power(node));
+    }
+    Ok(())
+}
+
+/// A calm comes first, so that there is data for the limits to bite on.
+fn limits(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
+    let mut clients = Clients::new(sim, Extremes::new, dice.fork()).curious();
+    let end = sim.now() + dice.span(ms(500), ms(6_000));
+    clients.plan_arrivals(dice.scale(128, 1_024), sim.now(), end);
+    clients.run_until(sim, end);
+    if dice.bool() { storm(sim, &mut clients, dice) } else { Ok(()) }
+}
+
+fn rush(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
+    let mut clients = Clients::new(sim, Crowd::new, dice.fork()).curious();
+    let (start, lasts) = (sim.now(), dice.span(ms(2_000), ms(12_000)));
+    let has_faults = dice.bool();
+    let end = start + lasts + if has_faults { BOUND + ms(1_000) } else { ms(0) };
+    clients.plan_arrivals(dice.scale(512, 8_192), start, end);
+    for _ in 0..dice.u32(..4) {
+        let at = start + dice.within(end - start);
+        clients.plan_arrivals(dice.scale(64, 2_048), at, at + dice.span(ms(1), ms(500)));
+    }
+    if !has_faults {
+        let before = terms(sim);
+        recovery::keys_keep_clearing(sim, &mut clients, end + ms(1_000))?;
+        let elected = &terms(sim) - &before;
+        ensure!(elected.is_empty(), "without a fault, these groups had elections: {elected:?}");
+        return Ok(());
+    }
+    if dice.bool() {
+        let nemesis = Nemesis::new(&mut sim.cluster, start + lasts, dice.fork()).sparing_disks();
+        endure(sim, &mut clients, nemesis, start + lasts);
+    } else {
+        clients.run_until(sim, start + dice.within(ms(1_500)));
+        take_away_a_majority(sim, dice);
+        clients.run_until(sim, start + lasts);
+    }
+    recovery::within_five_seconds_under_load(sim, &mut clients, dice)
+        .context("the five-second bound, under load")
+}
+
+fn endure(sim: &mut Sim, clients: &mut Clients, mut nemesis: Nemesis, until: Time) {
+    while sim.now() < until {
+        clients.run_until(sim, nemesis.next_due().min(until));
+        nemesis.act(&mut sim.cluster);
+    }
+    nemesis.end_starved_pause(&mut sim.cluster);
+}
+
+/// One long outage, during which a backlog builds up everywhere else.
+fn take_away_a_majority(sim: &mut Sim, dice: &mut Dice) {
+    let all = Vec::from_iter(sim.setup.topology.nodes());
+    let mut members = dice.pick(sim.setup.topology.groups()).members.to_vec();
+    dice.shuffle(&mut members);
+    members.truncate(dice.usize(members.len() / 2 + 1..=members.len()));
+    trace!(sim.now(), "FAULT: {members:?} are taken away");
+    match dice.u32(..3) {
+        0 => members.into_iter().for_each(|node| sim.cluster.crash(node)),
+        1 => members.into_iter().for_each(|node| sim.cluster.pause(node)),
+        _ => sim.cluster.network.cut(&both_ways(&members, &all)),
+    }
+}
+
+/// Each term that some replica is in.
+fn terms(sim: &mut Sim) -> BTreeSet<(GroupId, Term)> {
+    let statuses = sim.setup.topology.nodes().filter_map(|node| sim.cluster.status(node));
+    statuses.flat_map(|it| it.replicas).map(|replica| (replica.group, replica.term)).collect()
+}
