@@ -66,6 +66,13 @@ impl Draws {
         self.slots[weights.sample(rng)]
     }
 
+    /// The share of this part's buyers who come to general admission.
+    pub fn standing_share(&self) -> f64 {
+        let Some(weights) = &self.slot_weights else { return 0.0 };
+        let standing = self.slots.partition_point(|&rank| rank < self.workload.ga_events);
+        weights.weights().take(standing).sum::<f64>() / weights.total_weight()
+    }
+
     pub fn drives(&self, rank: Rank) -> bool {
         self.slots.binary_search(&rank).is_ok()
     }

@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 use std::{hint::black_box, mem::MaybeUninit};
 
+use futures_util::FutureExt;
 use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -221,6 +222,15 @@ impl Clock {
 
     pub async fn sleep_until(&self, time: Duration) {
         tokio::time::sleep_until(self.start + time).await;
+    }
+
+    /// `None` if `work` is not done by then.
+    pub(crate) fn timeout_at<F: Future>(
+        &self,
+        time: Duration,
+        work: F,
+    ) -> impl Future<Output = Option<F::Output>> {
+        tokio::time::timeout_at(self.start + time, work).map(Result::ok)
     }
 
     /// Blocks the thread.

@@ -138,20 +138,36 @@ impl Venue {
     /// The order's payload: random letters, digits, `-` and `_`. It is drawn again for the
     /// audit, never kept.
     pub fn payload(&self, order: Ticket) -> String {
-        const ALPHABET: &[u8; 64] =
-            b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
         let mut rng = Rng::seed_from_u64(self.seed.rotate_left(44) ^ order.number());
         let [least, most] = self.order_bytes;
         let (low, high) = (f64::from(least.max(1)), f64::from(most) + 1.0);
         let length = (low * (high / low).powf(rng.random())) as u32;
         let mut bytes = vec![0; length.clamp(least, most) as usize];
         rng.fill_bytes(&mut bytes);
-        bytes.iter_mut().for_each(|byte| *byte = ALPHABET[usize::from(*byte & 63)]);
+        bytes.iter_mut().for_each(|byte| *byte = base64_digit(*byte & 63));
         String::from_utf8(bytes).expect("the alphabet is ASCII")
     }
 
     /// Stands for a payload in a [`StoredOrder`](crate::StoredOrder).
     pub fn digest(payload: &str) -> u64 {
         xxh3_64(payload.as_bytes())
+    }
+}
+
+/// As in URL-safe base 64. Unlike a table, this compiles to vector instructions.
+fn base64_digit(number: u8) -> u8 {
+    let step = |from: u8, by: i8| if number >= from { by as u8 } else { 0 };
+    let steps = [step(26, 6), step(52, -75), step(62, -13), step(63, 49)];
+    steps.into_iter().fold(number.wrapping_add(b'A'), u8::wrapping_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payload_uses_all_sixty_four_digits() {
+        let digits: Vec<_> = (0..64).map(base64_digit).collect();
+        assert_eq!(digits, b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_");
     }
 }

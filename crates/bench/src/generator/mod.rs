@@ -1,12 +1,14 @@
 //! The open-loop load: visitors arrive on time, whatever has become of the earlier ones.
 //!
-//! A few *lanes* share the work. A lane is a thread with its own connections, its own thinner
+//! A few [`lanes`] share the work. A lane is a thread with its own connections, its own thinner
 //! stream of [`arrivals`] and its own log; lanes share only the [`book`]. Each [`visitor`] is a
 //! task. Timers have a resolution of a millisecond, so a lane wakes at most that often for
 //! arrivals, and sends all that are due together.
 
 mod arrivals;
 mod book;
+mod lanes;
+mod seat_map;
 mod visitor;
 
 use std::cell::{Cell, RefCell};
@@ -17,23 +19,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_model::Timestamp;
-use rand::SeedableRng;
 use tokio::task::{spawn_blocking, spawn_local, yield_now};
 
-use self::arrivals::{Share, Visitor, arrivals};
+use self::arrivals::Visitor;
 use self::book::Slot;
+use self::lanes::Lanes;
+pub use self::lanes::MAX_LANES;
+use self::seat_map::SeatMapCheck;
 use crate::crew::on_threads;
-use crate::draw::{Draws, Rng};
+use crate::draw::Draws;
 use crate::findings::Findings;
 use crate::record::{Clock, Log, Request, Wait};
 use crate::{Part, Target, Venue, Workload};
 
-/// Arrivals a second that keep one lane about a third busy, so that it can catch up after
-/// losing its core. More lanes than needed would only make smaller batches.
-const LANE_RATE: f64 = 25_000.0;
-/// Up to this rate there is time to wake for each arrival.
-const QUIET_RATE: f64 = 4_000.0;
-pub const MAX_LANES: u32 = 16;
 /// A lane that is behind lets the visitors that it has started run, after this many.
 const BURST: u32 = 48;
 
@@ -71,6 +69,7 @@ struct Lane<T> {
     /// For duplicates.
     second_connection: Option<T>,
     log: RefCell<LaneLog>,
+    seat_maps: RefCell<SeatMapCheck>,
     /// The latest commit that this lane has heard of.
     latest: Cell<Timestamp>,
     purchases: Cell<u64>,
@@ -93,31 +92,17 @@ impl Generator {
 
     /// Returns once every visitor has an answer or has given up.
     pub fn run<T: Target>(self: &Arc<Self>, address: &T::Address) -> Result<Vec<LaneLog>> {
-        let lanes = self.lanes();
-        on_threads(lanes as usize, async |index| self.lane::<T>(address, index as u32, lanes).await)
-    }
-
-    /// Depends on the workload alone, so that a seed means the same on every machine.
-    fn lanes(&self) -> u32 {
-        ((self.peak_rate() / LANE_RATE).ceil() as u32).clamp(1, MAX_LANES)
-    }
-
-    fn peak_rate(&self) -> f64 {
-        let peaks = self.workload.phases.iter().map(|phase| {
-            let race = phase.race().filter(|_| self.draws.drives(0));
-            let racers = race.map_or(0.0, |race| {
-                f64::from(race.buyers) / race.spread.min(race.every).as_secs_f64().max(0.1)
-            });
-            (phase.rate.peak() + phase.reads.peak()) * self.draws.share + racers
-        });
-        peaks.fold(0.0, f64::max)
+        let lanes = Lanes::new(&self.workload, &self.draws);
+        on_threads(lanes.count() as usize, async |index| {
+            self.lane::<T>(address, index as u32, lanes).await
+        })
     }
 
     async fn lane<T: Target>(
         self: &Arc<Self>,
         address: &T::Address,
         index: u32,
-        lanes: u32,
+        lanes: Lanes,
     ) -> Result<LaneLog> {
         go_first();
         let number = self.part.lane(index);
@@ -131,17 +116,15 @@ impl Generator {
             target: T::connect(address, &self.venue).await?,
             second_connection,
             log: RefCell::new(LaneLog { lane: number, requests, waits, last_sent: Duration::ZERO }),
+            seat_maps: RefCell::new(SeatMapCheck::new(self.venue.places)),
             latest: Cell::default(),
             purchases: Cell::default(),
         });
 
-        let rng = &mut Rng::seed_from_u64(self.venue.seed ^ u64::from(number + 1).rotate_right(20));
-        let racers = self.draws.drives(0).then_some((index, lanes));
-        let share = Share { fraction: self.draws.share / f64::from(lanes), racers };
-        let is_quiet = self.peak_rate() <= QUIET_RATE;
+        let is_quiet = lanes.is_quiet();
         let (mut now, mut burst) = (Duration::ZERO, 0);
         self.clock.sleep_until(now).await;
-        for (at, visitor) in arrivals(&self.workload, share, rng) {
+        for (at, visitor, rng) in lanes.visitors(index, &self.workload, self.part) {
             burst += 1;
             if at > now || burst == BURST {
                 if at > now && is_quiet {
@@ -155,8 +138,7 @@ impl Generator {
                 }
                 (now, burst) = (self.clock.now(), 0);
             }
-            // Each has its own generator, so its draws do not depend on when answers come.
-            let (lane, rng) = (lane.clone(), Rng::from_rng(rng));
+            let lane = lane.clone();
             match visitor {
                 Visitor::Buyer => spawn_local(lane.buy(at, None, rng)),
                 Visitor::Racer(race) => spawn_local(lane.buy(at, Some(race), rng)),

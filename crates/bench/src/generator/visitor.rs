@@ -1,10 +1,12 @@
 //! What one buyer or reader does, from arrival to final answer, and the checks made on the way.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use rand::RngExt;
 use tokio::task::spawn_local;
@@ -15,7 +17,7 @@ use crate::crew::patiently;
 use crate::draw::{Draws, Rank, Rng};
 use crate::findings::Rule;
 use crate::record::{Answer, Errand, Request, Wait};
-use crate::{Payment, Places, Sale, Seat, Section, Sold, StoredOrder, Target, Ticket, Trace};
+use crate::{Payment, Places, Sale, Section, StoredOrder, Target, Ticket, Trace};
 
 const GIVE_UP: Duration = Duration::from_secs(10);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -193,7 +195,7 @@ impl<T: Target> Lane<T> {
         let sold = self.until_read(&mut visit, || self.target.sections(&section)).await;
         self.finish(&visit, if sold.is_some() { Answer::Done } else { Answer::GaveUp });
         for sold in sold.into_iter().flatten() {
-            if let Err(problem) = check_whole(sold, self.shared.venue.places) {
+            if let Err(problem) = self.seat_maps.borrow_mut().check(&sold) {
                 self.shared.findings.add(Rule::WholeReads, format!("{}: {problem}", section[0]));
             }
         }
@@ -239,24 +241,14 @@ impl<T: Target> Lane<T> {
     ) -> Option<End> {
         let clock = &self.shared.clock;
         let sent = clock.now();
-        let asking_again = async {
-            let mut next = sent + ASK_AGAIN;
-            clock.sleep_until(next.min(visit.deadline())).await;
-            while next < visit.deadline() {
-                next += ASK_AGAIN;
-                tokio::select! {
-                    Some(outcome) = Box::pin(self.ask(ticket, &send)) => return Some(outcome),
-                    () = clock.sleep_until(next.min(visit.deadline())) => {}
-                }
-            }
-            None
-        };
-        // The first request stays open meanwhile: a slow answer is still an answer.
-        let outcome = tokio::select! {
-            biased;
-            Some(outcome) = self.ask(ticket, &send) => Some(outcome),
-            outcome = asking_again => outcome,
-        };
+        let mut first = pin!(self.ask(ticket, &send).fuse());
+        let again_at = visit.deadline().min(sent + ASK_AGAIN);
+        let mut outcome = clock.timeout_at(again_at, &mut first).await.flatten();
+        if outcome.is_none() {
+            // The first request stays open meanwhile: a slow answer is still an answer.
+            outcome =
+                Box::pin(self.ask_again(ticket, &send, first, again_at, visit.deadline())).await;
+        }
         if let Errand::Checkout { interactive: true, .. } = visit.errand
             && let Some(Outcome::Aborted { reason: Reason::Conflict, .. }) = outcome
         {
@@ -269,6 +261,35 @@ impl<T: Target> Lane<T> {
             Some((_, None)) => {
                 (!self.back_off(visit).await).then_some(End::Refused(Answer::GaveUp))
             }
+        }
+    }
+
+    /// Sends an id at `from` and every second after, until it is answered or `deadline` has come.
+    async fn ask_again<F: Future<Output = Result<Option<Outcome>>>>(
+        &self,
+        ticket: Ticket,
+        send: impl Fn() -> F,
+        first_answer: impl Future<Output = Option<Outcome>>,
+        from: Duration,
+        deadline: Duration,
+    ) -> Option<Outcome> {
+        let clock = &self.shared.clock;
+        let asking_again = async {
+            let mut next = from;
+            clock.sleep_until(next).await;
+            while next < deadline {
+                next += ASK_AGAIN;
+                tokio::select! {
+                    Some(outcome) = Box::pin(self.ask(ticket, &send)) => return Some(outcome),
+                    () = clock.sleep_until(next.min(deadline)) => {}
+                }
+            }
+            None
+        };
+        tokio::select! {
+            biased;
+            Some(outcome) = first_answer => Some(outcome),
+            outcome = asking_again => outcome,
         }
     }
 
@@ -376,26 +397,6 @@ impl End {
             Self::Committed(..) => Answer::Done,
             Self::Refused(answer) => *answer,
             Self::Unknown => Answer::GaveUp,
-        }
-    }
-}
-
-/// Says what is wrong with a seat map, if anything.
-fn check_whole(sold: Sold, places: i64) -> Result<(), String> {
-    match sold {
-        Sold::Count(count) if (0..=places).contains(&count) => Ok(()),
-        Sold::Count(count) => Err(format!("{count} of {places} places are sold")),
-        Sold::Seats(mut seats) => {
-            seats.sort_unstable_by_key(|seat| seat.owner);
-            seats.chunk_by(|a, b| a.owner == b.owner).try_for_each(|order| {
-                let (Seat { owner, party, .. }, found) = (order[0], order.len());
-                let is_whole = found == usize::from(party);
-                if is_whole {
-                    Ok(())
-                } else {
-                    Err(format!("{owner} has {found} of its {party} seats"))
-                }
-            })
         }
     }
 }

@@ -194,12 +194,26 @@ pub fn ticket(order_key: &str) -> Result<Ticket> {
 
 pub fn seat(item: &kv::Item) -> Result<Seat> {
     if let kv::Value::Text(owner) = &item.value
-        && let Some((order, party)) = owner.split_once('/')
-        && let (Ok(number), Ok(party)) = (item.key.parse(), party.parse())
+        && let [order @ .., b'/', party @ b'1'..=b'9'] = owner.as_bytes()
+        && let (Some(number), Some(order)) =
+            (digits::<10>(item.key.as_bytes()), digits::<16>(order))
+        && let Ok(number) = number.try_into()
     {
-        return Ok(Seat { number, owner: ticket(order)?, party });
+        return Ok(Seat { number, owner: Ticket::from_number(order), party: party - b'0' });
     }
     bail!("no checkout wrote the seat {item:?}")
+}
+
+/// A number of at most 16 digits. It is read from bytes, to spare each of the millions of seats
+/// that are read in a second a search of its text.
+fn digits<const RADIX: u32>(digits: &[u8]) -> Option<u64> {
+    if !(1..=16).contains(&digits.len()) {
+        return None;
+    }
+    digits.iter().try_fold(0, |number: u64, &digit| {
+        let digit = char::from(digit).to_digit(RADIX)?;
+        Some(number.wrapping_mul(RADIX.into()).wrapping_add(digit.into()))
+    })
 }
 
 pub fn stored_order(order: Ticket, body: &Json) -> Result<StoredOrder> {

@@ -151,6 +151,7 @@ impl Target for Connection {
         let take = |place: usize, answer| {
             match (answer, &mut sold[place]) {
                 (Answer::Values(page), Sold::Seats(seats)) => {
+                    seats.reserve(page.items.len());
                     page.items
                         .iter()
                         .map(schema::seat)
