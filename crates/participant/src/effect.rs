@@ -4,19 +4,25 @@
 //! release each of them. There is no before-image, because nothing has been changed.
 
 use ledgerline_model::{Timestamp, TxnId};
+use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{WritesHash, codec};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Key;
-use crate::version::{Start, Value, Version};
+use crate::locks::{Claim, Locks, Owner};
+use crate::totals::RecentTotals;
+use crate::version::{Value, Version};
 
-/// One for each of an intent's additions, in order.
-pub type Starts = SmallVec<[Start; 2]>;
+/// The estimated cost of turning an effect into a version, apart from what the table charges.
+const VERSION_WORK: Work = 100;
 
+/// A valid branch, whose keys are claimed.
 pub struct Intent {
     pub txn: TxnId,
+    pub owner: Owner,
+    /// What it would cost a new leader to evaluate the branch again.
+    pub work: Work,
     /// [`Effect`]s, encoded end to end.
     pub effects: Vec<u8>,
 }
@@ -33,8 +39,8 @@ pub struct Effect<'a> {
 pub enum Kind<'a> {
     /// The key must not change.
     Check,
-    /// No key from this one up to `end` may change or appear.
-    CheckUntil(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// No key from this one to the end of its partition may change or appear.
+    CheckFrom,
     /// `None` deletes.
     Write(#[serde(borrow)] Option<Value<'a>>),
     Add(Reservation),
@@ -50,14 +56,25 @@ pub struct Reservation {
     pub most: i128,
 }
 
+impl Reservation {
+    pub const NONE: Self = Self { delta: 0, least: i64::MIN as i128, most: i64::MAX as i128 };
+}
+
+impl Kind<'_> {
+    pub fn claim(&self) -> Option<Claim> {
+        match self {
+            Self::Check => Some(Claim::Check),
+            Self::CheckFrom => Some(Claim::CheckFrom),
+            Self::Write(_) => Some(Claim::Write),
+            Self::Add(reservation) => Some(Claim::Add(*reservation)),
+            Self::Append(..) => None,
+        }
+    }
+}
+
 impl Intent {
     pub fn effects(&self) -> impl Iterator<Item = Effect<'_>> {
         codec::decode_each(&self.effects).map(|effect| effect.expect("we encoded it"))
-    }
-
-    /// Effects come in order of key, so this is the cheap order in which to take them out of a map.
-    pub fn last_effect_first(&self) -> impl Iterator<Item = Effect<'_>> {
-        self.effects().collect::<SmallVec<[_; 8]>>().into_iter().rev()
     }
 
     /// Covers what must come out the same when a new leader runs the branch again.
@@ -74,7 +91,7 @@ impl Intent {
                 }
             };
             match kind {
-                Kind::Check | Kind::CheckUntil(_) => {}
+                Kind::Check | Kind::CheckFrom => {}
                 Kind::Write(None) => mix(b"d", &[]),
                 Kind::Write(Some(Value::Blob(bytes))) => mix(b"b", &bytes),
                 Kind::Write(Some(Value::Counter { total, tag })) => {
@@ -90,44 +107,42 @@ impl Intent {
         WritesHash(hash.to_le_bytes())
     }
 
-    /// What a commit `at` that time makes of it.
-    pub fn versions(
+    /// Gives `store` the versions that a commit `at` that time makes. The claims stay until they
+    /// are [released](Self::release).
+    pub fn commit(
         &self,
         at: Timestamp,
-        starts: &[Start],
-    ) -> impl Iterator<Item = (Key, Version<'_>)> {
-        let mut starts = starts.iter();
-        let written = move |value| Version { latest: at, added: None, value };
-        self.effects().filter_map(move |effect| {
-            let key = effect.target(at)?;
-            let version = match effect.kind {
-                Kind::Check | Kind::CheckUntil(_) => unreachable!("a check has no target"),
-                Kind::Write(value) => written(value),
-                Kind::Append(_, bytes) => written(Some(Value::Blob(bytes.into()))),
-                Kind::Add(Reservation { delta, .. }) => {
-                    let start = starts.next().expect("one for each addition");
-                    let Start { latest, total, tag } = start.plus(delta, at);
-                    Version {
-                        latest,
-                        added: Some((at, delta)),
-                        value: Some(Value::Counter { total, tag }),
-                    }
+        locks: &mut Locks,
+        totals: &mut RecentTotals,
+        mut store: impl FnMut(&[u8], Version),
+    ) {
+        for Effect { key, kind } in self.effects() {
+            work::charge(VERSION_WORK);
+            match kind {
+                Kind::Check | Kind::CheckFrom => {}
+                Kind::Write(value) => {
+                    totals.note_write(key);
+                    store(key, Version::written(at, value));
                 }
-            };
-            Some((key, version))
-        })
+                Kind::Add(Reservation { delta, .. }) => {
+                    let after = locks.commit_addition(key, delta, at);
+                    totals.note_addition(key, at, delta, after);
+                    store(key, Version::added(at, delta, after));
+                }
+                Kind::Append(number, row) => {
+                    let key = Key::from_bytes(key).then(&at.0.to_be_bytes());
+                    let version = Version::written(at, Some(Value::Blob(row.into())));
+                    store(&key.then(&number.to_be_bytes()), version);
+                }
+            }
+        }
     }
-}
 
-impl Effect<'_> {
-    /// The key that gets a version if the effect commits `at` that time.
-    pub fn target(&self, at: Timestamp) -> Option<Key> {
-        let key = || Key::from_bytes(self.key);
-        match self.kind {
-            Kind::Check | Kind::CheckUntil(_) => None,
-            Kind::Write(_) | Kind::Add(_) => Some(key()),
-            Kind::Append(number, _) => {
-                Some(key().then(&at.0.to_be_bytes()).then(&number.to_be_bytes()))
+    /// Frees its keys. That is all that an abort has to do.
+    pub fn release(&self, locks: &mut Locks) {
+        for Effect { key, kind } in self.effects() {
+            if let Some(claim) = kind.claim() {
+                locks.release(self.owner, key, claim);
             }
         }
     }
@@ -142,9 +157,8 @@ mod tests {
     fn hash(effects: Vec<(&str, Kind)>) -> [u8; 8] {
         let encode = |(key, kind): (&str, _)| codec::encode(&Effect { key: key.as_bytes(), kind });
         let effects = effects.into_iter().flat_map(encode).collect();
-        Intent { txn: "01900000-0000-7000-8000-000000000000".parse().unwrap(), effects }
-            .writes_hash()
-            .0
+        let txn = "01900000-0000-7000-8000-000000000000".parse().unwrap();
+        Intent { txn, owner: Owner::REPLAY, work: 0, effects }.writes_hash().0
     }
 
     fn put(text: &str) -> Kind<'_> {
@@ -157,7 +171,7 @@ mod tests {
 
     #[test]
     fn the_hash_of_writes_leaves_out_checks_and_bounds() {
-        let checked = vec![("a", Kind::Check), ("b", add(1, 0)), ("c", Kind::CheckUntil(b"d"))];
+        let checked = vec![("a", Kind::Check), ("b", add(1, 0)), ("c", Kind::CheckFrom)];
         assert_eq!(hash(checked), hash(vec![("b", add(1, 7))]));
     }
 

@@ -1,12 +1,15 @@
 //! Where a partition's keys lie in the table: together, and in order.
 
+use std::borrow::Borrow;
 use std::collections::hash_map::Entry;
-use std::ops::{Bound, Deref};
+use std::ops::Deref;
 
 use ledgerline_model::partition_hash;
 use ledgerline_protocol::HashMap;
 use ledgerline_storage::table::family_of;
 use smallvec::SmallVec;
+
+use crate::small_map::SmallMap;
 
 /// The partition's hash, the length of its name, its name, and then the name within it, which
 /// must not begin with `0xff`. UTF-8 never does.
@@ -28,6 +31,11 @@ impl Key {
         Self(key).then(name.as_ref())
     }
 
+    /// The lowest key that the partition could have after `name`, or without a name at all.
+    pub fn after(partition: &str, name: Option<impl AsRef<[u8]>>) -> Self {
+        name.map_or_else(|| Self::new(partition, ""), |name| Self::new(partition, name).then(&[0]))
+    }
+
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
@@ -46,39 +54,28 @@ impl Deref for Key {
     }
 }
 
+impl Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
 /// A key's partition, and its name within it.
 pub fn split(key: &[u8]) -> (&[u8], &[u8]) {
     key[10..].split_at(usize::from(u16::from_be_bytes([key[8], key[9]])))
 }
 
-/// Keys of one partition, from `start` up to but excluding `end`, whether they exist or not.
+/// What all the keys of this key's partition begin with, and no others.
+pub fn partition_prefix(key: &[u8]) -> &[u8] {
+    &key[..key.len() - split(key).1.len()]
+}
+
+/// The keys that a query depends on, whether they exist or not.
 #[derive(Clone, Debug)]
-pub struct Span {
-    pub start: Key,
-    pub end: Key,
-}
-
-impl Span {
-    pub fn only(key: Key) -> Self {
-        Self { end: key.clone().then(&[0]), start: key }
-    }
-
-    /// The partition's keys after `name`, or all of them.
-    pub fn after(partition: &str, name: Option<impl AsRef<[u8]>>) -> Self {
-        let start = match name {
-            Some(name) => Key::new(partition, name).then(&[0]),
-            None => Key::new(partition, ""),
-        };
-        Self { start, end: Key::new(partition, [0xff]) }
-    }
-
-    pub(crate) fn single_key(&self) -> Option<&Key> {
-        (self.end.split_last() == Some((&0, &self.start))).then_some(&self.start)
-    }
-}
-
-pub fn between<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
-    (Bound::Included(start), Bound::Excluded(end.max(start)))
+pub enum Span {
+    Only(Key),
+    /// This key and all the later ones of its partition.
+    From(Key),
 }
 
 /// An ordered map that needs no allocation for a usual branch, and is still quick for the largest.
@@ -95,8 +92,8 @@ impl<V> Default for FewKeys<V> {
 }
 
 impl<V: Default> FewKeys<V> {
-    pub fn get(&self, key: &Key) -> Option<&V> {
-        self.search(key).ok().map(|rank| &self.entries[self.order[rank] as usize].1)
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
+        self.search(key).ok().map(|rank| &mut self.entries[self.order[rank] as usize].1)
     }
 
     pub fn entry(&mut self, key: &Key) -> &mut V {
@@ -112,6 +109,15 @@ impl<V: Default> FewKeys<V> {
         self.order.iter().map(|&at| &self.entries[at as usize])
     }
 
+    /// In any order.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&Key, &mut V)> {
+        self.entries.iter_mut().map(|(key, value)| (&*key, value))
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
         self.order.binary_search_by(|&at| self.entries[at as usize].0[..].cmp(key))
     }
@@ -121,7 +127,7 @@ impl<V: Default> FewKeys<V> {
 ///
 /// It is shaped by cache misses, which are most of a shard's time: a partition's keys are found by
 /// its hash and lie side by side, and the usual single key needs no allocation.
-pub struct KeyMap<V>(HashMap<u64, SmallVec<[(Key, V); 1]>>);
+pub struct KeyMap<V>(HashMap<u64, SmallMap<Key, V>>);
 
 impl<V> Default for KeyMap<V> {
     fn default() -> Self {
@@ -129,43 +135,29 @@ impl<V> Default for KeyMap<V> {
     }
 }
 
-impl<V: Default> KeyMap<V> {
+impl<V> KeyMap<V> {
     pub fn get(&self, key: &[u8]) -> Option<&V> {
-        let keys = self.0.get(&family_of(key))?;
-        search(keys, key).ok().map(|at| &keys[at].1)
+        self.0.get(&family_of(key))?.get(key)
     }
 
-    pub fn entry(&mut self, key: &[u8]) -> &mut V {
-        let keys = self.0.entry(family_of(key)).or_default();
-        let at = search(keys, key).unwrap_or_else(|at| {
-            keys.insert(at, (Key::from_bytes(key), V::default()));
-            at
-        });
-        &mut keys[at].1
+    pub fn get_or_insert_with(&mut self, key: &[u8], value: impl FnOnce() -> V) -> &mut V {
+        self.0.entry(family_of(key)).or_default().get_or_insert_with(Key::from_bytes(key), value)
     }
 
-    /// The key must be there. It stays if `change` returns true.
+    /// Changes the value of a key that must be there, and removes it unless `change` returns true.
     pub fn update(&mut self, key: &[u8], change: impl FnOnce(&mut V) -> bool) {
         let Entry::Occupied(mut family) = self.0.entry(family_of(key)) else {
-            panic!("no such key")
+            panic!("the key was inserted")
         };
-        let keys = family.get_mut();
-        let at = search(keys, key).expect("no such key");
-        if !change(&mut keys[at].1) {
-            keys.remove(at);
-            if keys.is_empty() {
-                family.remove();
-            }
+        family.get_mut().update(key, change);
+        if family.get().is_empty() {
+            family.remove();
         }
     }
 
-    pub fn between(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = (&Key, &V)> {
-        let keys = self.0.get(&family_of(start)).map_or(&[][..], |keys| keys);
-        let (Ok(first) | Err(first)) = search(keys, start);
-        keys[first..].iter().take_while(move |(key, _)| &key[..] < end).map(|(key, it)| (key, it))
+    /// The entries from `start` to the end of its partition.
+    pub fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a V)> {
+        let keys = self.0.get(&family_of(start)).into_iter().flat_map(|keys| keys.iter_from(start));
+        keys.take_while(|(key, _)| key.starts_with(partition_prefix(start)))
     }
-}
-
-fn search<V>(keys: &[(Key, V)], key: &[u8]) -> Result<usize, usize> {
-    keys.binary_search_by(|(other, _)| other[..].cmp(key))
 }

@@ -13,23 +13,33 @@
 //!    committed data, so there is nothing to write back and nobody else's write to clobber.
 //! 4. The versions go into the log with many others. Nobody waits for that, because the decision
 //!    group keeps the branch until it is done, and a new leader *takes over* by asking for it.
+//!
+//! Whatever can take long is *resumable*: a branch's `evaluation`, a `read` and a takeover's replay
+//! each do a *slice* of work, keep their progress, and let other requests have the thread.
 
+mod changes;
 mod draft;
 mod effect;
+mod evaluation;
 mod key;
 mod leader;
 mod locks;
+mod query;
+mod read;
+mod small_map;
 mod state;
+mod store;
+mod totals;
 mod version;
 mod view;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ledgerline_model::status::{LockHolder, ReplicaStatus, ShardStats, Work};
-use ledgerline_model::{Answer, GroupId, NodeId, Query, Reason, Term, Timestamp, Topology, TxnId};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::work::Allowance;
 use ledgerline_protocol::{
-    Clock, Every, Finish, Message, Moment, Outbox, Step, ToCoordinator, ToShard, Tuning, codec,
-    probe,
+    Clock, Every, Finish, Message, Moment, Outbox, ToCoordinator, ToShard, Tuning, codec, probe,
 };
 use ledgerline_replica::{Event, Replica};
 use ledgerline_storage::Fault;
@@ -38,44 +48,8 @@ pub use self::draft::{Bounds, Current, Draft};
 pub use self::key::{Key, Span};
 use self::leader::{Context, Leader};
 use self::state::{Entry, State};
+pub use self::store::{PageSelection, RowFilter, Selection, Stop, Store};
 pub use self::version::{Found, Value};
-pub use self::view::{RawPage, View};
-
-/// A type of store: what its operations and reads mean, in terms of keys and values.
-/// It knows nothing of locks, logs or replicas.
-pub trait Store: Sync {
-    /// Evaluates one leg of one operation.
-    fn stage<'a>(&self, step: &'a Step, txn: TxnId, draft: &mut Draft<'a>) -> Result<(), Stop>;
-
-    /// Keys, of which one is changed by any commit that changes the query's answer.
-    fn span(&self, query: &Query) -> Span;
-
-    fn read(&self, query: &Query, view: &View) -> Result<Answer, Stop>;
-}
-
-/// Why an operation or a read cannot go on.
-#[derive(Debug)]
-pub enum Stop {
-    /// It fails, however the undecided attempts end.
-    Refused(Reason),
-    /// It depends on an undecided attempt.
-    Blocked,
-    /// The request has made the shard examine as much data as one request may.
-    TooLarge,
-    Fault(Fault),
-}
-
-impl From<Fault> for Stop {
-    fn from(fault: Fault) -> Self {
-        Self::Fault(fault)
-    }
-}
-
-impl From<Reason> for Stop {
-    fn from(reason: Reason) -> Self {
-        Self::Refused(reason)
-    }
-}
 
 pub struct Shard {
     pub replica: Replica,
@@ -84,6 +58,9 @@ pub struct Shard {
     leader: Option<Leader>,
     stats: ShardStats,
     now: Moment,
+    /// As in [`Context`].
+    turn: Allowance,
+    arrivals: Allowance,
     /// The newest commit at recent moments. One becomes the horizon when it is old enough.
     marks: VecDeque<(Moment, Timestamp)>,
     marking: Every,
@@ -121,13 +98,18 @@ impl Shard {
             leader: None,
             stats: ShardStats::default(),
             now: Moment::default(),
+            turn: Allowance::of(0),
+            arrivals: Allowance::of(0),
             marks: VecDeque::new(),
             marking: Every::new(retention / 16),
         }
     }
 
+    /// Begins a turn. Half of its work is kept for requests that are already waiting.
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = clock.now;
+        self.turn = Allowance::of(self.setup.tuning.turn_work);
+        self.arrivals = Allowance::of(self.setup.tuning.turn_work / 2);
         self.replica.set_clock(clock);
     }
 
@@ -171,7 +153,10 @@ impl Shard {
 
     /// An operator's word that a halted leader may go on.
     pub fn vouch(&mut self) -> Result<(), Fault> {
-        self.as_leader(&mut Outbox::new(), Leader::vouch)
+        self.as_leader(&mut Outbox::new(), |leader, cx| {
+            leader.vouch(cx);
+            Ok(())
+        })
     }
 
     pub fn turn(&mut self, out: &mut Outbox) -> Result<(), Fault> {
@@ -186,7 +171,7 @@ impl Shard {
 
     /// Whether another turn is due at once.
     pub fn has_more(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::has_more)
+        self.replica.is_serving() && self.leader.as_ref().is_some_and(Leader::has_more)
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -194,7 +179,8 @@ impl Shard {
         if let Some(leader) = &self.leader {
             leader.measure(&mut stats, self.now);
         }
-        let serving = self.replica.is_serving() && stats.awaited.is_empty() && stats.halt.is_none();
+        let serving =
+            self.replica.is_serving() && self.leader.as_ref().is_some_and(Leader::is_serving);
         ReplicaStatus { serving, ..self.replica.status(Work::Shard(Box::new(stats))) }
     }
 
@@ -239,10 +225,11 @@ impl Shard {
         out: &mut Outbox,
         act: impl FnOnce(&mut Leader, &mut Context) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let Self { replica, setup, state, leader, stats, now, .. } = self;
+        let Self { replica, setup, state, leader, stats, now, turn, arrivals, .. } = self;
         // Votes go out unconfirmed, so none may be given once the table can be another leader's.
         let Some(leader) = leader.as_mut().filter(|_| replica.is_serving()) else { return Ok(()) };
-        act(leader, &mut Context { replica, setup, state, stats, now: *now, out })
+        let (now, turn, arrivals) = (*now, *turn, *arrivals);
+        act(leader, &mut Context { replica, setup, state, stats, now, turn, arrivals, out })
     }
 
     fn advance_horizon(&mut self) {

@@ -1,7 +1,7 @@
 //! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
 use ledgerline_model::{GroupId, Timestamp, Topology};
-use ledgerline_protocol::Place;
+use ledgerline_protocol::{Place, work::Work};
 use serde::{Deserialize, Serialize};
 
 /// An entry of a shard's log. It holds results, so a follower only copies it into the table.
@@ -27,13 +27,16 @@ pub struct Progress {
     places: Vec<Place>,
     /// The highest timestamp among them.
     pub newest: Timestamp,
+    /// What it took to evaluate them all. The difference between two tables' is what a leader that
+    /// has the one must do to replay its way to the other.
+    pub work: Work,
 }
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
         let places = vec![Place::default(); topology.coordinator_groups().len()];
         let (newest, horizon) = Default::default();
-        Self { progress: Progress { places, newest }, horizon }
+        Self { progress: Progress { places, newest, work: 0 }, horizon }
     }
 }
 

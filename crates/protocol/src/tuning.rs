@@ -24,12 +24,13 @@ pub struct Tuning {
     pub merge_runs: usize,
     /// One piece of a snapshot or of a feed in transit.
     pub chunk_bytes: usize,
-    /// A shard takes no new branch while this much waits for its log.
+    /// A shard takes no new branch while this much waits for its log. The branches and reads that it
+    /// has yet to answer may hold four times as much.
     pub backlog_bytes: usize,
     /// Branches that may wait for keys in one shard.
     pub waiters: usize,
-    /// Reads that may wait for decisions in one shard.
-    pub shard_reads: usize,
+    /// A counter's recent totals are kept in memory once a read has walked over this many versions.
+    pub long_walk: usize,
     /// Attempts that one decision group has out at the shards at once.
     pub attempts: usize,
     /// Transactions that it has taken on, those that wait their turn included, and their total size.
@@ -62,7 +63,7 @@ impl Default for Tuning {
             chunk_bytes: 512 << 10,
             backlog_bytes: 16 << 20,
             waiters: 20_000,
-            shard_reads: 20_000,
+            long_walk: 32,
             attempts: 8_192,
             transactions: 60_000,
             transaction_bytes: 128 << 20,

@@ -3,11 +3,11 @@
 use ledgerline_model::doc::{self, Change, Item};
 use ledgerline_model::json::{Canonical, Filter};
 use ledgerline_model::{Action, Answer, Json, Query, Reason, TxnId, Versioned};
-use ledgerline_participant::{Draft, Found, Key, Span, Stop, Store, Value, View};
+use ledgerline_participant::{Draft, Found, Key, RowFilter, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::Step;
 use ledgerline_protocol::work::{self, Work};
 
-use crate::{ROUTED, blob, keyed, require, text};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_after, require, text};
 
 /// What it costs to walk a byte of a document, to patch or to filter it. An order takes 0.3 ns, and
 /// the worst text that we know takes 4.7: see `journal/canonical-json.md`.
@@ -16,7 +16,7 @@ const WALK_PER_BYTE: Work = 2;
 pub struct Documents;
 
 impl Store for Documents {
-    fn stage<'a>(&self, step: &'a Step, _: TxnId, draft: &mut Draft<'a>) -> Result<(), Stop> {
+    fn stage(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
         let Action::Doc(op) = &step.action else { unreachable!("{ROUTED}") };
         let key = Key::new(&op.partition, &op.key);
         require(&op.condition, &key, draft, |found, wanted| stored(&found) == planned(wanted))?;
@@ -38,23 +38,37 @@ impl Store for Documents {
 
     fn span(&self, query: &Query) -> Span {
         match own(query) {
-            doc::Query::Get { partition, key } => Span::only(Key::new(partition, key)),
-            doc::Query::Scan { partition, after, .. } => Span::after(partition, after.as_ref()),
+            doc::Query::Get { partition, key } => Span::Only(Key::new(partition, key)),
+            doc::Query::Scan { partition, after, .. } => {
+                Span::From(Key::after(partition, after.as_ref()))
+            }
         }
     }
 
-    fn read(&self, query: &Query, view: &View) -> Result<Answer, Stop> {
-        let span = self.span(query);
-        let doc::Query::Scan { limit, filter, .. } = own(query) else {
-            let versioned = |Found { value, version }| Versioned { value: decode(value), version };
-            return Ok(Answer::Document(view.get(&span.start)?.map(versioned)));
-        };
-        let filter = filter.as_ref().map(prepare);
-        let page = view.page(&span, *limit, |key, Found { value, version }| {
-            let matches = filter.as_ref().is_none_or(|it| it.matches(&walked(stored(&value))));
-            matches.then(|| Item { key: text(key), body: decode(value), version })
-        })?;
-        Ok(Answer::Documents(keyed(page)))
+    fn select(&self, query: &Query) -> (Selection, Answer) {
+        match own(query) {
+            doc::Query::Get { partition, key } => {
+                (Selection::Key(Key::new(partition, key)), Answer::Document(None))
+            }
+            doc::Query::Scan { partition, after, limit, filter } => {
+                let filter = filter.as_ref().map(row_filter);
+                (page_after(partition, after, *limit, filter), Answer::Documents(empty_page()))
+            }
+        }
+    }
+
+    fn collect(&self, answer: &mut Answer, name: &[u8], Found { value, version }: Found) {
+        let body = decode(value);
+        match answer {
+            Answer::Document(found) => *found = Some(Versioned { value: body, version }),
+            Answer::Documents(page) => page.items.push(Item { key: text(name), body, version }),
+            _ => unreachable!("{OWN_ANSWER}"),
+        }
+    }
+
+    fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
+        let Answer::Documents(page) = answer else { unreachable!("{OWN_ANSWER}") };
+        page.next = Some(text(name));
     }
 }
 
@@ -85,6 +99,8 @@ fn walked(document: Canonical) -> Canonical {
     document
 }
 
-fn prepare(filter: &Json) -> Filter {
-    Filter::new(&walked(planned(filter))).expect("planning rejects a filter that is not an object")
+fn row_filter(fields: &Json) -> RowFilter {
+    let filter = Filter::new(&walked(planned(fields)));
+    let filter = filter.expect("planning rejects a filter that is not an object");
+    Box::new(move |value| filter.matches(&walked(stored(value))))
 }

@@ -2,15 +2,15 @@
 
 use ledgerline_model::kv::{self, Change, Item};
 use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned};
-use ledgerline_participant::{Bounds, Draft, Found, Key, Span, Stop, Store, Value, View};
+use ledgerline_participant::{Bounds, Draft, Found, Key, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::Step;
 
-use crate::{ROUTED, blob, keyed, require, text};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_after, require, text};
 
 pub struct Kv;
 
 impl Store for Kv {
-    fn stage<'a>(&self, step: &'a Step, _: TxnId, draft: &mut Draft<'a>) -> Result<(), Stop> {
+    fn stage(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
         let Action::Kv(op) = &step.action else { unreachable!("{ROUTED}") };
         let key = Key::new(&op.partition, &op.key);
         require(&op.condition, &key, draft, |found, wanted| decode(found) == *wanted)?;
@@ -31,21 +31,36 @@ impl Store for Kv {
 
     fn span(&self, query: &Query) -> Span {
         match own(query) {
-            kv::Query::Get { partition, key } => Span::only(Key::new(partition, key)),
-            kv::Query::Scan { partition, after, .. } => Span::after(partition, after.as_ref()),
+            kv::Query::Get { partition, key } => Span::Only(Key::new(partition, key)),
+            kv::Query::Scan { partition, after, .. } => {
+                Span::From(Key::after(partition, after.as_ref()))
+            }
         }
     }
 
-    fn read(&self, query: &Query, view: &View) -> Result<Answer, Stop> {
-        let span = self.span(query);
-        let kv::Query::Scan { limit, .. } = own(query) else {
-            let versioned = |Found { value, version }| Versioned { value: decode(value), version };
-            return Ok(Answer::Value(view.get(&span.start)?.map(versioned)));
-        };
-        let page = view.page(&span, *limit, |key, Found { value, version }| {
-            Some(Item { key: text(key), value: decode(value), version })
-        })?;
-        Ok(Answer::Values(keyed(page)))
+    fn select(&self, query: &Query) -> (Selection, Answer) {
+        match own(query) {
+            kv::Query::Get { partition, key } => {
+                (Selection::Key(Key::new(partition, key)), Answer::Value(None))
+            }
+            kv::Query::Scan { partition, after, limit } => {
+                (page_after(partition, after, *limit, None), Answer::Values(empty_page()))
+            }
+        }
+    }
+
+    fn collect(&self, answer: &mut Answer, name: &[u8], Found { value, version }: Found) {
+        let value = decode(value);
+        match answer {
+            Answer::Value(found) => *found = Some(Versioned { value, version }),
+            Answer::Values(page) => page.items.push(Item { key: text(name), value, version }),
+            _ => unreachable!("{OWN_ANSWER}"),
+        }
+    }
+
+    fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
+        let Answer::Values(page) = answer else { unreachable!("{OWN_ANSWER}") };
+        page.next = Some(text(name));
     }
 }
 

@@ -5,12 +5,14 @@
 //! everyone, whatever order the commits reached the shard in.
 
 use ledgerline_model::ledger::{self, Entry, Op};
-use ledgerline_model::{Action, Answer, Page, Query, Reason, Text, Timestamp, TxnId};
-use ledgerline_participant::{Bounds, Draft, Found, Key, Span, Stop, Store, Value, View};
+use ledgerline_model::{Action, Answer, Query, Reason, Text, Timestamp, TxnId};
+use ledgerline_participant::{
+    Bounds, Draft, Found, Key, PageSelection, Selection, Span, Stop, Store, Value,
+};
 use ledgerline_protocol::{Step, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::ROUTED;
+use crate::{OWN_ANSWER, ROUTED, empty_page};
 
 pub struct Ledger;
 
@@ -53,27 +55,38 @@ impl Store for Ledger {
 
     /// Every entry comes with a change to the balance.
     fn span(&self, query: &Query) -> Span {
-        Span::only(Key::new(query.partition(), BALANCE))
+        Span::Only(Key::new(query.partition(), BALANCE))
     }
 
-    fn read(&self, query: &Query, view: &View) -> Result<Answer, Stop> {
-        let Query::Ledger(own) = query else { unreachable!("{ROUTED}") };
-        let balance = view.get(&self.span(query).start)?.map(|found| match found.value {
-            Value::Counter { total, .. } => total,
-            Value::Blob(_) => unreachable!("a balance is a counter"),
-        });
-        let ledger::Query::Entries { account, after, limit } = own else {
-            return Ok(Answer::Balance(balance));
-        };
-        let after_entry = |timestamp: Timestamp, op: u16| {
-            let key = Key::new(account, ENTRIES).then(&timestamp.0.to_be_bytes());
-            key.then(&op.to_be_bytes()).then(&[0])
-        };
-        let (timestamp, op) = after.as_deref().and_then(parse_cursor).unwrap_or_default();
-        let span =
-            Span { start: after_entry(timestamp, op), end: after_entry(view.snapshot(), u16::MAX) };
-        let page = view.page(&span, *limit, |_, found| Some(decode(found)))?;
-        Ok(Answer::Entries(Page { items: page.items, next: page.next.map(cursor) }))
+    fn select(&self, query: &Query) -> (Selection, Answer) {
+        let Query::Ledger(query) = query else { unreachable!("{ROUTED}") };
+        match query {
+            ledger::Query::Balance { account } => {
+                (Selection::Key(Key::new(account, BALANCE)), Answer::Balance(None))
+            }
+            ledger::Query::Entries { account, after, limit } => {
+                let (timestamp, op) = after.as_deref().and_then(parse_cursor).unwrap_or_default();
+                let last = Key::new(account, ENTRIES).then(&timestamp.0.to_be_bytes());
+                let start = last.then(&op.to_be_bytes()).then(&[0]);
+                let page = PageSelection { start, limit: *limit, filter: None, is_appended: true };
+                (Selection::Page(page), Answer::Entries(empty_page()))
+            }
+        }
+    }
+
+    fn collect(&self, answer: &mut Answer, _: &[u8], Found { value, version }: Found) {
+        match (answer, value) {
+            (Answer::Balance(balance), Value::Counter { total, .. }) => *balance = Some(total),
+            (Answer::Entries(page), Value::Blob(record)) => {
+                page.items.push(entry(&record, version))
+            }
+            _ => unreachable!("a balance is a counter, and an entry is a blob"),
+        }
+    }
+
+    fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
+        let Answer::Entries(page) = answer else { unreachable!("{OWN_ANSWER}") };
+        page.next = Some(cursor(name));
     }
 }
 
@@ -86,7 +99,7 @@ fn bounds(balance: Option<&Value>) -> Result<Bounds, Reason> {
     Ok(Bounds { min, max: i64::MAX, below })
 }
 
-fn cursor(name: Vec<u8>) -> Text {
+fn cursor(name: &[u8]) -> Text {
     name[ENTRIES.len()..].iter().map(|byte| format!("{byte:02x}")).collect::<String>().into()
 }
 
@@ -96,12 +109,11 @@ fn parse_cursor(cursor: &str) -> Option<(Timestamp, u16)> {
     Some((timestamp.parse().ok()?, u16::from_str_radix(op, 16).unwrap_or(u16::MAX)))
 }
 
-fn decode(Found { value, version }: Found) -> Entry {
-    let Value::Blob(bytes) = value else { unreachable!("an entry is a blob") };
-    let record: Record = codec::decode(&bytes).expect("rows are checksummed");
+fn entry(record: &[u8], timestamp: Timestamp) -> Entry {
+    let record: Record = codec::decode(record).expect("rows are checksummed");
     Entry {
         transaction: record.transaction,
-        timestamp: version,
+        timestamp,
         amount: record.amount,
         counterparty: record.counterparty.into(),
         memo: record.memo.map(Text::from),

@@ -7,7 +7,9 @@ mod kv;
 mod ledger;
 
 use ledgerline_model::{Condition, Page, Reason, StoreKind, Text};
-use ledgerline_participant::{Current, Draft, Key, RawPage, Stop, Store, Value};
+use ledgerline_participant::{
+    Current, Draft, Key, PageSelection, RowFilter, Selection, Stop, Store, Value,
+};
 
 pub fn store_of(kind: StoreKind) -> &'static dyn Store {
     match kind {
@@ -19,6 +21,7 @@ pub fn store_of(kind: StoreKind) -> &'static dyn Store {
 
 /// Planning checks each operation and read against its store's type.
 const ROUTED: &str = "a shard is sent only its own type's operations";
+const OWN_ANSWER: &str = "a store is given the answer that its own selection began with";
 
 fn require<V>(
     condition: &Option<Condition<V>>,
@@ -45,7 +48,17 @@ fn text(bytes: impl AsRef<[u8]>) -> Text {
     str::from_utf8(bytes.as_ref()).expect("it was text when it was stored").into()
 }
 
-/// A page whose cursor is a key.
-fn keyed<T>(page: RawPage<T>) -> Page<T> {
-    Page { items: page.items, next: page.next.map(text) }
+/// A page whose cursor is a key's name.
+fn page_after(
+    partition: &str,
+    after: &Option<Text>,
+    limit: u32,
+    filter: Option<RowFilter>,
+) -> Selection {
+    let start = Key::after(partition, after.as_ref());
+    Selection::Page(PageSelection { start, limit, filter, is_appended: false })
+}
+
+fn empty_page<T>() -> Page<T> {
+    Page { items: Vec::new(), next: None }
 }

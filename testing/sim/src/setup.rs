@@ -110,7 +110,7 @@ impl Setup {
         let Tuning {
             backlog_bytes,
             waiters,
-            shard_reads,
+            replay_work,
             attempts,
             transactions,
             transaction_bytes,
@@ -121,7 +121,7 @@ impl Setup {
         let tuning = Tuning {
             backlog_bytes,
             waiters,
-            shard_reads,
+            replay_work,
             attempts,
             transactions,
             transaction_bytes,
@@ -223,7 +223,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
     Tuning {
         backlog_bytes: queue(usual.backlog_bytes, 256, 8 << 10),
         waiters: queue(usual.waiters, 1, 8),
-        shard_reads: queue(usual.shard_reads, 1, 8),
+        replay_work: queue(usual.replay_work as usize, 1_000, 100_000) as u64,
         attempts: queue(usual.attempts, 1, 8),
         transactions: queue(usual.transactions, 2, 16),
         transaction_bytes: queue(usual.transaction_bytes, 4 << 10, 16 << 10),
@@ -233,10 +233,12 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         checkpoint_log_bytes: dice.scale(page / 2, 256 * page),
         checkpoint_table_bytes: dice.scale(256, 64 << 10) as usize,
         catch_up_bytes: dice.scale(1, 64 << 10) as usize,
-        log_bytes: usual.log_bytes,
         block_bytes: dice.scale(64, 4 << 10) as usize,
         merge_runs: dice.usize(2..=5),
         chunk_bytes: dice.scale(1 << 10, 64 << 10) as usize,
+        long_walk: dice.pick(&[0, 0, 2, usual.long_walk]),
+        turn_work: dice.scale(1_000, 2 * usual.turn_work),
+        slice_work: dice.scale(1, usual.slice_work),
         ..usual
     }
 }

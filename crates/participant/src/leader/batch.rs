@@ -3,15 +3,15 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use ledgerline_model::{GroupId, Timestamp};
-use ledgerline_protocol::{Moment, Place, codec};
+use ledgerline_protocol::{Moment, Place, codec, work::Work};
 
-use super::Context;
+use super::{Context, Keys};
+use crate::effect::Intent;
 use crate::state::{Entry, Progress};
-use crate::{Key, version::Version};
 
-/// A batch is closed when it is this old, or this large.
+/// A batch is closed when it is this old, or this large. The log compresses it within one turn.
 const BATCH_AGE: Duration = Duration::from_millis(80);
-const BATCH_BYTES: usize = 1 << 20;
+const BATCH_BYTES: usize = 512 << 10;
 /// What a commit counts for in the backlog even if it writes nothing, since its feed must keep it.
 const COMMIT_BYTES: usize = 64;
 
@@ -22,38 +22,47 @@ pub struct Batches {
     closed: VecDeque<Vec<u8>>,
     /// The open batch is the table's last rows.
     open_bytes: usize,
+    open_work: Work,
     open_since: Option<Moment>,
 }
 
 impl Batches {
     pub fn new(progress: Progress) -> Self {
-        Self { progress, closed: VecDeque::new(), open_bytes: 0, open_since: None }
+        Self { progress, closed: VecDeque::new(), open_bytes: 0, open_work: 0, open_since: None }
     }
 
-    /// The log is so far behind that the shard should take no more work.
+    /// The log is so far behind, in bytes or in the work of a replay, that the shard should take no
+    /// more branches.
     pub fn is_backlog_full(&self, cx: &Context) -> bool {
-        let commits = self.progress.commits().saturating_sub(cx.state.progress.commits());
+        let (logged, tuning) = (&cx.state.progress, &cx.setup.tuning);
+        let commits = self.progress.commits().saturating_sub(logged.commits());
         let bytes = cx.replica.table().ahead().len() + commits as usize * COMMIT_BYTES;
-        bytes > cx.setup.tuning.backlog_bytes || cx.replica.is_short_of_log()
+        bytes > tuning.backlog_bytes || self.progress.work - logged.work > tuning.replay_work
     }
 
     /// Puts a commit's versions in the table, where they are read from now on.
-    pub fn commit<'a>(
+    pub fn commit(
         &mut self,
-        group: GroupId,
-        place: Place,
+        intent: &Intent,
+        (group, place): (GroupId, Place),
         at: Timestamp,
-        versions: impl Iterator<Item = (Key, Version<'a>)>,
+        keys: &mut Keys,
         cx: &mut Context,
     ) {
         let table = cx.replica.table_mut();
         let before = table.ahead().len();
-        for (key, version) in versions {
-            table.push_ahead(&key, |row| codec::encode_into(&version, row));
-        }
+        intent.commit(at, &mut keys.locks, &mut keys.totals, |key, version| {
+            table.push_ahead(key, |row| codec::encode_into(&version, row));
+        });
+        self.progress.work += intent.work;
+        self.open_work += intent.work;
         self.open_bytes += table.ahead().len() - before;
         self.advance(group, place, at, cx.now);
-        if self.open_bytes >= BATCH_BYTES.min(cx.setup.tuning.backlog_bytes / 4) {
+        // A batch closes well before the backlog is full, so that the log sets the pace.
+        let tuning = &cx.setup.tuning;
+        if self.open_bytes >= BATCH_BYTES.min(tuning.backlog_bytes / 4)
+            || self.open_work >= tuning.replay_work / 4
+        {
             self.close(cx);
         }
     }
@@ -75,6 +84,11 @@ impl Batches {
         self.progress.advance(group, place, at);
     }
 
+    /// Whether there is a full batch that the log could take now.
+    pub fn can_propose_more(&self, cx: &Context) -> bool {
+        !self.closed.is_empty() && cx.replica.can_propose()
+    }
+
     pub fn propose(&mut self, cx: &mut Context) {
         let is_old = self.open_since.is_some_and(|since| cx.now - since >= BATCH_AGE);
         if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
@@ -89,6 +103,6 @@ impl Batches {
         let ahead = cx.replica.table().ahead();
         let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
         self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
-        self.open_since = None;
+        (self.open_work, self.open_since) = (0, None);
     }
 }

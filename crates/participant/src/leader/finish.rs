@@ -1,80 +1,67 @@
-//! The end of a branch at the leader. Either way its keys are free at once.
-//!
-//! Each decision group's commits are taken in the order of its feed, so that one number says which
-//! of them the table has. One that comes early waits for those before it.
+//! The end of a branch at the leader. Whether it commits or aborts, its keys are free at once.
 
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::NodeId;
+use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{AttemptId, Decision, Finish, Reply, probe};
-use ledgerline_storage::Fault;
 
 use super::{Context, Leader, reply};
 
+/// The estimated cost of a finish, apart from its keys.
+const FINISH_WORK: Work = 400;
+
 impl Leader {
-    pub(super) fn handle_finish(
-        &mut self,
-        from: NodeId,
-        finish: Finish,
-        cx: &mut Context,
-    ) -> Result<(), Fault> {
+    pub(super) fn handle_finish(&mut self, from: NodeId, finish: Finish, cx: &mut Context) {
         let Finish { attempt, floor, decision, timed } = finish;
+        work::charge(FINISH_WORK);
         cx.stats.messages += 1;
         self.track(attempt, floor);
-        self.close(attempt);
+        self.sessions.close(attempt);
         if timed {
             reply(cx.out, from, attempt, Reply::Freed);
         }
-        if !self.holders.contains_key(&attempt) {
-            if let Some(&ticket) = self.tickets.get(&attempt) {
-                probe!("a waiter is aborted");
-                self.remove_waiter(ticket);
+        if self.holders.decide(attempt, decision) {
+            // A finish frees keys, so unlike a branch it may use up the whole turn.
+            if !cx.turn.is_spent() {
+                self.apply_decision(cx);
             }
-            return Ok(());
+        } else if let Some(ticket) = self.branches.ticket_of(attempt) {
+            probe!("a waiter is aborted");
+            self.drop_branch(ticket);
         }
+    }
+
+    /// Applies one queued decision. Returns false if there is none.
+    pub(super) fn apply_decision(&mut self, cx: &mut Context) -> bool {
+        let Some((attempt, decision)) = self.holders.next_decision() else { return false };
         let group = attempt.group;
         match decision {
-            Decision::Commit { place, .. } if place > self.batches.progress.place(group).next() => {
-                probe!("a commit overtakes an earlier one of its feed");
-                if self.early.keys().all(|(other, _)| *other != group) {
-                    self.ask_soon(|other| other.group == group);
+            Decision::Commit { at, place } if place > self.batches.progress.place(group).next() => {
+                if self.holders.keep_early(attempt, at, place) {
+                    // The finishes before it were probably lost.
+                    self.inquirer.doubt(group, attempt.term);
                 }
-                self.early.insert((group, place), (attempt, decision));
-                Ok(())
             }
-            _ => self.end(attempt, decision, cx).and_then(|()| self.end_early(group, cx)),
+            _ => self.end(attempt, decision, cx),
         }
+        self.holders.reach(group, self.batches.progress.place(group).next());
+        true
     }
 
-    fn end_early(&mut self, group: GroupId, cx: &mut Context) -> Result<(), Fault> {
-        while let Some((attempt, decision)) =
-            self.early.remove(&(group, self.batches.progress.place(group).next()))
-        {
-            self.end(attempt, decision, cx)?;
-        }
-        Ok(())
-    }
-
-    fn end(
-        &mut self,
-        attempt: AttemptId,
-        decision: Decision,
-        cx: &mut Context,
-    ) -> Result<(), Fault> {
+    fn end(&mut self, attempt: AttemptId, decision: Decision, cx: &mut Context) {
         // An early commit is aborted meanwhile if its group loses the record of it.
-        let Some(holder) = self.holders.remove(&attempt) else { return Ok(()) };
+        let Some(holder) = self.holders.remove(attempt) else { return };
         cx.stats.held.record(cx.now - holder.since);
         match decision {
             Decision::Commit { at, place } => {
-                let place = self.reach(attempt, place);
+                let place = self.sessions.reach(attempt, place);
                 // If the group has forgotten commits, to halt now would only put this one at risk.
                 self.batches.pass_over(attempt.group, place.previous(), cx);
-                let starts = self.locks.commit_additions(&holder.intent, at);
-                let versions = holder.intent.versions(at, &starts);
-                self.batches.commit(attempt.group, place, at, versions, cx);
+                self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
             }
             Decision::Abort => cx.stats.undone += 1,
         }
-        self.locks.release(attempt, &holder.intent);
-        holder.readers.into_iter().try_for_each(|read| self.unblock_read(read, cx))
+        holder.intent.release(&mut self.keys.locks);
+        self.unblock_reads(holder.intent.owner.ticket);
     }
 }

@@ -1,8 +1,15 @@
 //! Everything that a shard's leader knows and its followers do not. It lasts one term.
+//!
+//! The leader has one thread, which must also answer Raft's heartbeats, so no turn may be long.
+//! While a turn is young, a request is acted on as it arrives. After that it waits in the run
+//! queue, as does a request that needs more than one *slice* of work. [`Leader::turn`] then gives
+//! each kind of pending work a slice in rotation, until the turn's allowance is spent.
 
 mod batch;
+mod branches;
+mod fairness;
 mod finish;
-mod inbox;
+mod holders;
 mod inquiry;
 mod observe;
 mod reads;
@@ -10,43 +17,68 @@ mod session;
 mod stage;
 mod takeover;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
+use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
-    AttemptId, Decision, Every, HashMap, Moment, Outbox, Place, Reply, ToCoordinator, ToShard,
+    AttemptId, BranchBody, Every, Inquiry, Moment, Outbox, Page, Reply, ToCoordinator, ToShard,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
 
+use self::fairness::{Flow, Memory, RunQueue};
+use self::session::AttemptState;
+use self::takeover::Takeover;
 pub use self::{inquiry::ask, takeover::ask_for_page};
+use crate::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Ticket};
-use crate::{Setup, effect::Intent, state::State};
+use crate::read::{Progress, SnapshotRead};
+use crate::{Setup, state::State, totals::RecentTotals, view::View};
 
 /// By now the leader may be the one replica that is cut off from the coordinators.
 const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
+/// The longest that a branch waits after a long one has given up its key. Not tuned.
+const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
+/// Unfinished requests may hold this many times `Tuning::backlog_bytes`: by default 64 MiB, of which
+/// one partition's branches can have half. That is about a second of a hot counter's buyers.
+const PENDING_BACKLOGS: usize = 4;
 
 pub struct Leader {
     term: Term,
-    /// Until this is done, the leader serves nobody.
-    takeover: Option<takeover::Takeover>,
-    inbox: inbox::Inbox,
-    locks: Locks,
-    holders: HashMap<AttemptId, Holder>,
-    waiters: BTreeMap<Ticket, stage::Waiter>,
-    tickets: HashMap<AttemptId, Ticket>,
+    phase: Phase,
+    keys: Keys,
+    sessions: session::Sessions,
+    branches: branches::Branches,
+    holders: holders::Holders,
+    reads: reads::Reads,
     next_ticket: Ticket,
-    sessions: BTreeMap<GroupId, session::Session>,
-    /// Commits that have overtaken others of their feed.
-    early: BTreeMap<(GroupId, Place), (AttemptId, Decision)>,
+    deferred_wakes: Every,
+    run_queue: RunQueue,
+    memory: Memory,
     batches: batch::Batches,
-    /// Those that wait for a decision.
-    reads: BTreeMap<Ticket, reads::Read>,
+    inquirer: inquiry::Inquirer,
     /// The highest timestamp known to have been issued.
     issued: Timestamp,
-    chores: Every,
+    /// The last turn ended with work still to do.
+    has_more: bool,
     heat: observe::Heat,
+}
+
+enum Phase {
+    /// Requests are kept, but none is evaluated.
+    TakingOver(Box<Takeover>),
+    Serving {
+        since: Moment,
+    },
+}
+
+/// What the leader knows about keys, beyond what the table says.
+#[derive(Default)]
+struct Keys {
+    locks: Locks,
+    totals: RecentTotals,
 }
 
 /// The rest of the shard, for the length of one call.
@@ -56,48 +88,41 @@ pub struct Context<'a> {
     pub state: &'a State,
     pub stats: &'a mut ShardStats,
     pub now: Moment,
+    /// The work that the whole turn may do, and the part of it in which requests run as they arrive.
+    pub turn: Allowance,
+    pub arrivals: Allowance,
     pub out: &'a mut Outbox,
-}
-
-impl Context<'_> {
-    fn tell_followers(&mut self, message: ToShard) {
-        let members = self.setup.topology.group(self.replica.group()).members;
-        let followers = members.into_iter().filter(|&member| member != self.setup.me);
-        self.out.extend(followers.map(|follower| (follower, message.clone().into())));
-    }
-}
-
-/// An attempt that has been voted for, and holds keys.
-struct Holder {
-    intent: Intent,
-    /// A commit gets its timestamp after its last vote, so it will be above this one.
-    above: Timestamp,
-    since: Moment,
-    /// When to ask what became of it.
-    ask_at: Moment,
-    /// Reads that are waiting for its decision.
-    readers: Vec<Ticket>,
 }
 
 impl Leader {
     pub fn new(term: Term, state: &State, setup: &Setup, now: Moment) -> Self {
         Self {
             term,
-            takeover: Some(takeover::Takeover::new(state, setup, now)),
-            inbox: inbox::Inbox::default(),
-            locks: Locks::default(),
-            holders: HashMap::default(),
-            waiters: BTreeMap::new(),
-            tickets: HashMap::default(),
+            phase: Phase::TakingOver(Box::new(Takeover::new(term, state, setup, now))),
+            keys: Keys::default(),
+            sessions: <_>::default(),
+            branches: <_>::default(),
+            holders: <_>::default(),
+            reads: <_>::default(),
             next_ticket: 0,
-            sessions: BTreeMap::new(),
-            early: BTreeMap::new(),
+            deferred_wakes: Every::new(DEFERRED_WAKES_EVERY),
+            run_queue: RunQueue::default(),
+            memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(state.progress.clone()),
-            reads: BTreeMap::new(),
+            inquirer: inquiry::Inquirer::new(),
             issued: Timestamp::default(),
-            chores: Every::new(Duration::from_millis(50)),
+            has_more: false,
             heat: observe::Heat::default(),
         }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Serving { .. })
+    }
+
+    /// Whether another turn is due at once.
+    pub fn has_more(&self) -> bool {
+        self.has_more
     }
 
     pub fn handle(
@@ -106,41 +131,11 @@ impl Leader {
         message: ToShard,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        if matches!(message, ToShard::Page(_)) || self.takeover.is_none() && self.inbox.admits() {
-            return self.act(from, message, cx);
-        }
-        self.inbox.defer(from, message, cx.setup.tuning.backlog_bytes);
-        Ok(())
-    }
-
-    /// Whether it has messages that it could act on in another turn.
-    pub fn has_more(&self) -> bool {
-        self.takeover.is_none() && !self.inbox.is_empty()
-    }
-
-    pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        self.fence_predecessors(cx);
-        while self.takeover.is_none()
-            && let Some((from, message)) = self.inbox.next()
-        {
-            self.act(from, message, cx)?;
-        }
-        if self.chores.is_due(cx.now) {
-            self.expire_waiters(cx);
-            self.expire_reads(cx.now);
-            self.inquire(cx);
-        }
-        self.retry_waiters(cx)?;
-        self.batches.propose(cx);
-        Ok(())
-    }
-
-    fn act(&mut self, from: NodeId, message: ToShard, cx: &mut Context) -> Result<(), Fault> {
         match message {
-            ToShard::Page(page) => self.handle_page(from, page, cx)?,
             ToShard::Stage(stage) => self.handle_stage(from, stage, cx)?,
-            ToShard::Finish(finish) => self.handle_finish(from, finish, cx)?,
+            ToShard::Finish(finish) => self.handle_finish(from, finish, cx),
             ToShard::Read(read) => self.handle_read(from, read, cx)?,
+            ToShard::Page(page) => self.handle_page(from, page, cx),
             // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)
@@ -150,9 +145,166 @@ impl Leader {
         Ok(())
     }
 
+    /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.
+    pub fn note_term(&mut self, group: GroupId, term: Term) {
+        if self.sessions.note_term(group, term) {
+            self.inquirer.doubt(group, Term(term.0 - 1));
+        }
+    }
+
+    /// An operator's word that a halted leader may go on without what is lost.
+    pub fn vouch(&mut self, cx: &mut Context) {
+        if let Phase::TakingOver(takeover) = &mut self.phase {
+            takeover.vouch(&mut self.batches, cx);
+        }
+    }
+
+    /// Does at least one round of pending work, and more while the turn's allowance lasts.
+    pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        loop {
+            self.has_more = self.take_over(cx)? || self.is_serving() && self.serve(cx)?;
+            if !self.has_more || cx.turn.is_spent() {
+                break;
+            }
+        }
+        self.batches.propose(cx);
+        self.has_more |= self.batches.can_propose_more(cx);
+        Ok(())
+    }
+
+    /// Gives each kind of pending work a slice. Returns false if there was nothing to do.
+    fn serve(&mut self, cx: &mut Context) -> Result<bool, Fault> {
+        let mut has_worked = self.slice(cx, |it, cx| Ok(it.apply_decision(cx)))?;
+        has_worked |=
+            self.slice(cx, |it, cx| Ok(it.expire_branch(cx) || it.expire_read(cx.now)))?;
+        has_worked |= self.slice(cx, |it, cx| Ok(it.inquire(cx)))?;
+        self.wake_waiters(cx);
+        has_worked |= self.slice(cx, Self::retry_waiter)?;
+        has_worked |= self.slice(cx, Self::run_next)?;
+        Ok(has_worked)
+    }
+
+    /// Repeats `step` for a slice, or until it has nothing to do. Returns whether it had anything.
+    fn slice(
+        &mut self,
+        cx: &mut Context,
+        step: impl Fn(&mut Self, &mut Context) -> Result<bool, Fault>,
+    ) -> Result<bool, Fault> {
+        let slice = Allowance::of(cx.setup.tuning.slice_work);
+        let has_worked = step(self, cx)?;
+        while has_worked && !slice.is_spent() && step(self, cx)? {}
+        Ok(has_worked)
+    }
+
+    /// Gives a slice to the request whose turn it is. Returns false if there is none.
+    fn run_next(&mut self, cx: &mut Context) -> Result<bool, Fault> {
+        let Some((_, ticket)) = self.run_queue.pop() else { return Ok(false) };
+        let before = work::spent();
+        // It is neither if it has been aborted, or has expired, while it was in the queue.
+        if let Some(branch) = self.branches.remove(ticket) {
+            self.run_branch(branch, cx)?;
+        } else if let Some(read) = self.reads.remove(ticket) {
+            self.run_read(read, cx)?;
+        }
+        self.run_queue.charge(work::spent() - before);
+        Ok(true)
+    }
+
+    /// Whether a request that has just arrived may go without queueing for the thread.
+    fn can_run_at_once(&self, flow: Flow, cx: &Context) -> bool {
+        self.is_serving() && !cx.arrivals.is_spent() && !self.run_queue.has(flow)
+    }
+
+    /// Puts a request in the run queue. During a takeover that is left for when it ends.
+    fn make_ready(&mut self, flow: Flow, ticket: Ticket) {
+        if self.is_serving() {
+            self.run_queue.push(flow, ticket);
+        }
+    }
+
+    /// How long a request has waited, not counting the takeover.
+    fn time_served(&self, arrived: Moment, now: Moment) -> Duration {
+        match self.phase {
+            Phase::TakingOver(_) => Duration::ZERO,
+            Phase::Serving { since } => now - arrived.max(since),
+        }
+    }
+
+    /// Asks about some of the attempts that are in doubt. Returns false if no more are due.
+    fn inquire(&mut self, cx: &mut Context) -> bool {
+        let Some(doubted) = self.inquirer.step(&mut self.holders, cx.now) else { return false };
+        if let Some(&AttemptId { group, .. }) = doubted.attempts.first() {
+            let (asker, shard, attempts) = (cx.setup.me, cx.replica.group(), doubted.attempts);
+            let inquiry = Inquiry { group, asker, shard, shard_term: self.term, attempts };
+            if doubted.needs_help {
+                cx.tell_followers(ToShard::Inquire(inquiry.clone()));
+            }
+            ask(inquiry, cx.setup, cx.out);
+        }
+        true
+    }
+
+    fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
+        let (group, as_of) = (page.group, page.as_of);
+        if let Phase::TakingOver(takeover) = &mut self.phase
+            && takeover.handle_page(from, page, &self.batches.progress, cx)
+        {
+            self.note_term(group, as_of);
+            self.sessions.note_page(group, as_of);
+        }
+    }
+
+    /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
+    fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
+        let has_more = takeover.resume(&mut self.keys, &mut self.batches, cx)?;
+        if takeover.is_done() {
+            self.phase = Phase::Serving { since: cx.now };
+            self.issued = self.issued.max(self.batches.progress.newest);
+            for (flow, ticket) in self.branches.flows().chain(self.reads.flows()) {
+                self.run_queue.push(flow, ticket);
+            }
+        }
+        Ok(has_more)
+    }
+
+    /// Takes in what a message says of its sender's term and floor.
+    fn track(&mut self, attempt: AttemptId, floor: u64) -> AttemptState {
+        self.note_term(attempt.group, attempt.term);
+        self.sessions.note_floor(attempt, floor);
+        self.sessions.state_of(attempt)
+    }
+
     fn take_ticket(&mut self) -> Ticket {
         self.next_ticket += 1;
         self.next_ticket
+    }
+}
+
+impl Keys {
+    /// Gives a branch's evaluation one slice.
+    fn resume(
+        &mut self,
+        evaluation: &mut Evaluation,
+        body: &BranchBody,
+        cx: &Context,
+    ) -> Result<Verdict, Fault> {
+        let view = View::new(cx.setup, cx.replica.table(), &mut self.totals);
+        evaluation.resume(body, cx.state.horizon, view, &mut self.locks)
+    }
+
+    /// Gives a read one slice.
+    fn read(&mut self, read: &mut SnapshotRead, cx: &Context) -> Result<Progress, Fault> {
+        let view = View::new(cx.setup, cx.replica.table(), &mut self.totals);
+        read.resume(cx.state.horizon, view, &self.locks)
+    }
+}
+
+impl Context<'_> {
+    fn tell_followers(&mut self, message: ToShard) {
+        let members = self.setup.topology.group(self.replica.group()).members;
+        let followers = members.into_iter().filter(|&member| member != self.setup.me);
+        self.out.extend(followers.map(|follower| (follower, message.clone().into())));
     }
 }
 

@@ -2,25 +2,27 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 
+use itertools::Itertools;
 use ledgerline_model::status::{LockHolder, LockState, ShardStats};
-use ledgerline_protocol::{BranchBody, Moment};
+use ledgerline_protocol::Moment;
 
-use super::Leader;
 use super::inquiry::IN_DOUBT_AFTER;
+use super::{Leader, Phase};
 use crate::{effect::Kind, key};
 
 const KEYS_SHOWN: usize = 16;
 
 impl Leader {
     pub fn measure(&self, stats: &mut ShardStats, now: Moment) {
-        let in_doubt = self.holders.values().filter(|holder| now - holder.since >= IN_DOUBT_AFTER);
-        stats.in_doubt = in_doubt.count() as u64;
-        let oldest = self.holders.values().map(|holder| holder.since).min();
-        stats.oldest_lock_ms = oldest.map_or(0, |since| (now - since).as_millis() as u64);
-        stats.holders = self.holders.len() as u64;
-        stats.awaited = self.awaited().collect();
-        stats.halt = self.halt();
-        stats.waiters = self.waiters.len() as u64;
+        let ages = || self.holders.iter().map(|holder| now - holder.since);
+        stats.in_doubt = ages().filter(|age| *age >= IN_DOUBT_AFTER).count() as u64;
+        stats.oldest_lock_ms = ages().max().unwrap_or_default().as_millis() as u64;
+        stats.holders = self.holders.iter().len() as u64;
+        if let Phase::TakingOver(takeover) = &self.phase {
+            stats.awaited = takeover.awaited().collect();
+            stats.halt = takeover.halt();
+        }
+        stats.waiters = self.keys.locks.queues.waiters() as u64;
         stats.hottest = self.heat.hottest(now);
     }
 
@@ -31,9 +33,7 @@ impl Leader {
             (String::from_utf8_lossy(partition).into(), String::from_utf8_lossy(name).into())
         };
         let age_ms = |since| (now - since).as_millis() as u64;
-        let mut holders: Vec<_> = self.holders.values().collect();
-        holders.sort_by_key(|holder| holder.since);
-        let holders = holders.into_iter().take(limit).map(|holder| {
+        let holders = self.holders.iter().k_smallest_by_key(limit, |it| it.since).map(|holder| {
             let held = holder.intent.effects().filter(|e| !matches!(e.kind, Kind::Append(..)));
             let mut keys: Vec<_> = held.take(KEYS_SHOWN).map(|effect| name(effect.key)).collect();
             keys.dedup();
@@ -41,13 +41,12 @@ impl Leader {
             let state = if in_doubt { LockState::InDoubt } else { LockState::Voted };
             LockHolder { transaction: holder.intent.txn, state, age_ms: age_ms(holder.since), keys }
         });
-        let waiters = self.waiters.values().take(limit).map(|waiter| LockHolder {
-            transaction: waiter.arrival.stage.txn.id,
-            state: LockState::Waiting,
-            age_ms: age_ms(waiter.arrival.since),
-            keys: vec![name(&waiter.key)],
+        let waiters = self.branches.iter().filter_map(|branch| {
+            let keys = vec![name(&branch.obstacle.as_ref()?.key)];
+            let (state, age_ms) = (LockState::Waiting, age_ms(branch.since));
+            Some(LockHolder { transaction: branch.txn, state, age_ms, keys })
         });
-        let mut all: Vec<_> = holders.chain(waiters).collect();
+        let mut all: Vec<_> = holders.chain(waiters.take(limit)).collect();
         all.sort_by_key(|lock| Reverse(lock.age_ms));
         all.truncate(limit);
         all
@@ -70,17 +69,14 @@ pub struct Heat {
 }
 
 impl Heat {
-    pub fn sample(&mut self, body: &BranchBody, now: Moment) {
+    pub fn sample(&mut self, partition: &str, now: Moment) {
         if now - self.window_began >= WINDOW {
             let recent = now - self.window_began < 2 * WINDOW;
             let last_window = if recent { mem::take(&mut self.counts) } else { BTreeMap::new() };
             *self = Self { window_began: now, last_window, ..Self::default() };
         }
         self.passed_over += 1;
-        if self.passed_over > self.samples / SAMPLES_PER_GAP
-            && let Some(step) = body.steps.first()
-            && let Some(partition) = step.action.partitions().nth(step.leg.into())
-        {
+        if self.passed_over > self.samples / SAMPLES_PER_GAP {
             *self.counts.entry(partition.into()).or_default() += mem::take(&mut self.passed_over);
             self.samples += 1;
         }

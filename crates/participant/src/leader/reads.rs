@@ -1,33 +1,93 @@
-//! Snapshot reads. They take no locks and hold up no writer.
-//!
-//! A read brings a timestamp, `now`, that was issued after it began, and its snapshot is no later. A
-//! commit gets its timestamp only after its last vote. So every commit up to `now` had been voted for
-//! before the read arrived: it waits for the decisions on those intents, and then the versions are all
-//! there. This leader may have been deposed, but unless the read brings a later fence, no successor had
-//! voted for anything when `now` was issued.
+//! A read's life at the leader: it waits for decisions and for the thread, and is answered or shed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_model::{NodeId, Query, Timestamp};
-use ledgerline_protocol::{
-    AttemptId, Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe,
-};
+use ledgerline_model::{NodeId, Query};
+use ledgerline_protocol::work::{self, Work};
+use ledgerline_protocol::{Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe};
 use ledgerline_storage::Fault;
 
+use super::fairness::{Flow, Share};
 use super::{Context, Leader};
-use crate::{Stop, View, locks::Ticket, view};
+use crate::read::{Progress, SnapshotRead};
+use crate::{locks::Ticket, view::BYTE_WORK};
 
-/// By now the coordinator has asked again, if it still cares.
-const FORGET_AFTER: Duration = Duration::from_secs(1);
+/// A read that has waited this long for its first slice is shed. Its partition has more reads than
+/// it can serve, and a longer queue would only make all of them late.
+const LONGEST_QUEUEING: Duration = Duration::from_millis(250);
+/// The estimated cost of taking a read in, and of moving it from one state to the next.
+const READ_WORK: Work = 300;
 
 pub struct Read {
-    from: NodeId,
-    number: u64,
-    snapshot: Timestamp,
-    /// Commits up to here must be in, to tell whether the snapshot is stale.
-    now: Timestamp,
-    queries: Vec<Query>,
+    ticket: Ticket,
+    /// The gateway, and its number for the read.
+    sender: (NodeId, u64),
     since: Moment,
+    deadline: Moment,
+    queries_bytes: usize,
+    share: Share,
+    state: State,
+    inner: SnapshotRead,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    New,
+    /// In the run queue, for a further slice.
+    Begun,
+    /// Until the branch with this ticket has released its keys.
+    Blocked(Ticket),
+}
+
+/// The reads that have arrived and have not been answered.
+#[derive(Default)]
+pub struct Reads {
+    by_ticket: BTreeMap<Ticket, Box<Read>>,
+    senders: BTreeSet<(NodeId, u64)>,
+    deadlines: BTreeSet<(Moment, Ticket)>,
+    /// The blocker's ticket, and the read's.
+    blocked: BTreeSet<(Ticket, Ticket)>,
+}
+
+impl Reads {
+    fn insert(&mut self, read: Read) {
+        self.senders.insert(read.sender);
+        self.deadlines.insert((read.deadline, read.ticket));
+        if let State::Blocked(blocker) = read.state {
+            self.blocked.insert((blocker, read.ticket));
+        }
+        self.by_ticket.insert(read.ticket, Box::new(read));
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) -> Option<Read> {
+        let read = self.by_ticket.remove(&ticket)?;
+        self.senders.remove(&read.sender);
+        self.deadlines.remove(&(read.deadline, ticket));
+        if let State::Blocked(blocker) = read.state {
+            self.blocked.remove(&(blocker, ticket));
+        }
+        Some(*read)
+    }
+
+    /// One of the reads that were waiting for this branch.
+    fn unblock(&mut self, blocker: Ticket) -> Option<(Flow, Ticket)> {
+        let &(_, ticket) = self.blocked.range((blocker, 0)..=(blocker, Ticket::MAX)).next()?;
+        work::charge(READ_WORK);
+        self.blocked.remove(&(blocker, ticket));
+        let read = self.by_ticket.get_mut(&ticket).expect("it is indexed");
+        read.state = State::Begun;
+        Some((read.share.flow(), ticket))
+    }
+
+    fn remove_expired(&mut self, now: Moment) -> Option<Read> {
+        let &(_, ticket) = self.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
+        self.remove(ticket)
+    }
+
+    pub fn flows(&self) -> impl Iterator<Item = (Flow, Ticket)> {
+        self.by_ticket.values().map(|read| (read.share.flow(), read.ticket))
+    }
 }
 
 impl Leader {
@@ -37,95 +97,94 @@ impl Leader {
         read: ShardRead,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        let ShardRead { number, snapshot, now, fence, queries, .. } = read;
+        let ShardRead { number, snapshot, now, fence, queries: encoded, patience } = read;
+        work::charge(READ_WORK);
         if self.term < fence {
             probe!("a fenced leader is asked to read");
             return Ok(());
         }
-        let Ok(queries) = codec::decode::<Vec<Query>>(&queries) else { return Ok(()) };
+        if self.reads.senders.contains(&(from, number)) {
+            probe!("a read is sent again while it is under way");
+            return Ok(());
+        }
+        work::charge(BYTE_WORK * encoded.len() as Work);
+        let Ok(queries) = codec::decode::<Vec<Query>>(&encoded) else { return Ok(()) };
         cx.stats.reads += 1;
         self.issued = self.issued.max(now);
-        let ticket = self.take_ticket();
-        self.try_read(ticket, Read { from, number, snapshot, now, queries, since: cx.now }, cx)
-    }
-
-    pub(super) fn unblock_read(&mut self, ticket: Ticket, cx: &mut Context) -> Result<(), Fault> {
-        self.reads.remove(&ticket).map_or(Ok(()), |read| self.try_read(ticket, read, cx))
-    }
-
-    /// The read is answered, or waits for one more decision.
-    fn try_read(&mut self, ticket: Ticket, read: Read, cx: &mut Context) -> Result<(), Fault> {
-        let result = if read.snapshot < cx.state.horizon {
-            probe!("a snapshot has expired");
-            Err(ReadFailure::SnapshotExpired)
-        } else if let Some(blocker) = self.blocker(&read, cx) {
-            if self.reads.len() < cx.setup.tuning.shard_reads {
-                probe!("a read waits for a decision");
-                self.holders.get_mut(&blocker).expect("a lock has its holder").readers.push(ticket);
-                self.reads.insert(ticket, read);
-                return Ok(());
-            }
-            probe!("a shard has too many reads");
-            Err(ReadFailure::Overloaded)
-        } else {
-            match self.answer(&read, cx) {
-                Ok(result) => result,
-                Err(Stop::Fault(fault)) => return Err(fault),
-                Err(_) => Err(ReadFailure::ExaminesTooMuch),
-            }
+        let flow = Flow::of_reads(queries.first().map_or("", Query::partition));
+        let read = Read {
+            ticket: self.take_ticket(),
+            sender: (from, number),
+            since: cx.now,
+            deadline: cx.now + patience,
+            queries_bytes: encoded.len(),
+            share: Share::empty(flow),
+            state: State::New,
+            inner: SnapshotRead::new(queries, snapshot, now, cx.setup.topology.limits()),
         };
-        cx.out.push((read.from, ToCoordinator::Readings { read: read.number, result }.into()));
+        if self.can_run_at_once(flow, cx) {
+            return self.run_read(read, cx);
+        }
+        self.keep_read(read, State::New, cx);
         Ok(())
     }
 
-    pub(super) fn expire_reads(&mut self, now: Moment) {
-        let before = self.reads.len();
-        while let Some(oldest) =
-            self.reads.first_entry().filter(|r| now - r.get().since > FORGET_AFTER)
-        {
-            oldest.remove();
-        }
-        if self.reads.len() < before {
-            probe!("a shard forgets a read");
-            let oldest = self.reads.keys().next().copied().unwrap_or(Ticket::MAX);
-            for holder in self.holders.values_mut() {
-                holder.readers.retain(|&ticket| ticket >= oldest);
+    /// Gives the read a slice of the thread, and acts on what comes of it.
+    pub(super) fn run_read(&mut self, mut read: Read, cx: &mut Context) -> Result<(), Fault> {
+        work::charge(READ_WORK);
+        let queued_for = self.time_served(read.since, cx.now);
+        let progress = if matches!(read.state, State::New) && queued_for > LONGEST_QUEUEING {
+            Progress::Done(Err(ReadFailure::Overloaded))
+        } else {
+            self.keys.read(&mut read.inner, cx)?
+        };
+        match progress {
+            Progress::Done(result) => self.answer_read(read, result, cx),
+            Progress::Paused => self.keep_read(read, State::Begun, cx),
+            Progress::WaitsFor(blocker) => {
+                probe!("a read waits for a decision");
+                self.keep_read(read, State::Blocked(blocker), cx);
             }
+        }
+        Ok(())
+    }
+
+    /// The branch with this ticket has released its keys.
+    pub(super) fn unblock_reads(&mut self, blocker: Ticket) {
+        while let Some((flow, ticket)) = self.reads.unblock(blocker) {
+            self.make_ready(flow, ticket);
         }
     }
 
-    /// Of the attempts that may have committed by the time of the read, the one likely to be decided last. A hot
-    /// counter has hundreds, and waiting for each would make every read cost as much as all of them.
-    fn blocker(&self, read: &Read, cx: &Context) -> Option<AttemptId> {
-        let is_within = |attempt: &AttemptId| {
-            let holder = &self.holders[attempt];
-            holder.above < read.now
-        };
-        let in_span = |query| {
-            let span = cx.setup.store.span(query);
-            let locks = self.locks.between(&span.start, &span.end);
-            let blockers = locks.filter_map(|(_, lock)| lock.last_changer(is_within));
-            blockers.max_by_key(|attempt| self.holders[attempt].since)
-        };
-        read.queries.iter().filter_map(in_span).max_by_key(|attempt| self.holders[attempt].since)
+    /// Drops one read whose sender has stopped waiting. Returns false if there is none.
+    pub(super) fn expire_read(&mut self, now: Moment) -> bool {
+        let Some(mut read) = self.reads.remove_expired(now) else { return false };
+        probe!("a shard forgets a read");
+        work::charge(READ_WORK);
+        self.memory.release(&mut read.share);
+        true
     }
 
-    fn answer(&self, read: &Read, cx: &Context) -> Result<Result<Readings, ReadFailure>, Stop> {
-        let limits = *cx.setup.topology.limits();
-        let then = View::new(cx.replica.table(), read.snapshot, limits);
-        // Beyond `now` an addition may be in while an earlier one is pending: a total that never was.
-        let now = then.at(read.now);
-        let (mut answers, mut stale) = (Vec::new(), false);
-        for query in &read.queries {
-            let answer = cx.setup.store.read(query, &then)?;
-            if then.returned_bytes() > limits.answer_bytes {
-                return Ok(Err(ReadFailure::AnswerTooLarge));
-            }
-            if then.take_saw_newer() && read.snapshot < read.now && !stale {
-                stale = view::has_changed(cx.setup.store, query, &answer, &now)?;
-            }
-            codec::encode_into(&answer, &mut answers);
+    fn keep_read(&mut self, mut read: Read, state: State, cx: &mut Context) {
+        let bytes = size_of::<Read>() + read.queries_bytes + read.inner.bytes();
+        if !self.memory.resize(&mut read.share, bytes) {
+            probe!("a shard has too many reads");
+            return self.answer_read(read, Err(ReadFailure::Overloaded), cx);
         }
-        Ok(Ok(Readings { answers: answers.into(), stale }))
+        if !matches!(state, State::Blocked(_)) {
+            self.make_ready(read.share.flow(), read.ticket);
+        }
+        self.reads.insert(Read { state, ..read });
+    }
+
+    fn answer_read(
+        &mut self,
+        mut read: Read,
+        result: Result<Readings, ReadFailure>,
+        cx: &mut Context,
+    ) {
+        self.memory.release(&mut read.share);
+        let (gateway, number) = read.sender;
+        cx.out.push((gateway, ToCoordinator::Readings { read: number, result }.into()));
     }
 }

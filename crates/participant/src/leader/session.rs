@@ -5,16 +5,17 @@
 //! every message, below which all are over. This memory need not be replicated, because a stage
 //! request is valid in only one term of the shard.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::{AttemptId, Place, Stage, probe};
+use ledgerline_protocol::{AttemptId, Place};
 
-use super::{Context, Leader};
+#[derive(Default)]
+pub struct Sessions(BTreeMap<GroupId, Session>);
 
 /// What is known of the latest leader of one decision group.
 #[derive(Default)]
-pub struct Session {
+struct Session {
     term: Term,
     floor: u64,
     closed: BTreeSet<u64>,
@@ -26,6 +27,7 @@ pub struct Session {
     is_inherited: bool,
 }
 
+#[derive(Debug, PartialEq, Eq)]
 pub enum AttemptState {
     Open,
     /// Refused or finished here. Its coordinator may not have heard.
@@ -34,80 +36,103 @@ pub enum AttemptState {
     Over,
 }
 
-impl Leader {
-    pub fn note_term(&mut self, group: GroupId, term: Term) {
-        let session = self.sessions.entry(group).or_default();
-        if term <= session.term {
-            return;
+/// Whether to vote for a decision leader. On old disks it would give out places again, and this
+/// shard's log would seem to have those commits already.
+pub enum Trust {
+    Trusted,
+    /// The request is out of date, and says nothing of its sender.
+    Stale,
+    /// The sender's feed ends before this shard's log does. A takeover can tell for sure.
+    Suspect,
+}
+
+impl Sessions {
+    /// Returns whether the term is news.
+    pub fn note_term(&mut self, group: GroupId, term: Term) -> bool {
+        let session = self.0.entry(group).or_default();
+        let is_news = term > session.term;
+        if is_news {
+            *session = Session { term, ..Session::default() };
         }
-        *session = Session { term, ..Session::default() };
-        let is_orphan = |attempt: &AttemptId| attempt.group == group && attempt.term < term;
-        let orphans = self.tickets.iter().filter(|(attempt, _)| is_orphan(attempt));
-        for ticket in orphans.map(|(_, ticket)| *ticket).collect::<Vec<_>>() {
-            probe!("a waiter's coordinator is deposed");
-            self.remove_waiter(ticket);
-        }
-        self.ask_soon(is_orphan);
+        is_news
     }
 
     /// The feed may have commits of this term, which the group's earlier leaders know nothing of.
-    pub(super) fn note_page(&mut self, group: GroupId, term: Term) {
-        self.note_term(group, term);
-        let session = self.sessions.entry(group).or_default();
+    pub fn note_page(&mut self, group: GroupId, term: Term) {
+        let session = self.0.entry(group).or_default();
         session.is_inherited |= session.term == term;
     }
 
-    /// Takes in what a message says of its sender's term and floor.
-    pub(super) fn track(&mut self, attempt: AttemptId, floor: u64) -> AttemptState {
-        self.note_term(attempt.group, attempt.term);
-        let Some(session) = self.session_of(attempt) else { return AttemptState::Over };
+    /// The attempts of this one's leader are over, up to the floor.
+    pub fn note_floor(&mut self, attempt: AttemptId, floor: u64) {
+        let Some(session) = self.session_of(attempt) else { return };
         session.floor = session.floor.max(floor);
         while session.closed.first().is_some_and(|&first| first < session.floor) {
             session.closed.pop_first();
         }
-        if attempt.sequence < session.floor {
-            AttemptState::Over
-        } else if session.closed.contains(&attempt.sequence) {
-            AttemptState::Closed
-        } else {
-            AttemptState::Open
+    }
+
+    pub fn state_of(&mut self, attempt: AttemptId) -> AttemptState {
+        match self.session_of(attempt) {
+            Some(session) if attempt.sequence < session.floor => AttemptState::Over,
+            Some(session) if session.closed.contains(&attempt.sequence) => AttemptState::Closed,
+            Some(_) => AttemptState::Open,
+            None => AttemptState::Over,
         }
     }
 
-    /// Whether to vote for this decision leader. On old disks it would give out places again, and
-    /// this shard's log would seem to have those commits already. A takeover can tell for sure.
-    pub(super) fn trusts(&mut self, stage: &Stage, cx: &mut Context) -> bool {
-        let Stage { attempt, feed_end, .. } = *stage;
-        let logged = cx.state.progress.place(attempt.group);
-        let Some(session) = self.session_of(attempt) else { return false };
-        session.is_checked |= feed_end >= logged;
-        if session.is_checked || session.is_inherited {
-            return session.is_checked;
-        }
-        // Otherwise an operator has vouched, and the log is about to say so.
-        if feed_end < self.batches.progress.place(attempt.group) {
-            tracing::warn!(?feed_end, ?logged, "a feed seems to have gone back, so handing over");
-            cx.replica.hand_over();
-        }
-        false
-    }
-
-    pub(super) fn close(&mut self, attempt: AttemptId) {
+    pub fn close(&mut self, attempt: AttemptId) {
         if let Some(session) = self.session_of(attempt) {
             session.closed.insert(attempt.sequence);
+        }
+    }
+
+    /// `feed_end` came with the attempt's stage request. `logged` is this shard's place in that feed.
+    pub fn trust(&mut self, attempt: AttemptId, feed_end: Place, logged: Place) -> Trust {
+        let Some(session) = self.session_of(attempt) else { return Trust::Stale };
+        session.is_checked |= feed_end >= logged;
+        if session.is_checked {
+            Trust::Trusted
+        } else if session.is_inherited {
+            Trust::Stale
+        } else {
+            Trust::Suspect
         }
     }
 
     /// How far into its feed the table is, once it has this commit. That is just the commit's place,
     /// unless the group has lost the end of its log and is giving out places for the second time.
     /// Then they are taken as they come, until the feed and the table agree again.
-    pub(super) fn reach(&mut self, attempt: AttemptId, place: Place) -> Place {
+    pub fn reach(&mut self, attempt: AttemptId, place: Place) -> Place {
         let Some(session) = self.session_of(attempt) else { return place };
         session.furthest = session.furthest.max(place);
         session.furthest
     }
 
     fn session_of(&mut self, attempt: AttemptId) -> Option<&mut Session> {
-        self.sessions.get_mut(&attempt.group).filter(|session| session.term == attempt.term)
+        self.0.get_mut(&attempt.group).filter(|session| session.term == attempt.term)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::AttemptState::*;
+    use super::*;
+    use crate::leader::holders::tests::{GROUP, attempt};
+
+    #[test]
+    fn an_attempt_stays_closed_until_the_floor_or_a_new_term_passes_it() {
+        let mut sessions = Sessions::default();
+        let states = |sessions: &mut Sessions| [1, 2, 3].map(|n| sessions.state_of(attempt(n)));
+        assert!(sessions.note_term(GROUP, Term(1)));
+        [1, 2].into_iter().for_each(|n| sessions.close(attempt(n)));
+        assert_eq!(states(&mut sessions), [Closed, Closed, Open]);
+
+        sessions.note_floor(attempt(3), 2);
+        assert!(!sessions.note_term(GROUP, Term(1)));
+        assert_eq!(states(&mut sessions), [Over, Closed, Open]);
+
+        sessions.note_term(GROUP, Term(2));
+        assert_eq!(states(&mut sessions), [Over, Over, Over]);
     }
 }

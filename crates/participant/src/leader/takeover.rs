@@ -5,32 +5,59 @@
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
 //! The catalog logs a fence too, which keeps the predecessors from answering reads.
 //!
-//! If that cannot be done, disks have lost commits or there is a bug, and any answer could be wrong.
-//! So it *halts*: it serves nobody, and the feeds keep the rest. Every later leader will find the
-//! same, until an operator vouches for one.
+//! The replay takes as many turns as it needs, and its results are logged as it goes. If this leader
+//! fails too, its successor therefore has less to do, not more.
+//!
+//! If it cannot be done, disks have lost commits or there is a bug, and any answer could be wrong.
+//! So the leader *halts*: it serves nobody, and the feeds keep the rest. Every later leader will find
+//! the same, until an operator vouches for one.
 
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, Limits, NodeId, Term, Timestamp, status::Halt};
+use ledgerline_model::{GroupId, Limits, NodeId, Term, status::Halt};
+use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
     ToShard, codec, probe,
 };
 use ledgerline_storage::Fault;
 
-use super::{ASK_FOR_HELP_AFTER, Context, Leader};
-use crate::draft::Validation;
-use crate::effect::{Intent, Starts};
+use super::batch::Batches;
+use super::{ASK_FOR_HELP_AFTER, Context, Keys};
+use crate::evaluation::{Evaluation, Verdict};
 use crate::state::{Progress, State};
-use crate::{Draft, Setup, View};
+use crate::{Setup, locks::Owner, view::BYTE_WORK};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// The estimated cost of choosing the next commit and setting it up, apart from its bytes.
+const COMMIT_WORK: Work = 500;
 
 pub struct Takeover {
+    term: Term,
     feeds: BTreeMap<GroupId, Feed>,
-    asking: Every,
-    since: Moment,
-    halt: Option<Halt>,
+    stage: Stage,
+    /// An operator has said to go on without whatever is lost.
+    is_vouched: bool,
+}
+
+enum Stage {
+    Fencing {
+        since: Moment,
+        asking: Every,
+    },
+    /// With the commit that was paused halfway, if one was.
+    Replaying(Option<Box<Replay>>),
+    Halted(Halt),
+    Done,
+}
+
+/// One commit that is being run again.
+struct Replay {
+    group: GroupId,
+    commit: Commit,
+    /// `None` if it cannot be decoded.
+    body: Option<BranchBody>,
+    evaluation: Evaluation,
 }
 
 struct Feed {
@@ -53,75 +80,42 @@ impl Feed {
 }
 
 impl Takeover {
-    pub fn new(state: &State, setup: &Setup, now: Moment) -> Self {
+    pub fn new(term: Term, state: &State, setup: &Setup, now: Moment) -> Self {
         let feed = |group| {
             let after = state.progress.place(group);
             (group, Feed { commits: VecDeque::new(), after, is_complete: false })
         };
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
-        Self { feeds, asking: Every::new(ASK_AGAIN_AFTER), since: now, halt: None }
+        let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
+        Self { term, feeds, stage, is_vouched: false }
     }
 
-    /// The first feed that does not go on from where the log ends.
-    fn gap(&self, log: &Progress) -> Option<Halt> {
-        self.feeds.iter().find_map(|(&group, feed)| {
-            let (logged, start) = (log.place(group).0, feed.start().0);
-            let commits = logged.abs_diff(start);
-            match logged.cmp(&start) {
-                Ordering::Less => Some(Halt::LogBehind { group, commits }),
-                Ordering::Equal => None,
-                Ordering::Greater => Some(Halt::FeedBehind { group, commits }),
-            }
-        })
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done)
     }
 
-    /// The lowest timestamp among the feeds' next commits.
-    ///
-    /// If one commit depends on another, that one and all before it in its feed were decided before
-    /// this one got its timestamp. So this order respects both the feeds and the dependencies.
-    fn next_commit(&mut self) -> Option<(GroupId, Commit)> {
-        let heads = self.feeds.iter_mut().filter(|(_, feed)| !feed.commits.is_empty());
-        let (group, feed) = heads.min_by_key(|(_, feed)| feed.commits[0].at)?;
-        Some((*group, feed.commits.pop_front()?))
+    pub fn halt(&self) -> Option<Halt> {
+        if let Stage::Halted(why) = self.stage { Some(why) } else { None }
     }
-}
 
-impl Leader {
     /// The groups that have yet to answer its fence in full.
     pub fn awaited(&self) -> impl Iterator<Item = GroupId> {
-        let feeds = self.takeover.iter().flat_map(|takeover| &takeover.feeds);
-        feeds.filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)
+        self.feeds.iter().filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)
     }
 
-    pub(super) fn fence_predecessors(&mut self, cx: &mut Context) {
-        let Some(takeover) = &mut self.takeover else { return };
-        if !takeover.asking.is_due(cx.now) {
-            return;
-        }
-        let needs_help = cx.now - takeover.since >= ASK_FOR_HELP_AFTER;
-        for (&group, feed) in takeover.feeds.iter().filter(|(_, feed)| !feed.is_complete) {
-            let fence = feed.fence(group, self.term, cx);
-            ask_for_page(fence, cx.setup, cx.out);
-            if needs_help {
-                cx.tell_followers(ToShard::Fence(fence));
-            }
-        }
-    }
-
-    pub(super) fn handle_page(
+    /// Returns whether the page was the one that it was waiting for.
+    pub fn handle_page(
         &mut self,
         from: NodeId,
         page: Page,
+        log: &Progress,
         cx: &mut Context,
-    ) -> Result<(), Fault> {
-        let Page { group, term, as_of, after, commits, end } = page;
-        let Some(takeover) = self.takeover.as_mut().filter(|_| term == self.term) else {
-            return Ok(());
-        };
-        let feed = takeover.feeds.get_mut(&group);
+    ) -> bool {
+        let Page { group, term, after, commits, end, .. } = page;
+        let feed = self.feeds.get_mut(&group).filter(|_| term == self.term);
         let Some(feed) = feed.filter(|feed| feed.after == after && !feed.is_complete) else {
-            return Ok(());
+            return false;
         };
         feed.after = commits.last().map_or(end, |last| last.place);
         feed.is_complete = feed.after == end;
@@ -137,88 +131,137 @@ impl Leader {
             };
             cx.out.push((from, next));
         }
-        let done = self.takeover.take_if(|it| it.feeds.values().all(|feed| feed.is_complete));
-        self.note_page(group, as_of);
-        done.map_or(Ok(()), |takeover| self.take_over(takeover, cx))
+        if self.awaited().next().is_none() {
+            self.stage = self.gap(log).map_or(Stage::Replaying(None), halted);
+        }
+        true
     }
 
-    pub fn halt(&self) -> Option<Halt> {
-        self.takeover.as_ref()?.halt
+    /// Does one slice of whatever there is to do. Returns whether there is more to do at once.
+    pub fn resume(
+        &mut self,
+        keys: &mut Keys,
+        batches: &mut Batches,
+        cx: &mut Context,
+    ) -> Result<bool, Fault> {
+        self.fence_predecessors(cx);
+        let slice = Allowance::of(cx.setup.tuning.slice_work);
+        while let Stage::Replaying(paused) = &mut self.stage {
+            let replay = paused.take().or_else(|| self.next_replay(cx));
+            self.stage = match replay {
+                Some(replay) => self.replay(replay, keys, batches, cx)?,
+                None => Stage::Done,
+            };
+            if slice.is_spent() {
+                break;
+            }
+        }
+        Ok(matches!(self.stage, Stage::Replaying(_)))
     }
 
     /// An operator's word that a halted leader may go on without what is lost.
-    pub fn vouch(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        let Some(mut takeover) = self.takeover.take_if(|it| it.halt.is_some()) else {
-            return Ok(());
-        };
-        loop {
-            for (&group, feed) in &takeover.feeds {
-                self.batches.pass_over(group, feed.start(), cx);
+    pub fn vouch(&mut self, batches: &mut Batches, cx: &mut Context) {
+        if self.halt().is_some() {
+            self.is_vouched = true;
+            self.stage = self.pass_over_losses(batches, cx);
+        }
+    }
+
+    fn fence_predecessors(&mut self, cx: &mut Context) {
+        let Stage::Fencing { since, asking } = &mut self.stage else { return };
+        if !asking.is_due(cx.now) {
+            return;
+        }
+        let needs_help = cx.now - *since >= ASK_FOR_HELP_AFTER;
+        for (&group, feed) in self.feeds.iter().filter(|(_, feed)| !feed.is_complete) {
+            let fence = feed.fence(group, self.term, cx);
+            ask_for_page(fence, cx.setup, cx.out);
+            if needs_help {
+                cx.tell_followers(ToShard::Fence(fence));
             }
-            let Some(why) = self.replay(&mut takeover, cx)? else { break };
-            tracing::error!(?why, "going on without this shard's part of a commit");
         }
-        self.issued = self.batches.progress.newest;
-        Ok(())
     }
 
-    fn take_over(&mut self, mut takeover: Takeover, cx: &mut Context) -> Result<(), Fault> {
-        takeover.halt = match takeover.gap(&self.batches.progress) {
-            None => self.replay(&mut takeover, cx)?,
-            gap => gap,
-        };
-        if let Some(why) = takeover.halt {
-            tracing::error!(?why, "commits are lost: serving nobody until an operator vouches");
-            self.takeover = Some(takeover);
-        }
-        self.issued = self.batches.progress.newest;
-        Ok(())
-    }
-
-    /// Runs the feeds' commits again, up to the first that gives a reason to halt.
-    fn replay(&mut self, takeover: &mut Takeover, cx: &mut Context) -> Result<Option<Halt>, Fault> {
-        // A leader that has halted gets here again only if an operator has vouched for it.
-        let is_vouched = takeover.halt.is_some();
-        while let Some((group, commit)) = takeover.next_commit() {
-            let transaction = commit.txn;
-            let Some((intent, starts)) = self.run_again(&commit, cx)? else {
-                return Ok(Some(Halt::Invalid { transaction }));
-            };
-            if intent.writes_hash() != commit.writes {
-                if !is_vouched {
-                    let feed = takeover.feeds.get_mut(&group).expect("the commit came from it");
-                    feed.commits.push_front(commit);
-                    return Ok(Some(Halt::Diverged { transaction }));
-                }
-                // Its other branches have taken effect, so this is nearer the truth than nothing.
-                tracing::error!(%transaction, "going on with other writes than were voted for");
+    /// The first feed that does not go on from where the log ends.
+    fn gap(&self, log: &Progress) -> Option<Halt> {
+        self.feeds.iter().find_map(|(&group, feed)| {
+            let (logged, start) = (log.place(group).0, feed.start().0);
+            let commits = logged.abs_diff(start);
+            match logged.cmp(&start) {
+                Ordering::Less => Some(Halt::LogBehind { group, commits }),
+                Ordering::Equal => None,
+                Ordering::Greater => Some(Halt::FeedBehind { group, commits }),
             }
-            let versions = intent.versions(commit.at, &starts);
-            self.batches.commit(group, commit.place, commit.at, versions, cx);
-            cx.stats.replayed += 1;
-        }
-        Ok(None)
+        })
     }
 
-    /// The branch should find what it found when it was voted for, or else counters that are within
-    /// its bounds, and so have the same writes. Returns `None` if it is not valid after all.
-    fn run_again(&self, commit: &Commit, cx: &Context) -> Result<Option<(Intent, Starts)>, Fault> {
+    /// Of the feeds' next commits, the one with the lowest timestamp.
+    ///
+    /// If one commit depends on another, that one and all before it in its feed were decided before
+    /// this one got its timestamp. So this order respects both the feeds and the dependencies.
+    fn next_replay(&mut self, cx: &Context) -> Option<Box<Replay>> {
+        let heads = self.feeds.iter_mut().filter(|(_, feed)| !feed.commits.is_empty());
+        let (&group, feed) = heads.min_by_key(|(_, feed)| feed.commits[0].at)?;
+        let commit = feed.commits.pop_front()?;
         probe!("a new shard leader runs a committed branch again");
+        work::charge(COMMIT_WORK + BYTE_WORK * commit.body.len() as Work);
         // Its reads were confirmed then, and their snapshot may have expired since.
         let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
         // A counter that did not exist at the vote may count now, and no limit may fail a commit.
         let (examined_bytes, effects_bytes) = (usize::MAX, usize::MAX);
         let limits = Limits { examined_bytes, effects_bytes, ..*cx.setup.topology.limits() };
-        let validation = body.ok().map(|body| {
-            let draft =
-                Draft::new(View::new(cx.replica.table(), Timestamp::MAX, limits), &self.locks, 0);
-            draft.validate(cx.setup.store, commit.txn, &body, cx.state.horizon)
-        });
-        let Some(Validation::Valid(effects, starts)) = validation.transpose()? else {
-            return Ok(None);
-        };
-        Ok(Some((Intent { txn: commit.txn, effects }, starts)))
+        let evaluation = Evaluation::new(commit.txn, Owner::REPLAY, &limits);
+        Some(Box::new(Replay { group, commit, body: body.ok(), evaluation }))
     }
+
+    /// Gives one commit a slice, and returns the stage that follows. The branch should find what it
+    /// found when it was voted for, or else counters that are within its bounds, and so should have
+    /// the same writes.
+    fn replay(
+        &mut self,
+        mut replay: Box<Replay>,
+        keys: &mut Keys,
+        batches: &mut Batches,
+        cx: &mut Context,
+    ) -> Result<Stage, Fault> {
+        let Replay { group, commit, body, evaluation } = &mut *replay;
+        let transaction = commit.txn;
+        let intent = match body.as_ref().map(|it| keys.resume(evaluation, it, cx)).transpose()? {
+            Some(Verdict::Valid(intent)) => intent,
+            Some(Verdict::Paused) => return Ok(Stage::Replaying(Some(replay))),
+            _ if self.is_vouched => {
+                tracing::error!(%transaction, "going on without this shard's part of a commit");
+                return Ok(self.pass_over_losses(batches, cx));
+            }
+            _ => return Ok(halted(Halt::Invalid { transaction })),
+        };
+        if intent.writes_hash() != commit.writes {
+            if !self.is_vouched {
+                intent.release(&mut keys.locks);
+                let feed = self.feeds.get_mut(group).expect("the commit came from it");
+                feed.commits.push_front(replay.commit);
+                return Ok(halted(Halt::Diverged { transaction }));
+            }
+            // Its other branches have taken effect, so this is nearer the truth than nothing.
+            tracing::error!(%transaction, "going on with other writes than were voted for");
+        }
+        batches.commit(&intent, (*group, commit.place), commit.at, keys, cx);
+        intent.release(&mut keys.locks);
+        cx.stats.replayed += 1;
+        Ok(Stage::Replaying(None))
+    }
+
+    fn pass_over_losses(&self, batches: &mut Batches, cx: &mut Context) -> Stage {
+        for (&group, feed) in &self.feeds {
+            batches.pass_over(group, feed.start(), cx);
+        }
+        Stage::Replaying(None)
+    }
+}
+
+fn halted(why: Halt) -> Stage {
+    tracing::error!(?why, "commits are lost: serving nobody until an operator vouches");
+    Stage::Halted(why)
 }
 
 pub fn ask_for_page(fence: Fence, setup: &Setup, out: &mut Outbox) {

@@ -1,0 +1,234 @@
+//! Evaluates one branch, a slice at a time: first the reads that it is based on, then its operations.
+
+use ledgerline_model::{Limits, Query, Reason, Timestamp, TxnId};
+use ledgerline_protocol::work::{self, Work};
+use ledgerline_protocol::{BranchBody, probe};
+use ledgerline_storage::Fault;
+
+use crate::changes::Changes;
+use crate::effect::Intent;
+use crate::locks::{Lane, Locks, Obstacle, Owner};
+use crate::query::Comparison;
+use crate::view::{Tally, View};
+use crate::{Draft, Span, Stop};
+
+/// The estimated cost of an operation, apart from its lookups, its locks and its bytes.
+const STEP_WORK: Work = 400;
+
+pub enum Verdict {
+    /// Its keys are claimed.
+    Valid(Intent),
+    /// It has claimed the keys that it has touched so far, and must be resumed or abandoned.
+    Paused,
+    /// With the operation to blame, if there is one. Nothing is claimed, here or below.
+    Refused(Reason, Option<u16>),
+    /// The snapshot that it read at is gone.
+    Expired,
+    Blocked(Obstacle),
+}
+
+pub struct Evaluation {
+    txn: TxnId,
+    changes: Changes,
+    /// The first key that was in its way. Once there is one, the evaluation goes on only to the end
+    /// of the slice, in case something later fails for certain and there is no need to wait.
+    obstacle: Option<Obstacle>,
+    reads_confirmed: usize,
+    confirming: Option<Box<Confirming>>,
+    reads_tally: Tally,
+    steps_done: usize,
+    steps_tally: Tally,
+    /// What the operations have cost, and so what a replay would.
+    steps_work: Work,
+    most_effects_bytes: usize,
+}
+
+/// A read that is being made again, to see whether it would still answer the same.
+struct Confirming {
+    comparison: Comparison,
+    /// Its keys could not change from before the comparison began. Otherwise the comparison can
+    /// prove a conflict, but not that there is none.
+    is_checked: bool,
+}
+
+impl Evaluation {
+    pub fn new(txn: TxnId, owner: Owner, limits: &Limits) -> Self {
+        Self {
+            txn,
+            changes: Changes::new(owner),
+            obstacle: None,
+            reads_confirmed: 0,
+            confirming: None,
+            reads_tally: Tally::up_to(limits.examined_bytes),
+            steps_done: 0,
+            steps_tally: Tally::up_to(limits.examined_bytes),
+            steps_work: 0,
+            most_effects_bytes: limits.effects_bytes,
+        }
+    }
+
+    /// Does one slice. `body` must be the same each time. Snapshots before `horizon` cannot be read.
+    pub fn resume(
+        &mut self,
+        body: &BranchBody,
+        horizon: Timestamp,
+        mut view: View,
+        locks: &mut Locks,
+    ) -> Result<Verdict, Fault> {
+        let mut result = Ok(());
+        if let Some(snapshot) = body.snapshot.filter(|_| self.reads_confirmed < body.reads.len()) {
+            if snapshot < horizon {
+                probe!("a transaction's snapshot has expired");
+                self.abandon(locks);
+                return Ok(Verdict::Expired);
+            }
+            result = self.confirm_reads(&body.reads, snapshot, &mut view, locks);
+        }
+        // A conflict goes before any other reason, so the operations must wait for the reads.
+        let mut op = None;
+        if result.is_ok() && self.obstacle.is_none() {
+            let before = work::spent();
+            result = self.evaluate_steps(body, &view, locks);
+            self.steps_work += work::spent() - before;
+            op = body.steps.get(self.steps_done).map(|step| step.op);
+        }
+        let verdict = match (result, self.obstacle.take()) {
+            (Err(Stop::Fault(fault)), _) => return Err(fault),
+            (Err(Stop::Refused(reason)), _) => Verdict::Refused(reason, op),
+            (Err(Stop::TooLarge), _) => Verdict::Refused(Reason::TooLarge, op),
+            (_, Some(obstacle)) => Verdict::Blocked(obstacle),
+            (Err(Stop::Blocked), None) => unreachable!("whatever blocks a branch is noted"),
+            (Err(Stop::Paused), None) => {
+                self.changes.claim(locks).map_or_else(Verdict::Blocked, |()| Verdict::Paused)
+            }
+            (Ok(()), None) => self.conclude(locks),
+        };
+        if !matches!(verdict, Verdict::Valid(_) | Verdict::Paused) {
+            self.abandon(locks);
+        }
+        Ok(verdict)
+    }
+
+    /// Gives up whatever it has claimed.
+    pub fn abandon(&mut self, locks: &mut Locks) {
+        self.changes.withdraw(locks);
+    }
+
+    /// About how much memory it holds while it is paused.
+    pub fn bytes(&self) -> usize {
+        let comparison = self.confirming.as_ref().map_or(0, |it| it.comparison.bytes());
+        size_of::<Self>() + self.changes.bytes() + comparison
+    }
+
+    fn confirm_reads(
+        &mut self,
+        reads: &[Query],
+        snapshot: Timestamp,
+        view: &mut View,
+        locks: &Locks,
+    ) -> Result<(), Stop> {
+        while let Some(query) = reads.get(self.reads_confirmed) {
+            self.confirm_read(query, snapshot, view, locks)?;
+            self.reads_confirmed += 1;
+            view.pause_if_due()?;
+        }
+        Ok(())
+    }
+
+    /// Checks that an earlier read would answer the same now, and has it stay so.
+    ///
+    /// The answers are compared even if an undecided attempt holds one of the keys. A busy counter
+    /// is always held, and has nearly always changed, so its reader hears of the conflict at once.
+    fn confirm_read(
+        &mut self,
+        query: &Query,
+        snapshot: Timestamp,
+        view: &mut View,
+        locks: &Locks,
+    ) -> Result<(), Stop> {
+        let store = view.setup.store;
+        let begin = |is_checked| {
+            Box::new(Confirming { comparison: Comparison::new(store, query, snapshot), is_checked })
+        };
+        if self.confirming.is_none() {
+            self.confirming = Some(begin(self.check(store.span(query), locks).is_ok()));
+        }
+        // A comparison that has to begin again must not count twice.
+        let mut repeated = Tally::UNLIMITED;
+        loop {
+            let Confirming { comparison, is_checked } =
+                &mut **self.confirming.as_mut().expect("it has begun");
+            let tally = if *is_checked { &mut self.reads_tally } else { &mut repeated };
+            comparison.answer(view, tally)?;
+            if comparison.has_changed(query, Timestamp::MAX, view)? {
+                return Err(Reason::Conflict.into());
+            }
+            if *is_checked {
+                break;
+            }
+            if let Err(obstacle) = self.check(store.span(query), locks) {
+                self.obstacle.get_or_insert(obstacle);
+                break;
+            }
+            probe!("a read's keys come free while it is being confirmed");
+            self.confirming = Some(begin(true));
+        }
+        self.confirming = None;
+        Ok(())
+    }
+
+    /// Keeps the span from changing, unless someone else may change it or has waited to.
+    fn check(&mut self, span: Span, locks: &Locks) -> Result<(), Obstacle> {
+        let ticket = self.changes.owner().ticket;
+        let in_the_way = match &span {
+            Span::Only(key) => (locks.changer(key).is_some()
+                || locks.queues.is_reserved(key, ticket))
+            .then_some(key),
+            Span::From(start) => (locks.changers_from(start).next().map(|(key, _)| key))
+                .or_else(|| locks.queues.first_reserved(start, ticket)),
+        };
+        if let Some(key) = in_the_way {
+            return Err(Obstacle { key: key.clone(), lane: Lane::Confirm });
+        }
+        match span {
+            Span::Only(key) => self.changes.check(&key),
+            Span::From(start) => self.changes.check_from(start),
+        }
+        Ok(())
+    }
+
+    fn evaluate_steps(
+        &mut self,
+        body: &BranchBody,
+        view: &View,
+        locks: &mut Locks,
+    ) -> Result<(), Stop> {
+        let (changes, tally, obstacle) =
+            (&mut self.changes, &mut self.steps_tally, &mut self.obstacle);
+        let mut draft = Draft { view, locks, changes, tally, obstacle };
+        while let Some(step) = body.steps.get(self.steps_done) {
+            work::charge(STEP_WORK);
+            match view.setup.store.stage(step, self.txn, &mut draft) {
+                Ok(()) | Err(Stop::Blocked) => self.steps_done += 1,
+                Err(stop) => return Err(stop),
+            }
+            if self.steps_done < body.steps.len() {
+                view.pause_if_due().inspect_err(|_| probe!("a branch is paused"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn conclude(&mut self, locks: &mut Locks) -> Verdict {
+        let before = work::spent();
+        let effects = self.changes.take_effects();
+        if effects.len() > self.most_effects_bytes {
+            return Verdict::Refused(Reason::TooLarge, None);
+        }
+        if let Err(obstacle) = self.changes.claim(locks) {
+            return Verdict::Blocked(obstacle);
+        }
+        let work = self.steps_work + (work::spent() - before);
+        Verdict::Valid(Intent { txn: self.txn, owner: self.changes.owner(), work, effects })
+    }
+}

@@ -1,0 +1,85 @@
+//! The branches that have arrived and have not been voted on: they wait for the thread, or for a key.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::{GroupId, NodeId, Term, TxnId};
+use ledgerline_protocol::{AttemptId, BranchBody, Moment, Place};
+
+use super::fairness::{Flow, Share};
+use crate::evaluation::Evaluation;
+use crate::locks::{Obstacle, Ticket};
+
+pub struct Branch {
+    pub ticket: Ticket,
+    pub attempt: AttemptId,
+    pub coordinator: NodeId,
+    pub txn: TxnId,
+    /// As in [`Stage`](ledgerline_protocol::Stage).
+    pub feed_end: Place,
+    pub may_wait: bool,
+    pub body: BranchBody,
+    /// Of the body when it was encoded.
+    pub body_bytes: usize,
+    pub since: Moment,
+    pub share: Share,
+    /// If it has been paused, and so is in the run queue.
+    pub evaluation: Option<Box<Evaluation>>,
+    /// The wait queue that it is in. It keeps its place there while it is evaluated again.
+    pub obstacle: Option<Obstacle>,
+    /// Its coordinator has been told that it waits for a key.
+    pub is_reported: bool,
+}
+
+impl Branch {
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        let decoded = size_of_val(&self.body.steps[..]) + size_of_val(&self.body.reads[..]);
+        let evaluation = self.evaluation.as_ref().map_or(0, |it| it.bytes());
+        size_of::<Self>() + self.body_bytes + decoded + evaluation
+    }
+}
+
+/// The partition of a branch's first operation, or else of its first read.
+pub fn first_partition(body: &BranchBody) -> &str {
+    let of_step = body.steps.first().and_then(|it| it.action.partitions().nth(it.leg.into()));
+    of_step.or_else(|| body.reads.first().map(|query| query.partition())).unwrap_or_default()
+}
+
+#[derive(Default)]
+pub struct Branches {
+    by_ticket: BTreeMap<Ticket, Box<Branch>>,
+    by_attempt: BTreeMap<AttemptId, Ticket>,
+}
+
+impl Branches {
+    pub fn insert(&mut self, branch: Branch) {
+        self.by_attempt.insert(branch.attempt, branch.ticket);
+        self.by_ticket.insert(branch.ticket, Box::new(branch));
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) -> Option<Branch> {
+        let branch = self.by_ticket.remove(&ticket)?;
+        self.by_attempt.remove(&branch.attempt);
+        Some(*branch)
+    }
+
+    pub fn ticket_of(&self, attempt: AttemptId) -> Option<Ticket> {
+        self.by_attempt.get(&attempt).copied()
+    }
+
+    /// The group's attempt of the lowest term and sequence number.
+    pub fn first_of(&self, group: GroupId) -> Option<(AttemptId, Ticket)> {
+        let lowest = AttemptId { group, term: Term::default(), sequence: 0 };
+        let (&attempt, &ticket) = self.by_attempt.range(lowest..).next()?;
+        (attempt.group == group).then_some((attempt, ticket))
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Branch> {
+        self.by_ticket.values().map(|branch| &**branch)
+    }
+
+    pub fn flows(&self) -> impl Iterator<Item = (Flow, Ticket)> {
+        self.iter().map(|branch| (branch.share.flow(), branch.ticket))
+    }
+}

@@ -1,0 +1,149 @@
+//! The branches that have been voted for, and the decisions on them that have yet to be applied.
+//!
+//! Each decision group's commits are applied in the order of its feed, so that one number says
+//! which of them the table has. One that comes early waits for those before it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_protocol::work::Work;
+use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
+
+use super::inquiry::IN_DOUBT_AFTER;
+use crate::effect::Intent;
+
+pub struct Holder {
+    pub intent: Intent,
+    pub since: Moment,
+    /// When to ask what became of it.
+    pub ask_at: Moment,
+    /// The last that was heard, so that repeats are not queued.
+    decision: Option<Decision>,
+}
+
+#[derive(Default)]
+pub struct Holders {
+    holders: BTreeMap<AttemptId, Holder>,
+    /// The sum of each group's intents' work.
+    work: BTreeMap<GroupId, Work>,
+    decided: VecDeque<(AttemptId, Decision)>,
+    /// Commits that have overtaken others of their feed.
+    early: BTreeMap<GroupId, BTreeMap<(Place, AttemptId), Timestamp>>,
+}
+
+impl Holders {
+    pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
+        *self.work.entry(attempt.group).or_default() += intent.work;
+        let holder = Holder { intent, since: now, ask_at: now + IN_DOUBT_AFTER, decision: None };
+        assert!(self.holders.insert(attempt, holder).is_none(), "an attempt is voted for once");
+    }
+
+    pub fn remove(&mut self, attempt: AttemptId) -> Option<Holder> {
+        let holder = self.holders.remove(&attempt)?;
+        *self.work.entry(attempt.group).or_default() -= holder.intent.work;
+        Some(holder)
+    }
+
+    pub fn get(&self, attempt: AttemptId) -> Option<&Holder> {
+        self.holders.get(&attempt)
+    }
+
+    /// What a replay would cost if all the group's holders committed.
+    pub fn work_of(&self, group: GroupId) -> Work {
+        self.work.get(&group).copied().unwrap_or(0)
+    }
+
+    /// Queues a decision. Returns false if the attempt holds nothing.
+    pub fn decide(&mut self, attempt: AttemptId, decision: Decision) -> bool {
+        let Some(holder) = self.holders.get_mut(&attempt) else { return false };
+        if holder.decision.replace(decision) != Some(decision) {
+            self.decided.push_back((attempt, decision));
+        }
+        true
+    }
+
+    pub fn next_decision(&mut self) -> Option<(AttemptId, Decision)> {
+        self.decided.pop_front()
+    }
+
+    /// Keeps a commit until its feed has [reached](Self::reach) it. Returns whether it is the only
+    /// one of its group that is kept.
+    pub fn keep_early(&mut self, attempt: AttemptId, at: Timestamp, place: Place) -> bool {
+        probe!("a commit overtakes an earlier one of its feed");
+        let early = self.early.entry(attempt.group).or_default();
+        early.insert((place, attempt), at);
+        early.len() == 1
+    }
+
+    /// The table can take the group's commit at `next`. If that came early, it is decided next.
+    pub fn reach(&mut self, group: GroupId, next: Place) {
+        let first = self.early.get_mut(&group).and_then(BTreeMap::first_entry);
+        if let Some(first) = first.filter(|first| first.key().0 <= next) {
+            let ((place, attempt), at) = first.remove_entry();
+            self.decided.push_front((attempt, Decision::Commit { at, place }));
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Holder> {
+        self.holders.values()
+    }
+
+    /// In order of group, term and sequence number.
+    pub fn iter_mut_from(
+        &mut self,
+        first: AttemptId,
+    ) -> impl Iterator<Item = (AttemptId, &mut Holder)> {
+        self.holders.range_mut(first..).map(|(attempt, holder)| (*attempt, holder))
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use ledgerline_model::Term;
+
+    use super::*;
+    use crate::locks::Owner;
+
+    pub const GROUP: GroupId = GroupId(1);
+
+    pub fn attempt(sequence: u64) -> AttemptId {
+        AttemptId { group: GROUP, term: Term(1), sequence }
+    }
+
+    pub fn holders(count: u64) -> Holders {
+        let mut holders = Holders::default();
+        for sequence in 0..count {
+            let txn = "01900000-0000-7000-8000-000000000000".parse().unwrap();
+            let intent = Intent { txn, owner: Owner::REPLAY, work: 7, effects: Vec::new() };
+            holders.insert(attempt(sequence), intent, Moment::default());
+        }
+        holders
+    }
+
+    #[test]
+    fn a_repeated_decision_is_queued_once() {
+        let mut holders = holders(1);
+        assert!((0..3).all(|_| holders.decide(attempt(0), Decision::Abort)));
+        assert!(!holders.decide(attempt(1), Decision::Abort));
+        assert_eq!(holders.next_decision(), Some((attempt(0), Decision::Abort)));
+        assert_eq!(holders.next_decision(), None);
+    }
+
+    #[test]
+    fn an_early_commit_returns_when_its_feed_reaches_it() {
+        let (mut holders, at, place) = (holders(2), Timestamp(9), Place(3));
+        assert!(holders.keep_early(attempt(0), at, place));
+        assert!(!holders.keep_early(attempt(1), at, Place(4)));
+        holders.reach(GROUP, Place(2));
+        assert_eq!(holders.next_decision(), None);
+        holders.reach(GROUP, place);
+        assert_eq!(holders.next_decision(), Some((attempt(0), Decision::Commit { at, place })));
+    }
+
+    #[test]
+    fn a_groups_work_is_that_of_its_present_holders() {
+        let mut holders = holders(3);
+        holders.remove(attempt(1));
+        assert_eq!([GROUP, GroupId(2)].map(|group| holders.work_of(group)), [14, 0]);
+    }
+}

@@ -1,0 +1,228 @@
+//! The lock table: which undecided attempts hold which keys.
+//!
+//! A key has one writer, or any number of checkers, or any number of pending additions. An
+//! interactive transaction's scan holds a range, which keeps every key in it from changing.
+
+mod escrow;
+mod queues;
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::Timestamp;
+use ledgerline_protocol::work::{self, Work};
+
+pub use self::escrow::Escrow;
+pub use self::queues::{Lane, Obstacle, Urgency, WaitQueues};
+use crate::effect::Reservation;
+use crate::key::{Key, KeyMap, partition_prefix};
+use crate::version::Counter;
+
+/// The estimated cost of taking or releasing a lock, and of looking at one on the way to another.
+const LOCK_WORK: Work = 150;
+const GLANCE_WORK: Work = 20;
+
+/// A branch's or a read's number in the order of arrival.
+pub type Ticket = u64;
+
+/// A branch, as the lock table knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Owner {
+    /// A timestamp that was issued before the branch was voted for. A commit gets its timestamp
+    /// after its last vote, so it will be above this one.
+    pub above: Timestamp,
+    pub ticket: Ticket,
+}
+
+impl Owner {
+    /// A committed branch that a new leader runs again. Its timestamp could be anything.
+    pub const REPLAY: Self = Self { above: Timestamp(0), ticket: 0 };
+}
+
+#[derive(Clone, Copy)]
+pub enum Claim {
+    /// The key must not change.
+    Check,
+    /// No key from this one to the end of its partition may change or appear.
+    CheckFrom,
+    Write,
+    Add(Reservation),
+}
+
+/// Who may change a key.
+pub enum Changer {
+    Writer(Owner),
+    Adders(Box<Escrow>),
+}
+
+impl Changer {
+    /// The latest of those who might commit at or before `at`. A hot counter has hundreds, and the
+    /// latest is likely to be decided last, so a read that waits for it seldom has to wait again.
+    pub fn last_owner_before(&self, at: Timestamp) -> Option<Owner> {
+        match self {
+            Self::Writer(owner) => Some(*owner).filter(|owner| owner.above < at),
+            Self::Adders(escrow) => escrow.last_owner_before(at),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Locks {
+    changers: KeyMap<Changer>,
+    checkers: KeyMap<u32>,
+    /// The starts of the checked ranges, with their owners' tickets.
+    ranges: BTreeSet<(Key, Ticket)>,
+    pub queues: WaitQueues,
+}
+
+impl Locks {
+    pub fn changer(&self, key: &[u8]) -> Option<&Changer> {
+        self.changers.get(key)
+    }
+
+    /// From `start` to the end of its partition.
+    pub fn changers_from<'a>(
+        &'a self,
+        start: &'a [u8],
+    ) -> impl Iterator<Item = (&'a Key, &'a Changer)> {
+        self.changers.iter_from(start).inspect(|_| work::charge(GLANCE_WORK))
+    }
+
+    /// Whether some branch needs the key to stay as it is. `asker`'s own ranges do not count.
+    pub fn is_checked(&self, key: &Key, asker: Owner) -> bool {
+        self.checkers.get(key).is_some()
+            || self.range_starts(key).any(|(_, ticket)| *ticket != asker.ticket)
+    }
+
+    /// The caller has made sure that nobody else's claim is in the way. `counter` is what the key
+    /// holds now, and matters only to an addition.
+    pub fn claim(&mut self, owner: Owner, key: &[u8], claim: Claim, counter: Counter) {
+        work::charge(LOCK_WORK);
+        match claim {
+            Claim::Check => *self.checkers.get_or_insert_with(key, || 0) += 1,
+            Claim::CheckFrom => drop(self.ranges.insert((Key::from_bytes(key), owner.ticket))),
+            Claim::Write => {
+                let changer = self.changers.get_or_insert_with(key, || Changer::Writer(owner));
+                assert!(matches!(changer, Changer::Writer(writer) if *writer == owner));
+            }
+            Claim::Add(reservation) => {
+                let first = || Changer::Adders(Box::new(Escrow::new(counter)));
+                escrow_of(self.changers.get_or_insert_with(key, first)).reserve(owner, reservation);
+            }
+        }
+    }
+
+    /// Counts a pending addition as committed, and returns the counter after it.
+    pub fn commit_addition(&mut self, key: &[u8], delta: i128, at: Timestamp) -> Counter {
+        let changer = self.changers.get_or_insert_with(key, || unreachable!("it was claimed"));
+        escrow_of(changer).commit(delta, at)
+    }
+
+    /// The undo of [`claim`](Self::claim). It touches only what belongs to this owner.
+    pub fn release(&mut self, owner: Owner, key: &[u8], claim: Claim) {
+        self.remove(owner, key, claim, Urgency::Now);
+    }
+
+    /// The same for a branch that has not been voted for.
+    pub fn withdraw(&mut self, owner: Owner, key: &[u8], claim: Claim) {
+        self.remove(owner, key, claim, Urgency::Later);
+    }
+
+    fn remove(&mut self, owner: Owner, key: &[u8], claim: Claim, urgency: Urgency) {
+        work::charge(LOCK_WORK);
+        match claim {
+            Claim::CheckFrom => return self.remove_range(owner, Key::from_bytes(key), urgency),
+            Claim::Check => self.checkers.update(key, |checkers| {
+                *checkers -= 1;
+                *checkers > 0
+            }),
+            Claim::Write => self.changers.update(key, |changer| {
+                assert!(matches!(changer, Changer::Writer(writer) if *writer == owner));
+                false
+            }),
+            Claim::Add(reservation) => self.changers.update(key, |changer| {
+                let escrow = escrow_of(changer);
+                escrow.release(owner, reservation);
+                !escrow.is_empty()
+            }),
+        }
+        self.queues.wake(key, urgency);
+    }
+
+    /// Wakes the waiters for those keys that no other range covers.
+    fn remove_range(&mut self, owner: Owner, start: Key, urgency: Urgency) {
+        self.ranges.remove(&(start.clone(), owner.ticket));
+        let prefix = partition_prefix(&start);
+        let next = self.ranges.range((Key::from_bytes(prefix), 0)..).next();
+        let covered_from = next.map(|(key, _)| &key[..]).filter(|key| key.starts_with(prefix));
+        self.queues.wake_range(&start, covered_from, urgency);
+    }
+
+    /// The ranges that include the key.
+    fn range_starts(&self, key: &Key) -> impl Iterator<Item = &(Key, Ticket)> {
+        let bounds = || (Key::from_bytes(partition_prefix(key)), 0)..=(key.clone(), Ticket::MAX);
+        let starts = (!self.ranges.is_empty()).then(|| self.ranges.range(bounds()));
+        starts.into_iter().flatten().inspect(|_| work::charge(GLANCE_WORK))
+    }
+}
+
+fn escrow_of(changer: &mut Changer) -> &mut Escrow {
+    let Changer::Adders(escrow) = changer else { panic!("a writer excludes additions") };
+    escrow
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn owner(ticket: Ticket) -> Owner {
+        Owner { above: Timestamp(ticket), ticket }
+    }
+
+    #[test]
+    fn a_range_covers_the_rest_of_its_own_partition_for_everyone_else() {
+        let mut locks = Locks::default();
+        locks.claim(owner(1), &Key::new("block", "m"), Claim::CheckFrom, Counter::default());
+        let is_checked =
+            |partition, name, asker| locks.is_checked(&Key::new(partition, name), owner(asker));
+        assert!(is_checked("block", "m", 2) && is_checked("block", "z", 2));
+        assert!(!is_checked("block", "a", 2) && !is_checked("other", "z", 2));
+        assert!(!is_checked("block", "z", 1));
+    }
+
+    #[test]
+    fn releasing_a_range_wakes_only_the_waiters_that_it_uncovers() {
+        let mut locks = Locks::default();
+        let [first, second] = ["a", "m"].map(|start| Key::new("block", start));
+        locks.claim(owner(1), &first, Claim::CheckFrom, Counter::default());
+        locks.claim(owner(2), &second, Claim::CheckFrom, Counter::default());
+        for (ticket, name) in [(3, "f"), (4, "s")] {
+            let obstacle = Obstacle { key: Key::new("block", name), lane: Lane::Exclusive };
+            locks.queues.join(&obstacle, ticket);
+        }
+        locks.release(owner(1), &first, Claim::CheckFrom);
+        assert_eq!([locks.queues.next_to_try(), locks.queues.next_to_try()], [Some(3), None]);
+        locks.release(owner(2), &second, Claim::CheckFrom);
+        assert_eq!(locks.queues.next_to_try(), Some(4));
+    }
+
+    #[test]
+    fn a_withdrawn_claim_wakes_its_waiters_only_later() {
+        let (mut locks, key) = (Locks::default(), Key::new("block", "a"));
+        locks.claim(owner(1), &key, Claim::Write, Counter::default());
+        locks.queues.join(&Obstacle { key: key.clone(), lane: Lane::Exclusive }, 2);
+        locks.withdraw(owner(1), &key, Claim::Write);
+        assert_eq!(locks.queues.next_to_try(), None);
+        locks.queues.wake_deferred();
+        assert_eq!(locks.queues.next_to_try(), Some(2));
+    }
+
+    #[test]
+    fn a_key_stays_checked_until_its_last_checker_has_gone() {
+        let (mut locks, key) = (Locks::default(), Key::new("block", "a"));
+        (1..=2).for_each(|n| locks.claim(owner(n), &key, Claim::Check, Counter::default()));
+        locks.release(owner(1), &key, Claim::Check);
+        assert!(locks.is_checked(&key, owner(3)));
+        locks.release(owner(2), &key, Claim::Check);
+        assert!(!locks.is_checked(&key, owner(3)));
+    }
+}

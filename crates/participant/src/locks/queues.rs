@@ -1,0 +1,270 @@
+//! Who waits for which key, and whose turn it is to try again.
+//!
+//! A waiting branch holds nothing, and is in the queue of one key: the first that it found in its
+//! way. A key that is free belongs to its waiters before any newcomer.
+//!
+//! A queue has a *lane* for each kind of access. The lane of the oldest waiter goes first, and takes
+//! along everyone who is in that lane at the time, as in a phase-fair reader-writer lock. That
+//! matters when a counter has run out. A buyer cannot be told "sold out" while a refund is
+//! undecided, so in strict order of arrival each refund would stop the queue for two commits: one
+//! for itself, and one for the buyer who gets its places. In lanes, all the waiting refunds go
+//! together, and then all the waiting buyers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use ledgerline_protocol::{probe, work};
+
+use super::Ticket;
+use crate::key::{Key, partition_prefix};
+
+/// The estimated cost of looking at one queue.
+const QUEUE_WORK: work::Work = 50;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lane {
+    /// To write the key, or to check a condition on it.
+    #[default]
+    Exclusive,
+    Decrease,
+    Increase,
+    /// To confirm that an interactive transaction's read still holds. Nobody gives way to this
+    /// lane. If whoever overtakes it commits, the answer is a conflict in any case.
+    Confirm,
+}
+
+impl Lane {
+    pub fn of_addition(delta: i128) -> Self {
+        if delta < 0 { Self::Decrease } else { Self::Increase }
+    }
+}
+
+const LANES_WITH_PRIORITY: [Lane; 3] = [Lane::Exclusive, Lane::Decrease, Lane::Increase];
+
+/// Where a branch has to wait.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Obstacle {
+    pub key: Key,
+    pub lane: Lane,
+}
+
+/// When a key's waiters should try again.
+#[derive(Clone, Copy)]
+pub enum Urgency {
+    Now,
+    /// At the next call of [`WaitQueues::wake_deferred`]. This is for the claims of a long branch
+    /// that turns out to be blocked itself. If those woke anyone at once, two such branches could
+    /// keep waking each other, and keep the thread busy for as long as they waited.
+    Later,
+}
+
+#[derive(Default)]
+pub struct WaitQueues {
+    queues: BTreeMap<Key, Queue>,
+    /// Keys of which a waiter may be able to move. They take turns, one waiter at a time.
+    awake: VecDeque<Key>,
+    /// Keys to wake [later](Urgency::Later).
+    deferred: BTreeSet<Key>,
+    waiters: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    lanes: [BTreeSet<Ticket>; 4],
+    /// The lane whose turn it is, and the last waiter that this turn includes.
+    open: Option<(Lane, Ticket)>,
+    /// The first waiter in [`Lane::Confirm`] has tried since the key last changed hands.
+    is_confirm_blocked: bool,
+    is_awake: bool,
+}
+
+impl Queue {
+    fn lane(&self, lane: Lane) -> &BTreeSet<Ticket> {
+        &self.lanes[lane as usize]
+    }
+
+    fn len(&self) -> usize {
+        self.lanes.iter().map(BTreeSet::len).sum()
+    }
+
+    fn oldest(&self) -> Option<(Ticket, Lane)> {
+        let heads = LANES_WITH_PRIORITY.map(|lane| Some((*self.lane(lane).first()?, lane)));
+        heads.into_iter().flatten().min_by_key(|(ticket, _)| *ticket)
+    }
+
+    fn first_in_open_lane(&self) -> Option<Ticket> {
+        let (lane, last) = self.open?;
+        self.lane(lane).first().copied().filter(|&first| first <= last)
+    }
+
+    fn is_ahead_of(&self, ticket: Ticket) -> bool {
+        self.oldest().is_some_and(|(oldest, _)| oldest < ticket)
+            && self.first_in_open_lane() != Some(ticket)
+    }
+
+    fn first_to_confirm(&self) -> Option<Ticket> {
+        self.lane(Lane::Confirm).first().copied().filter(|_| !self.is_confirm_blocked)
+    }
+
+    fn next_to_try(&mut self) -> Option<Ticket> {
+        self.first_to_confirm().or_else(|| self.first_in_open_lane()).or_else(|| {
+            let (oldest, lane) = self.oldest()?;
+            self.open = self.lane(lane).last().map(|&last| (lane, last));
+            Some(oldest)
+        })
+    }
+}
+
+impl WaitQueues {
+    pub fn waiters(&self) -> usize {
+        self.waiters
+    }
+
+    pub fn waiters_for(&self, key: &[u8]) -> usize {
+        self.queues.get(key).map_or(0, Queue::len)
+    }
+
+    pub fn join(&mut self, obstacle: &Obstacle, ticket: Ticket) {
+        let queue = self.queues.entry(obstacle.key.clone()).or_default();
+        queue.lanes[obstacle.lane as usize].insert(ticket);
+        self.waiters += 1;
+    }
+
+    pub fn leave(&mut self, Obstacle { key, lane }: &Obstacle, ticket: Ticket) {
+        let queue = self.queues.get_mut(key).expect("it joined");
+        assert!(queue.lanes[*lane as usize].remove(&ticket));
+        self.waiters -= 1;
+        if queue.len() == 0 {
+            self.queues.remove(key);
+        }
+        self.wake(key, Urgency::Now);
+    }
+
+    /// Has the key's waiters try again, because something that was in their way has gone.
+    pub fn wake(&mut self, key: &[u8], urgency: Urgency) {
+        let Some(queue) = self.queues.get_mut(key) else { return };
+        match urgency {
+            Urgency::Now => {
+                queue.is_confirm_blocked = false;
+                self.keep_awake(key);
+            }
+            Urgency::Later => drop(self.deferred.insert(Key::from_bytes(key))),
+        }
+    }
+
+    /// The same for the keys from `start` up to `end`, or else to the end of its partition.
+    pub fn wake_range(&mut self, start: &[u8], end: Option<&[u8]>, urgency: Urgency) {
+        let keys = self.iter_from(start).map(|(key, _)| key);
+        let keys = keys.take_while(|key| end.is_none_or(|end| &key[..] < end));
+        keys.cloned().collect::<Vec<_>>().iter().for_each(|key| self.wake(key, urgency));
+    }
+
+    pub fn wake_deferred(&mut self) {
+        std::mem::take(&mut self.deferred).iter().for_each(|key| self.wake(key, Urgency::Now));
+    }
+
+    /// A waiter that should try again. It must then [leave](Self::leave) or [stay](Self::stay).
+    pub fn next_to_try(&mut self) -> Option<Ticket> {
+        std::iter::from_fn(|| self.awake.pop_front()).find_map(|key| {
+            let queue = self.queues.get_mut(&key)?;
+            queue.is_awake = false;
+            queue.next_to_try()
+        })
+    }
+
+    /// The waiter has tried and cannot leave yet. That ends its lane's turn.
+    pub fn stay(&mut self, Obstacle { key, lane }: &Obstacle, ticket: Ticket) {
+        let queue = self.queues.get_mut(key).expect("it joined");
+        if *lane == Lane::Confirm {
+            queue.is_confirm_blocked = true;
+        } else {
+            queue.open = None;
+            if queue.oldest() == Some((ticket, *lane)) {
+                return;
+            }
+            probe!("a lane gives way to an older waiter in another");
+        }
+        self.keep_awake(key);
+    }
+
+    /// Whether the branch with this ticket must leave the key to those who wait for it.
+    pub fn is_reserved(&self, key: &[u8], ticket: Ticket) -> bool {
+        self.queues.get(key).is_some_and(|queue| queue.is_ahead_of(ticket))
+    }
+
+    /// The first such key from `start` to the end of its partition.
+    pub fn first_reserved<'a>(&'a self, start: &'a [u8], ticket: Ticket) -> Option<&'a Key> {
+        self.iter_from(start).find(|(_, queue)| queue.is_ahead_of(ticket)).map(|(key, _)| key)
+    }
+
+    fn keep_awake(&mut self, key: &[u8]) {
+        let queue = self.queues.get_mut(key).expect("it has waiters");
+        if !std::mem::replace(&mut queue.is_awake, true) {
+            self.awake.push_back(Key::from_bytes(key));
+        }
+    }
+
+    fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a Queue)> {
+        let queues = self.queues.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+        let queues = queues.take_while(|(key, _)| key.starts_with(partition_prefix(start)));
+        queues.inspect(|_| work::charge(QUEUE_WORK))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Lane::*;
+    use super::*;
+
+    fn obstacle(lane: Lane) -> Obstacle {
+        Obstacle { key: Key::new("gala", "places"), lane }
+    }
+
+    /// Queues a waiter in each of the lanes, with tickets from 0, and wakes the key. Returns those
+    /// who are then let through, given that the `blocked` cannot move.
+    fn order_of_leaving(lanes: &[Lane], blocked: &[Ticket]) -> Vec<Ticket> {
+        let (mut queues, mut left) = (WaitQueues::default(), Vec::new());
+        (0..).zip(lanes).for_each(|(ticket, &lane)| queues.join(&obstacle(lane), ticket));
+        queues.wake(&obstacle(Exclusive).key, Urgency::Now);
+        while let Some(ticket) = queues.next_to_try() {
+            let obstacle = obstacle(lanes[ticket as usize]);
+            if blocked.contains(&ticket) || queues.is_reserved(&obstacle.key, ticket) {
+                queues.stay(&obstacle, ticket);
+            } else {
+                queues.leave(&obstacle, ticket);
+                left.push(ticket);
+            }
+        }
+        left
+    }
+
+    #[test]
+    fn the_oldest_waiter_takes_its_whole_lane_along() {
+        let lanes = [Increase, Decrease, Increase, Exclusive, Decrease, Increase];
+        assert_eq!(order_of_leaving(&lanes, &[]), [0, 2, 5, 1, 4, 3]);
+    }
+
+    #[test]
+    fn nobody_passes_the_oldest_waiter_once_it_has_tried() {
+        assert!(order_of_leaving(&[Decrease, Increase, Decrease], &[0]).is_empty());
+        assert_eq!(order_of_leaving(&[Decrease, Increase, Decrease, Increase], &[2]), [0, 1, 3]);
+    }
+
+    #[test]
+    fn a_read_that_waits_to_be_confirmed_holds_up_nobody() {
+        assert_eq!(order_of_leaving(&[Confirm, Decrease, Decrease], &[0]), [1, 2]);
+    }
+
+    #[test]
+    fn a_turn_does_not_include_those_who_join_during_it() {
+        let mut queues = WaitQueues::default();
+        for (ticket, lane) in [(0, Decrease), (1, Increase)] {
+            queues.join(&obstacle(lane), ticket);
+        }
+        queues.wake(&obstacle(Decrease).key, Urgency::Now);
+        assert_eq!(queues.next_to_try(), Some(0));
+        queues.join(&obstacle(Decrease), 2);
+        queues.leave(&obstacle(Decrease), 0);
+        assert_eq!(queues.next_to_try(), Some(1));
+    }
+}

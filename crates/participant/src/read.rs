@@ -1,0 +1,143 @@
+//! One shard's part of a snapshot read, a slice at a time. It takes no locks and holds up no writer.
+//!
+//! A read brings a timestamp, `now`, that was issued after it began, and its snapshot is no later. A
+//! commit gets its timestamp only after its last vote. So every commit up to `now` had been voted for
+//! before the read arrived: it waits for the decisions on those intents, and then the versions are all
+//! there. This leader may have been deposed, but unless the read brings a later fence, no successor had
+//! voted for anything when `now` was issued.
+
+use ledgerline_model::{Limits, Query, Timestamp};
+use ledgerline_protocol::work::{self, Work};
+use ledgerline_protocol::{ReadFailure, Readings, codec, probe};
+use ledgerline_storage::Fault;
+
+use crate::locks::{Locks, Ticket};
+use crate::query::Comparison;
+use crate::view::{Tally, View};
+use crate::{Key, Span, Stop};
+
+/// A read looks at this many of a span's locks at a time, and waits for the one that is likely to
+/// be decided last. More would make each look dearer, and fewer would make for more waits.
+const LOCKS_AT_A_TIME: usize = 256;
+/// The estimated cost of finding a span in the lock table.
+const SPAN_WORK: Work = 100;
+
+pub struct SnapshotRead {
+    queries: Vec<Query>,
+    snapshot: Timestamp,
+    /// Commits up to here must be in, to tell whether the snapshot is stale.
+    now: Timestamp,
+    /// The queries whose keys have no intent left that could commit by `now`, and how far that is
+    /// true of the next. Intents that are voted for later cannot, so these only advance.
+    settled: usize,
+    settled_until: Option<Key>,
+    answered: usize,
+    answering: Option<Comparison>,
+    answers: Vec<u8>,
+    is_stale: bool,
+    tally: Tally,
+    returned_bytes: usize,
+}
+
+pub enum Progress {
+    Done(Result<Readings, ReadFailure>),
+    Paused,
+    /// It can go on once the branch with this ticket has released its keys.
+    WaitsFor(Ticket),
+}
+
+impl SnapshotRead {
+    pub fn new(queries: Vec<Query>, snapshot: Timestamp, now: Timestamp, limits: &Limits) -> Self {
+        Self {
+            queries,
+            snapshot,
+            now,
+            settled: 0,
+            settled_until: None,
+            answered: 0,
+            answering: None,
+            answers: Vec::new(),
+            is_stale: false,
+            tally: Tally::up_to(limits.examined_bytes),
+            returned_bytes: 0,
+        }
+    }
+
+    /// Does one slice. Snapshots before `horizon` cannot be read.
+    pub fn resume(
+        &mut self,
+        horizon: Timestamp,
+        mut view: View,
+        locks: &Locks,
+    ) -> Result<Progress, Fault> {
+        if self.snapshot < horizon {
+            probe!("a snapshot has expired");
+            return Ok(Progress::Done(Err(ReadFailure::SnapshotExpired)));
+        }
+        let progress = self.find_blocker(&view, locks).and_then(|blocker| match blocker {
+            Some(ticket) => Ok(Progress::WaitsFor(ticket)),
+            None => self.answer(&mut view).map(Progress::Done),
+        });
+        match progress {
+            Ok(progress) => Ok(progress),
+            Err(Stop::Paused) => Ok(Progress::Paused),
+            Err(Stop::TooLarge) => Ok(Progress::Done(Err(ReadFailure::ExaminesTooMuch))),
+            Err(Stop::Fault(fault)) => Err(fault),
+            Err(Stop::Refused(_) | Stop::Blocked) => unreachable!("only operations stop so"),
+        }
+    }
+
+    /// About how much memory it holds, apart from the text of its queries.
+    pub fn bytes(&self) -> usize {
+        let answering = self.answering.as_ref().map_or(0, Comparison::bytes);
+        size_of_val(&self.queries[..]) + self.answers.len() + answering
+    }
+
+    /// A branch that holds one of the read's keys, and may have committed by the time of the read.
+    fn find_blocker(&mut self, view: &View, locks: &Locks) -> Result<Option<Ticket>, Stop> {
+        while let Some(query) = self.queries.get(self.settled) {
+            work::charge(SPAN_WORK);
+            let (blocker, rest) = match view.setup.store.span(query) {
+                Span::Only(key) => {
+                    (locks.changer(&key).and_then(|it| it.last_owner_before(self.now)), None)
+                }
+                Span::From(start) => {
+                    let mut all =
+                        locks.changers_from(self.settled_until.as_ref().unwrap_or(&start));
+                    let some = all.by_ref().take(LOCKS_AT_A_TIME);
+                    let blocker = some.filter_map(|(_, it)| it.last_owner_before(self.now)).max();
+                    (blocker, all.next().map(|(key, _)| key.clone()))
+                }
+            };
+            if let Some(owner) = blocker {
+                return Ok(Some(owner.ticket));
+            }
+            self.settled += usize::from(rest.is_none());
+            self.settled_until = rest;
+            view.pause_if_due()?;
+        }
+        Ok(None)
+    }
+
+    fn answer(&mut self, view: &mut View) -> Result<Result<Readings, ReadFailure>, Stop> {
+        while let Some(query) = self.queries.get(self.answered) {
+            let begin = || Comparison::new(view.setup.store, query, self.snapshot);
+            let comparison = self.answering.get_or_insert_with(begin);
+            comparison.answer(view, &mut self.tally)?;
+            let returned_bytes = self.returned_bytes + comparison.returned_bytes();
+            if returned_bytes > view.setup.topology.limits().answer_bytes {
+                return Ok(Err(ReadFailure::AnswerTooLarge));
+            }
+            self.is_stale = self.is_stale || comparison.has_changed(query, self.now, view)?;
+            codec::encode_into(comparison.answer(view, &mut self.tally)?, &mut self.answers);
+
+            (self.returned_bytes, self.answering) = (returned_bytes, None);
+            self.answered += 1;
+            if self.answered < self.queries.len() {
+                view.pause_if_due()?;
+            }
+        }
+        let answers = std::mem::take(&mut self.answers).into();
+        Ok(Ok(Readings { answers, stale: self.is_stale }))
+    }
+}

@@ -1,0 +1,72 @@
+//! What a type of store must say about itself.
+
+use ledgerline_model::{Answer, Query, Reason, TxnId};
+use ledgerline_protocol::Step;
+use ledgerline_storage::Fault;
+
+use crate::{Draft, Found, Key, Span, Value};
+
+/// A type of store: what its operations and reads mean, in terms of keys and values. It knows
+/// nothing of locks, logs or replicas.
+///
+/// No method may loop over stored rows. The shard does that, so that it can stop between any two
+/// rows and let other requests have the thread.
+pub trait Store: Sync {
+    /// Evaluates one leg of one operation.
+    fn stage(&self, step: &Step, txn: TxnId, draft: &mut Draft) -> Result<(), Stop>;
+
+    /// Keys, of which one is changed by any commit that changes the query's answer.
+    fn span(&self, query: &Query) -> Span;
+
+    /// The rows that answer the query, and the answer if there are none.
+    fn select(&self, query: &Query) -> (Selection, Answer);
+
+    /// Puts one of those rows into the answer. `name` is the row's name within its partition.
+    fn collect(&self, answer: &mut Answer, name: &[u8], found: Found);
+
+    /// Notes in a page that there is more after the row of this name.
+    fn continue_after(&self, answer: &mut Answer, name: &[u8]);
+}
+
+pub enum Selection {
+    Key(Key),
+    Page(PageSelection),
+}
+
+/// The first `limit` rows that pass the filter, from `start` to the end of its partition.
+pub struct PageSelection {
+    pub start: Key,
+    pub limit: u32,
+    pub filter: Option<RowFilter>,
+    /// The rows were [appended](Draft::append), so they are in the order of their timestamps, and
+    /// the first that is too new for a snapshot ends the page.
+    pub is_appended: bool,
+}
+
+pub type RowFilter = Box<dyn Fn(&Value) -> bool + Send>;
+
+/// Why an operation or a read cannot go on.
+#[derive(Debug)]
+pub enum Stop {
+    /// It fails, however the undecided attempts end.
+    Refused(Reason),
+    /// It depends on an undecided attempt.
+    Blocked,
+    /// The request has made the shard examine as much data as one request may.
+    TooLarge,
+    /// The request has had its slice of the thread. The same call goes on from where it stopped.
+    Paused,
+    Fault(Fault),
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+impl From<Reason> for Stop {
+    fn from(reason: Reason) -> Self {
+        Self::Refused(reason)
+    }
+}
