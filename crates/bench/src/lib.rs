@@ -20,6 +20,7 @@ mod record;
 pub mod report;
 mod run;
 mod sale;
+mod spool;
 mod target;
 mod watch;
 mod workload;

@@ -13,25 +13,30 @@ pub const AUDIT_PURCHASES: usize = 1_000;
 /// Far more than two audits can spend.
 const AUDITOR_BALANCE: i64 = 1_000_000;
 
-pub struct Batch {
+struct Batch {
     kind: fn(u32) -> Account,
     numbers: Range<u32>,
 }
 
 impl Batch {
-    pub fn accounts(&self) -> impl Iterator<Item = Account> {
+    fn accounts(&self) -> impl Iterator<Item = Account> {
         self.numbers.clone().map(self.kind)
     }
 }
 
 /// Every account of the run: the slots', the buyers' and the auditors'.
-pub fn batches(workload: &Workload, part: Part, size: u32) -> Vec<Batch> {
+fn batches(workload: &Workload, part: Part, size: u32) -> Vec<Batch> {
     let cut = |kind, count: u32| {
         let firsts = (0..count).step_by(size as usize);
         firsts.map(move |first| Batch { kind, numbers: first..count.min(first + size) })
     };
     let slots = cut(Account::Slot as fn(u32) -> Account, workload.events);
-    slots.chain(cut(Account::Buyer, workload.accounts + part.count)).collect()
+    slots.chain(cut(Account::Buyer, buyers(workload, part))).collect()
+}
+
+/// How many accounts buy: the workload's, and an auditor for each part.
+pub fn buyers(workload: &Workload, part: Part) -> u32 {
+    workload.accounts + part.count
 }
 
 /// The buyer as whom this part's audit buys unsold seats.

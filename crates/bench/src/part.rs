@@ -1,8 +1,8 @@
 //! A generator that is split over several processes or machines.
 //!
 //! Each part loads a share of the accounts and drives whole slots, so every book stays exact and
-//! the hottest event is as contended as ever. Afterwards the parts swap records, and each audits
-//! a share. They meet only through [`Servers::gather`](crate::Servers::gather).
+//! the hottest event is as contended as ever. Afterwards each audits its own ids and seats, and a
+//! share of the buyers, whose records they swap. They meet only through [`Servers::gather`](crate::Servers::gather).
 
 use std::str::FromStr;
 

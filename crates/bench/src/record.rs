@@ -1,13 +1,9 @@
-//! The generator's record: every id that it sent and what it heard, and every wait.
+//! What the generator records: every id that it sent and what it heard, and every wait.
 //!
-//! Each thread, or *lane*, appends to its own log. An id is made from its record's place and
-//! send time, so no id is stored and none is ever looked up.
+//! An id is made from its request's ticket and send time, so no id is stored and none is ever
+//! looked up.
 
-use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
-use std::{hint::black_box, mem::MaybeUninit};
 
 use futures_util::FutureExt;
 use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
@@ -16,69 +12,10 @@ use tokio::time::Instant;
 
 use crate::{Sale, Ticket};
 
-/// A list that grows in pieces, so that a push never copies what is already there.
-#[derive(Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Log<T> {
-    pieces: Vec<Vec<T>>,
-    /// The first touch of fresh memory can stop a thread for ten milliseconds, so another has it.
-    #[serde(skip, default = "Option::default")]
-    next: Option<JoinHandle<Vec<T>>>,
-}
-
-const PIECE: usize = 1 << 14;
-
-impl<T> Log<T> {
-    pub fn len(&self) -> u32 {
-        self.pieces.last().map_or(0, |last| (self.pieces.len() - 1) * PIECE + last.len()) as u32
-    }
-
-    pub fn push(&mut self, item: T)
-    where
-        T: Send + 'static,
-    {
-        if self.pieces.last().is_none_or(|last| last.len() == PIECE) {
-            let ready = self.next.replace(thread::spawn(touched_piece));
-            let ready = ready.and_then(|ready| ready.join().ok());
-            self.pieces.push(ready.unwrap_or_else(|| Vec::with_capacity(PIECE)));
-        }
-        self.pieces.last_mut().expect("there is a piece").push(item);
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.pieces.iter().flatten()
-    }
-}
-
-fn touched_piece<T>() -> Vec<T> {
-    let mut piece = Vec::with_capacity(PIECE);
-    piece.spare_capacity_mut().fill_with(MaybeUninit::zeroed);
-    black_box(piece)
-}
-
-impl<T> Default for Log<T> {
-    fn default() -> Self {
-        Self { pieces: Vec::new(), next: None }
-    }
-}
-
-impl<T> Index<u32> for Log<T> {
-    type Output = T;
-
-    fn index(&self, index: u32) -> &T {
-        &self.pieces[index as usize / PIECE][index as usize % PIECE]
-    }
-}
-
-impl<T> IndexMut<u32> for Log<T> {
-    fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.pieces[index as usize / PIECE][index as usize % PIECE]
-    }
-}
-
 /// One id: a try at a purchase or at a refund. Times are microseconds from the start of the run.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Request {
+    pub ticket: Ticket,
     pub sale: Sale,
     /// For a refund, the index of the purchase, which is in the same lane.
     pub reverses: Option<u32>,
@@ -91,8 +28,9 @@ pub struct Request {
 }
 
 impl Request {
-    pub fn new(sale: Sale, reverses: Option<u32>, sent_us: u64) -> Self {
-        Self { sale, reverses, sent_us, salt: 0, answered_us: u64::MAX, outcome: None }
+    pub fn new(ticket: Ticket, sale: Sale, purchase: Option<Ticket>, sent_us: u64) -> Self {
+        let reverses = purchase.map(|purchase| purchase.index);
+        Self { ticket, sale, reverses, sent_us, salt: 0, answered_us: u64::MAX, outcome: None }
     }
 
     /// Notes an answer. If it contradicts an earlier one, returns that one.
@@ -100,6 +38,11 @@ impl Request {
         self.answered_us = self.answered_us.min(now_us);
         let first = *self.outcome.get_or_insert(outcome);
         if first == outcome { Ok(()) } else { Err(first) }
+    }
+
+    /// For a refund, what it reverses.
+    pub fn purchase(&self) -> Option<Ticket> {
+        Some(Ticket { index: self.reverses?, ..self.ticket })
     }
 
     pub fn committed(&self) -> Option<Timestamp> {
@@ -115,7 +58,7 @@ impl Request {
 }
 
 /// A final answer, or its absence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Answer {
     /// Bought, refunded or read.
     Done,
@@ -166,32 +109,6 @@ impl Wait {
     pub const INFINITE: u32 = u32::MAX;
 }
 
-/// The requests of all lanes, by lane.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Record(pub BTreeMap<u32, Log<Request>>);
-
-impl Record {
-    pub fn iter(&self) -> impl Iterator<Item = (Ticket, &Request)> {
-        self.0.iter().flat_map(|(&lane, log)| {
-            (0..).zip(log.iter()).map(move |(index, request)| (Ticket { lane, index }, request))
-        })
-    }
-}
-
-impl Index<Ticket> for Record {
-    type Output = Request;
-
-    fn index(&self, ticket: Ticket) -> &Request {
-        &self.0[&ticket.lane][ticket.index]
-    }
-}
-
-impl IndexMut<Ticket> for Record {
-    fn index_mut(&mut self, ticket: Ticket) -> &mut Request {
-        &mut self.0.get_mut(&ticket.lane).expect("a ticket names a lane")[ticket.index]
-    }
-}
-
 /// Time since the start of the run, and the ids that are made from it.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
@@ -238,9 +155,9 @@ impl Clock {
         std::thread::sleep((self.start + time).saturating_duration_since(Instant::now()));
     }
 
-    pub(crate) fn id(&self, ticket: Ticket, request: &Request) -> TxnId {
+    pub(crate) fn id(&self, request: &Request) -> TxnId {
         let nonce = self.nonce ^ u32::from(request.salt);
-        let unique = u128::from(nonce) << 48 | u128::from(ticket.number());
+        let unique = u128::from(nonce) << 48 | u128::from(request.ticket.number());
         TxnId::from_parts(self.start_unix_ms + request.sent_us / 1_000, unique)
     }
 }

@@ -6,18 +6,20 @@ use std::time::{Duration, Instant};
 use std::{iter, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use ledgerline_model::overview::ClusterStatus;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::audit::{self, Audit};
+use crate::audit::{self, Audit, Record};
 use crate::crew::Crew;
 use crate::findings::{Findings, Rule};
-use crate::generator::{Generator, MAX_LANES};
+use crate::generator::{Generator, LaneLog, MAX_LANES};
 use crate::meter::{Machine, Meter, Process, Usage};
 use crate::progress::Progress;
-use crate::record::{Clock, Log, Record, Wait};
-use crate::report::{AuditPass, Measured, Report};
+use crate::record::{Clock, Request};
+use crate::report::{AuditPass, Measured, Report, Waits};
+use crate::spool::Spool;
 use crate::watch::{Look, Watch};
 use crate::{Overrides, Part, Target, Venue, Workload, load};
 
@@ -86,7 +88,6 @@ pub struct Bench {
 #[derive(Serialize, Deserialize)]
 struct Contribution {
     machine: Machine,
-    waits: Vec<Log<Wait>>,
     /// By phase.
     usage: Vec<Usage>,
 }
@@ -124,20 +125,23 @@ impl Bench {
             is_over.store(true, Relaxed);
             (driven, looks.join().expect("a panic ends the process"))
         });
-        let (record, mine) = driven?;
+        let (lanes, mine) = driven?;
+        let (requests, waits): (_, Vec<_>) =
+            lanes.into_iter().map(|lane| ((lane.answered, lane.unanswered), lane.waits)).unzip();
         measured.watch = Watch::new(looks.context("watching the servers")?);
         measured.watch.audit(&findings);
         measured.disk_bytes = servers.disk_bytes();
 
         if let Err(error) =
-            self.audit(&crew, servers, record, clock, &findings, &mut measured.audits)
+            self.audit(&crew, servers, requests, clock, &findings, &mut measured.audits)
         {
             findings.add(Rule::Readable, error);
         }
+        let exchange = |stretch, mine| self.exchange(servers, &format!("waits-{stretch}"), mine);
+        measured.waits = Waits::by_phase(workload, &waits, exchange)?;
         measured.usage = vec![Usage::default(); workload.phases.len()];
         for (part, found) in self.gather(servers, "report", (mine, findings.take()))? {
             measured.machines.push(part.machine);
-            measured.waits.extend(part.waits);
             iter::zip(&mut measured.usage, &part.usage).for_each(|(all, one)| all.add_part(one));
             findings.merge(found);
         }
@@ -152,7 +156,7 @@ impl Bench {
         generator: Arc<Generator>,
         clock: Clock,
         measured: &mut Measured,
-    ) -> Result<(Record, Contribution)> {
+    ) -> Result<(Vec<LaneLog>, Contribution)> {
         let length = self.workload.length();
         let progress = Progress::new("running", length.as_secs().max(1));
         let (lanes, usage, statuses, faults) = thread::scope(|scope| {
@@ -185,14 +189,10 @@ impl Bench {
         drop(progress);
         (measured.statuses, measured.faults) = (statuses, faults.context("injecting faults")?);
 
-        let (mut record, mut waits) = (Record::default(), Vec::new());
+        let lanes = lanes?;
         let _progress = Progress::new("letting the system settle", 1);
-        for lane in lanes? {
-            clock.wait_until(lane.last_sent + SETTLE);
-            record.0.insert(lane.lane, lane.requests);
-            waits.push(lane.waits);
-        }
-        Ok((record, Contribution { machine: Machine::this(), waits, usage }))
+        lanes.iter().for_each(|lane| clock.wait_until(lane.last_sent + SETTLE));
+        Ok((lanes, Contribution { machine: Machine::this(), usage }))
     }
 
     /// Returns each phase's usage, and keeps the progress bar up to date meanwhile.
@@ -226,30 +226,37 @@ impl Bench {
         phases.collect()
     }
 
+    /// `requests` has each lane's answered and unanswered ones.
     fn audit<T: Target>(
         &self,
         crew: &Crew<T>,
         servers: &dyn Servers,
-        mut record: Record,
+        requests: Vec<(Spool<Request>, Spool<Request>)>,
         clock: Clock,
         findings: &Findings,
         passes: &mut Vec<AuditPass>,
     ) -> Result<()> {
+        let (answered, unanswered): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
         // A part that fails here must still meet the others, or they would wait for it.
-        let resolved = audit::resolve(crew, &mut record, clock);
-        let records = self.gather(servers, "record", record)?;
-        let mut record = Record(records.into_iter().flat_map(|record| record.0).collect());
-        let mut earlier = resolved.context("resolving");
+        let resolved = audit::resolve(crew, &unanswered, clock).context("resolving");
+        let mine = answered.iter().chain(&unanswered).map(Spool::len).sum::<u64>();
+        let counts = self.gather(servers, "resolved", resolved.is_ok().then_some(mine))?;
+        let mut logs = answered.into_iter().chain([resolved?]);
+        let mut ids = counts.into_iter().sum::<Option<u64>>().context("another part failed")?;
+
+        let mut record = Record::with_room_for(ids);
+        let progress = Progress::new("filing the record", 1);
+        logs.try_for_each(|log| record.add(log))?;
+        drop(progress);
         for pass in 0..2 {
             let began = Instant::now();
-            let unsold = earlier.and_then(|()| {
-                Audit::new(crew, &self.workload, &record, clock, findings).compare()
-            });
+            let audit = Audit { crew, workload: &self.workload, record: &record, clock, findings };
+            let unsold = audit
+                .compare(|bucket, mine| self.exchange(servers, &format!("buyers-{bucket}"), mine));
             // No part may buy a seat while another still compares.
             self.gather(servers, "compared", ())?;
             let (unsold, lane) = (unsold?, self.part.lane(MAX_LANES + pass));
-            let ids = record.0.values().map(|log| u64::from(log.len())).sum();
-            record.0.insert(lane, audit::buy_unsold(crew, &unsold, lane, clock, findings)?);
+            record.add(audit::buy_unsold(crew, &unsold, lane, clock, findings)?)?;
             let (unsold_seats_tried, seconds) = (unsold.len(), began.elapsed().as_secs_f64());
             passes.push(AuditPass { after_restart: pass > 0, ids, unsold_seats_tried, seconds });
 
@@ -257,12 +264,22 @@ impl Bench {
                 break;
             }
             let _progress = Progress::new("killing and restarting every node", 1);
-            match servers.crash_and_restart() {
-                Ok(false) => break,
-                restarted => earlier = restarted.map(drop).context("restarting"),
+            if !servers.crash_and_restart().context("restarting")? {
+                break;
             }
+            ids = record.len();
         }
         Ok(())
+    }
+
+    /// Every part's items, together.
+    fn exchange<V: Serialize + DeserializeOwned>(
+        &self,
+        servers: &dyn Servers,
+        topic: &str,
+        mine: Vec<V>,
+    ) -> Result<Vec<V>> {
+        Ok(self.gather(servers, topic, mine)?.into_iter().concat())
     }
 
     /// Every part's value, in order. This is also a barrier.

@@ -99,8 +99,8 @@ impl fmt::Display for Account {
     }
 }
 
-/// Where a request is in the generator's record. A purchase's ticket is also its order number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// A request's lane, and its number there. A purchase's ticket is also its order number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket {
     pub lane: u32,
     pub index: u32,

@@ -67,8 +67,9 @@ pub trait Target: Sized + 'static {
     /// `None` for an account that does not exist.
     async fn balances(&self, accounts: &[Account]) -> Result<Vec<Option<i64>>>;
 
-    /// Every entry of each account but its opening balance, in any order.
-    async fn payments(&self, accounts: &[Account]) -> Result<Vec<Vec<Payment>>>;
+    /// Every entry of each account but its opening balance, in any order. The caller may not
+    /// keep them, so a long history should be handed over as it is read.
+    async fn payments<C: Default + Extend<Payment>>(&self, accounts: &[Account]) -> Result<Vec<C>>;
 
     /// Every order of each buyer, in any order.
     async fn orders(&self, buyers: &[u32]) -> Result<Vec<Vec<StoredOrder>>>;

@@ -129,8 +129,13 @@ impl Target for Session {
         Ok(balances)
     }
 
-    async fn payments(&self, accounts: &[Account]) -> Result<Vec<Vec<Payment>>> {
-        try_join_all(accounts.iter().map(|&account| self.payments_of(account))).await
+    async fn payments<C: Default + Extend<Payment>>(&self, accounts: &[Account]) -> Result<Vec<C>> {
+        let history = async |&account: &Account| {
+            let mut history = C::default();
+            history.extend(self.payments_of(account).await?);
+            Ok(history)
+        };
+        try_join_all(accounts.iter().map(history)).await
     }
 
     async fn orders(&self, buyers: &[u32]) -> Result<Vec<Vec<StoredOrder>>> {

@@ -1,34 +1,36 @@
 //! Reads everything back and compares it with the generator's record, by the six rules of
 //! `workloads/FORMAT.md`.
 //!
-//! The record is sorted twice, by buyer and by section. Each job takes a slice of one order,
-//! works out what should be stored, reads what is, and forgets both.
+//! The [`Record`] is on disk, in buckets by buyer and by section. One bucket at a time is read and
+//! sorted. Each job takes a slice of it, works out what should be stored, reads what is, and
+//! forgets both.
 
 mod accounts;
+mod history;
+mod record;
 mod sections;
 mod stock;
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell};
 use std::fmt::Debug;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use itertools::{EitherOrBoth, Itertools};
-use ledgerline_model::Outcome;
-use rayon::slice::ParallelSliceMut;
 
+use self::history::History;
+pub use self::record::Record;
 pub use self::sections::Unsold;
-use self::stock::{Stock, Taking};
 use crate::crew::{Crew, block_on, patiently};
 use crate::findings::{Findings, Rule};
-use crate::record::{Answer, Clock, Log, Record, Request};
-use crate::{Sale, Section, Target, Ticket, Workload};
+use crate::record::{Answer, Clock, Request};
+use crate::spool::Spool;
+use crate::{Sale, Target, Ticket, Workload};
 
 /// Ids that one job asks about at once.
-const IDS_PER_JOB: usize = 256;
+const IDS_AT_ONCE: usize = 256;
 /// What one job reads, at most, unless a single account or section is larger.
 const JOB_READS: usize = 1_000;
 const JOB_BYTES: usize = 1 << 20;
@@ -36,128 +38,56 @@ const JOB_BYTES: usize = 1 << 20;
 const CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 pub struct Audit<'a, T: Target> {
-    crew: &'a Crew<'a, T>,
-    workload: &'a Workload,
-    record: &'a Record,
-    clock: Clock,
-    findings: &'a Findings,
-    by_buyer: Vec<(u32, Ticket)>,
-    by_section: Vec<(Section, Ticket)>,
-    /// From a purchase to its committed refund.
-    refunds: HashMap<Ticket, &'a Request>,
+    pub crew: &'a Crew<'a, T>,
+    pub workload: &'a Workload,
+    pub record: &'a Record,
+    pub clock: Clock,
+    pub findings: &'a Findings,
 }
 
-impl<'a, T: Target> Audit<'a, T> {
-    pub fn new(
-        crew: &'a Crew<'a, T>,
-        workload: &'a Workload,
-        record: &'a Record,
-        clock: Clock,
-        findings: &'a Findings,
-    ) -> Self {
-        fn sorted<K: Ord + Send>(record: &Record, key: fn(&Sale) -> K) -> Vec<(K, Ticket)> {
-            let mut index: Vec<_> = record.iter().map(|(at, sent)| (key(&sent.sale), at)).collect();
-            index.par_sort_unstable();
-            index
-        }
-        let refunds = record.iter().filter(|(_, request)| request.committed().is_some());
-        let refunds = refunds.filter_map(|(ticket, refund)| {
-            Some((Ticket { index: refund.reverses?, ..ticket }, refund))
-        });
-        let (by_buyer, by_section) = rayon::join(
-            || sorted(record, |sale| sale.buyer),
-            || sorted(record, |sale| sale.places.section),
-        );
-        Self {
-            crew,
-            workload,
-            record,
-            clock,
-            findings,
-            by_buyer,
-            by_section,
-            refunds: refunds.collect(),
-        }
-    }
-
+impl<T: Target> Audit<'_, T> {
     /// Rules 1 to 5. Returns the unsold seats to try for rule 6.
-    pub fn compare(&self) -> Result<Vec<Unsold>> {
-        self.check_outcomes()?;
-        self.check_slots()?;
-        self.check_buyers()?;
-        self.check_balances()?;
+    ///
+    /// An id and a section belong to one part of the generator, which checks them. A buyer belongs
+    /// to none, so `exchange` turns this part's bucket of buyers into that of all parts. It is called
+    /// for every bucket whatever has failed, or the other parts would wait for this one.
+    pub fn compare(
+        &self,
+        exchange: impl Fn(usize, Vec<Request>) -> Result<Vec<Request>>,
+    ) -> Result<Vec<Unsold>> {
+        let mut checked = self.check_outcomes();
+        let mut slots = vec![History::default(); self.workload.events as usize];
+        for bucket in 0..self.record.buckets() {
+            let requests = exchange(bucket, self.record.of_buyers(bucket)?)?;
+            checked = checked.and_then(|()| self.check_buyers(bucket, requests, &mut slots));
+        }
+        checked?;
+        self.check_slots(&slots)?;
         self.check_sections()
     }
 
     fn check_outcomes(&self) -> Result<()> {
-        let jobs = self.record.0.iter().flat_map(|(&lane, log)| {
-            let end = move |first| log.len().min(first + IDS_PER_JOB as u32);
-            (0..log.len()).step_by(IDS_PER_JOB).map(move |first| (lane, first..end(first)))
-        });
-        let (record, clock, findings) = (self.record, self.clock, self.findings);
-        self.crew.share(
-            "auditing outcomes",
-            &jobs.collect_vec(),
-            async |target, (lane, indexes)| {
-                let check = async |index| {
-                    let ticket = Ticket { lane: *lane, index };
-                    let (heard, id) = (record[ticket].outcome, clock.id(ticket, &record[ticket]));
-                    let stored = patiently(|| target.outcome(id)).await?;
-                    if stored != heard {
-                        findings.add(
-                            Rule::OneOutcome,
-                            format!("{id} was {heard:?}, and is {stored:?}"),
-                        );
-                    }
-                    if let Some(problem) = self.implausible(ticket) {
-                        findings
-                            .add(Rule::TrueRefusals, format!("{id} was {heard:?}, but {problem}"));
-                    }
-                    Ok(())
-                };
-                try_join_all(indexes.clone().map(check)).await.map(drop)
-            },
-        )
-    }
-
-    /// Why an answer cannot be true, whatever else was going on.
-    fn implausible(&self, ticket: Ticket) -> Option<&'static str> {
-        let request = &self.record[ticket];
-        let purchase = request.reverses.map(|index| &self.record[Ticket { index, ..ticket }]);
-        match (request.outcome?, purchase) {
-            (Outcome::Committed(at), Some(purchase)) if Some(at) <= purchase.committed() => {
-                Some("it refunds a purchase that is numbered later")
+        let jobs = pieces(self.record.logs());
+        self.crew.all("auditing outcomes", &jobs, async |target, (log, piece)| {
+            let check = async |request: &Request| {
+                let (heard, id) = (request.outcome, self.clock.id(request));
+                let stored = patiently(|| target.outcome(id)).await?;
+                if stored != heard {
+                    let problem = format!("{id} was {heard:?}, and is {stored:?}");
+                    self.findings.add(Rule::OneOutcome, problem);
+                }
+                anyhow::Ok(())
+            };
+            for requests in log.piece(*piece)?.chunks(IDS_AT_ONCE) {
+                try_join_all(requests.iter().map(&check)).await?;
             }
-            (Outcome::Committed(_), _) => None,
-            (Outcome::Aborted { reason, .. }, _) if reason.is_transient() => None,
-            (_, Some(_)) => Some("nothing stands in the way of a refund"),
-            (_, None) => request.answer().is_none().then_some("it names only what was loaded"),
-        }
+            Ok(())
+        })
     }
 
-    /// The committed purchases among `tickets`, as takings from a stock.
-    fn stock(
-        &self,
-        capacity: i64,
-        tickets: impl Iterator<Item = Ticket>,
-        amount: impl Fn(&Sale) -> i64,
-    ) -> Stock<'a> {
-        let takings = self.purchases(tickets, Answer::Done).map(|(ticket, purchase)| Taking {
-            amount: amount(&purchase.sale),
-            purchase,
-            refund: self.refunds.get(&ticket).copied(),
-        });
-        Stock { capacity, takings: takings.collect(), skew_us: 0 }
-    }
-
-    /// The purchases among `tickets` that got this answer.
-    fn purchases(
-        &self,
-        tickets: impl Iterator<Item = Ticket>,
-        answer: Answer,
-    ) -> impl Iterator<Item = (Ticket, &'a Request)> {
-        let requests = tickets.map(|ticket| (ticket, &self.record[ticket]));
-        requests.filter(move |(_, sent)| sent.reverses.is_none() && sent.answer() == Some(answer))
+    /// For the progress bar.
+    fn label(&self, what: &str, bucket: usize) -> String {
+        format!("auditing {what}, {} of {}", bucket + 1, self.record.buckets())
     }
 
     /// Reports what is only in one of the two lists.
@@ -182,45 +112,47 @@ impl<'a, T: Target> Audit<'a, T> {
     }
 }
 
-/// Cuts a sorted index into jobs, keeping together the entries that have the same key.
-fn jobs<K>(
-    index: &[(K, Ticket)],
-    same: impl Fn(&K, &K) -> bool,
-    entry_bytes: usize,
-) -> Vec<&[(K, Ticket)]> {
-    let mut jobs = Vec::new();
-    let (mut start, mut end, mut reads) = (0, 0, 0);
-    for group in index.chunk_by(|a, b| same(&a.0, &b.0)) {
-        (end, reads) = (end + group.len(), reads + 1);
-        if reads == JOB_READS || (end - start) * entry_bytes >= JOB_BYTES || end == index.len() {
-            jobs.push(&index[start..end]);
-            (start, reads) = (end, 0);
+/// Gathers accounts or sections into jobs, by how many bytes each is expected to take in an answer.
+fn jobs<R>(reads: impl Iterator<Item = R>, bytes_of: impl Fn(&R) -> usize) -> Vec<Vec<R>> {
+    let (mut jobs, mut job, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for read in reads {
+        bytes += bytes_of(&read);
+        job.push(read);
+        if job.len() == JOB_READS || bytes >= JOB_BYTES {
+            jobs.push(std::mem::take(&mut job));
+            bytes = 0;
         }
     }
+    jobs.extend((!job.is_empty()).then_some(job));
     jobs
 }
 
-fn tickets<K>(entries: &[(K, Ticket)]) -> impl Iterator<Item = Ticket> + Clone {
-    entries.iter().map(|(_, ticket)| *ticket)
+/// Every piece of these logs. The logs take turns, so that the pieces are roughly in order of time.
+fn pieces(logs: &[Spool<Request>]) -> Vec<(&Spool<Request>, usize)> {
+    let pieces = logs.iter().flat_map(|log| log.pieces().map(move |piece| (log, piece)));
+    pieces.sorted_by_key(|&(_, piece)| piece).collect()
 }
 
 /// Gives every unanswered id its outcome.
-pub fn resolve<T: Target>(crew: &Crew<T>, record: &mut Record, clock: Clock) -> Result<()> {
-    let unanswered = record.iter().filter(|(_, request)| request.outcome.is_none());
-    let unanswered = unanswered.map(|(ticket, request)| (ticket, clock.id(ticket, request)));
-    let unanswered = unanswered.collect_vec();
-    let record = Mutex::new(record);
-    let jobs = unanswered.chunks(IDS_PER_JOB).collect_vec();
-    crew.all("resolving unanswered ids", &jobs, async |target, job| {
-        let outcomes =
-            try_join_all(job.iter().map(|&(_, id)| patiently(move || target.resolve(id))));
-        let outcomes = outcomes.await?;
-        let mut record = record.lock().expect("nothing panics under this lock");
-        for (&(ticket, _), outcome) in job.iter().zip(outcomes) {
-            record[ticket].hear(outcome, clock.now_us()).expect("it had no outcome");
+pub fn resolve<T: Target>(
+    crew: &Crew<T>,
+    unanswered: &[Spool<Request>],
+    clock: Clock,
+) -> Result<Spool<Request>> {
+    let resolved = Mutex::new(Spool::default());
+    crew.all("resolving unanswered ids", &pieces(unanswered), async |target, (log, piece)| {
+        let resolve = async |&(mut request): &Request| {
+            let id = clock.id(&request);
+            let outcome = patiently(|| target.resolve(id)).await?;
+            request.hear(outcome, clock.now_us()).expect("it had no outcome");
+            resolved.lock().expect("nothing panics under this lock").push(request)
+        };
+        for requests in log.piece(*piece)?.chunks(IDS_AT_ONCE) {
+            try_join_all(requests.iter().map(&resolve)).await?;
         }
         Ok(())
-    })
+    })?;
+    Ok(resolved.into_inner().expect("nothing panics under this lock"))
 }
 
 /// Rule 6: buys each seat. Returns these requests, which a later audit must find like any other.
@@ -230,19 +162,21 @@ pub fn buy_unsold<T: Target>(
     lane: u32,
     clock: Clock,
     findings: &Findings,
-) -> Result<Log<Request>> {
-    let log = RefCell::new(Log::default());
+) -> Result<Spool<Request>> {
+    let (sent, log) = (Cell::new(0), RefCell::new(Spool::default()));
     let try_once = async |target: &T, sale: Sale| {
-        let ticket = Ticket { lane, index: log.borrow().len() };
-        let request = Request::new(sale, None, clock.now_us());
-        log.borrow_mut().push(request);
-        let id = clock.id(ticket, &request);
-        let outcome = match target.checkout(id, ticket, &sale, None).await? {
-            Some(outcome) => outcome,
-            None => patiently(|| target.resolve(id)).await?,
+        let ticket = Ticket { lane, index: sent.replace(sent.get() + 1) };
+        let mut request = Request::new(ticket, sale, None, clock.now_us());
+        let id = clock.id(&request);
+        let outcome = match target.checkout(id, ticket, &sale, None).await {
+            Ok(None) => patiently(|| target.resolve(id)).await,
+            answer => answer.map(|outcome| outcome.expect("it is known")),
         };
-        log.borrow_mut()[ticket.index].hear(outcome, clock.now_us()).expect("it had no outcome");
-        Answer::of(outcome).ok_or_else(|| anyhow!("{outcome:?}"))
+        if let Ok(outcome) = outcome {
+            request.hear(outcome, clock.now_us()).expect("it had no outcome");
+        }
+        log.borrow_mut().push(request)?;
+        outcome.and_then(|outcome| Answer::of(outcome).ok_or_else(|| anyhow!("{outcome:?}")))
     };
     block_on(async {
         let target = &T::connect(crew.address, crew.venue).await?;
@@ -253,8 +187,19 @@ pub fn buy_unsold<T: Target>(
                 findings.add(Rule::UnsoldSeats, format!("{section} {seats:?}: {answer:?}"));
             }
         };
-        futures_util::future::join_all(seats.iter().map(buy)).await;
+        join_all(seats.iter().map(buy)).await;
         Ok(())
     })?;
     Ok(log.into_inner())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_ends_at_its_bytes_or_its_reads_and_nothing_is_left_out() {
+        let sizes = [vec![1, JOB_BYTES], vec![0; JOB_READS], vec![1]];
+        assert_eq!(jobs(sizes.concat().into_iter(), |&bytes| bytes), sizes);
+    }
 }

@@ -4,13 +4,15 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use itertools::Itertools;
+use rayon::slice::ParallelSliceMut;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Audit, jobs, tickets};
+use super::stock::{Refunds, purchases};
+use super::{Audit, jobs};
 use crate::crew::patiently;
 use crate::findings::Rule;
-use crate::record::Answer;
-use crate::{Places, Sale, Seat, Section, Sold, Target, Ticket, load};
+use crate::record::{Answer, Request};
+use crate::{Places, Sale, Seat, Sold, Target, load};
 
 /// Roughly, for the seats of one checkout in an answer.
 const CHECKOUT_BYTES: usize = 192;
@@ -24,18 +26,27 @@ pub struct Unsold {
     precedence: (bool, u64),
 }
 
-type Group = [(Section, Ticket)];
+/// All the requests that named one section.
+type Group = [Request];
 
 impl<T: Target> Audit<'_, T> {
+    /// Returns the sample of unsold seats.
     pub(super) fn check_sections(&self) -> Result<Vec<Unsold>> {
         let sample = Mutex::new(Vec::new());
+        (0..self.record.buckets()).try_for_each(|bucket| self.check_bucket(bucket, &sample))?;
+        Ok(sample.into_inner().expect("nothing panics under this lock"))
+    }
+
+    fn check_bucket(&self, bucket: usize, sample: &Mutex<Vec<Unsold>>) -> Result<()> {
         let wanted = load::AUDIT_PURCHASES / self.crew.part.count as usize;
-        let jobs = jobs(&self.by_section, Section::eq, CHECKOUT_BYTES);
-        self.crew.share("auditing seats", &jobs, async |target, job| {
-            let groups = job.chunk_by(|a, b| a.0 == b.0).collect_vec();
-            let sections = groups.iter().map(|group| group[0].0).collect_vec();
+        let mut requests = self.record.of_sections(bucket)?;
+        requests.par_sort_unstable_by_key(|request| (request.sale.places.section, request.ticket));
+        let by_section = requests.chunk_by(|a, b| a.sale.places.section == b.sale.places.section);
+        let jobs = jobs(by_section, |group| group.len() * CHECKOUT_BYTES);
+        self.crew.all(&self.label("seats", bucket), &jobs, async |target, groups| {
+            let sections = groups.iter().map(|group| group[0].sale.places.section).collect_vec();
             let stored = patiently(|| target.sections(&sections)).await?;
-            let unsold = groups.into_iter().zip_eq(stored).flat_map(|(group, sold)| match sold {
+            let unsold = groups.iter().zip_eq(stored).flat_map(|(group, sold)| match sold {
                 Sold::Seats(seats) => self.check_block(group, seats),
                 Sold::Count(count) => self.check_counter(group, count),
             });
@@ -45,18 +56,15 @@ impl<T: Target> Audit<'_, T> {
             sample.sort_unstable_by_key(|unsold: &Unsold| unsold.precedence);
             sample.truncate(wanted);
             Ok(())
-        })?;
-        Ok(sample.into_inner().expect("nothing panics under this lock"))
+        })
     }
 
     fn check_block(&self, group: &Group, stored: Vec<Seat>) -> Vec<Unsold> {
-        let section = group[0].0;
-        let seats_of = |ticket| self.record[ticket].sale.places.seats().iter().copied();
-        let owners = self.purchases(tickets(group), Answer::Done);
-        let owners = owners.filter(|(order, _)| !self.refunds.contains_key(order));
-        let expected = owners.flat_map(|(owner, purchase)| {
-            let party = purchase.sale.places.count;
-            seats_of(owner).map(move |number| Seat { number, owner, party })
+        let (section, refunds) = (group[0].sale.places.section, Refunds::among(group));
+        let owners = purchases(group, Answer::Done).filter(|purchase| !refunds.has(purchase));
+        let expected = owners.flat_map(|purchase| {
+            let (owner, party) = (purchase.ticket, purchase.sale.places.count);
+            seats_of(purchase).map(move |number| Seat { number, owner, party })
         });
         self.expect_same(
             Rule::AllOrNothing,
@@ -65,11 +73,11 @@ impl<T: Target> Audit<'_, T> {
             stored,
         );
 
-        let named =
-            tickets(group).flat_map(|ticket| seats_of(ticket).map(move |seat| (seat, ticket)));
-        let named = named.sorted_unstable().collect_vec();
-        let stocks = named.chunk_by(|a, b| a.0 == b.0);
-        let stocks = stocks.map(|naming| (naming[0].0, self.stock(1, tickets(naming), |_| 1)));
+        let named = group.iter().flat_map(|it| seats_of(it).map(move |seat| (seat, it)));
+        let named = named.sorted_unstable_by_key(|&(seat, _)| seat).collect_vec();
+        let stocks = named.chunk_by(|a, b| a.0 == b.0).map(|naming| {
+            (naming[0].0, refunds.stock(1, naming.iter().map(|&(_, request)| request), |_| 1))
+        });
         let stocks = stocks.collect_vec();
         let place_of = |seat| stocks.binary_search_by_key(&seat, |(seat, _)| *seat);
         for (seat, _) in stocks.iter().filter(|(_, stock)| stock.was_exceeded()) {
@@ -77,13 +85,13 @@ impl<T: Target> Audit<'_, T> {
         }
 
         let mut judges = stocks.iter().map(|_| None).collect_vec();
-        for (order, refusal) in self.purchases(tickets(group), Answer::Taken) {
+        for refusal in purchases(group, Answer::Taken) {
             let was_taken = |seat| {
                 let place = place_of(seat).expect("this request named it");
                 judges[place].get_or_insert_with(|| stocks[place].1.judge())(1, refusal)
             };
-            if !seats_of(order).any(was_taken) {
-                let seats = refusal.sale.places.seats();
+            if !seats_of(refusal).any(was_taken) {
+                let (order, seats) = (refusal.ticket, refusal.sale.places.seats());
                 let problem = format!("seats {seats:?} of {section} were free for {order}");
                 self.findings.add(Rule::TrueRefusals, problem);
             }
@@ -96,8 +104,8 @@ impl<T: Target> Audit<'_, T> {
     }
 
     fn check_counter(&self, group: &Group, stored: i64) -> Vec<Unsold> {
-        let section = group[0].0;
-        let places = self.stock(self.workload.places(), tickets(group), |s| s.places.count.into());
+        let (section, refunds) = (group[0].sale.places.section, Refunds::among(group));
+        let places = refunds.stock(self.workload.places(), group, |s| s.places.count.into());
         let expected = places.taken();
         if stored != expected {
             let problem = format!("counter {section} is {stored}, and should be {expected}");
@@ -107,9 +115,10 @@ impl<T: Target> Audit<'_, T> {
             self.findings.add(Rule::OneOwner, format!("counter {section} was oversold"));
         }
         let judge = places.judge();
-        for (order, refusal) in self.purchases(tickets(group), Answer::Taken) {
+        for refusal in purchases(group, Answer::Taken) {
             if !judge(refusal.sale.places.count.into(), refusal) {
-                self.findings.add(Rule::TrueRefusals, format!("{section} had room for {order}"));
+                let problem = format!("{section} had room for {}", refusal.ticket);
+                self.findings.add(Rule::TrueRefusals, problem);
             }
         }
         self.offer(group, (0..).zip(expected..places.capacity).map(|(nth, _)| (nth, true)))
@@ -117,8 +126,8 @@ impl<T: Target> Audit<'_, T> {
 
     /// Each seat comes with whether it was never named.
     fn offer(&self, group: &Group, seats: impl Iterator<Item = (u32, bool)>) -> Vec<Unsold> {
-        let (section, ticket) = group[0];
-        let example = self.record[ticket].sale;
+        let Request { ticket, sale: example, .. } = group[0];
+        let section = example.places.section;
         let amount = example.amount / u16::from(example.places.count);
         let buyer = load::auditor(self.workload, self.crew.part);
         let unsold = seats.take(load::AUDIT_PURCHASES).map(|(seat, unnamed)| Unsold {
@@ -127,4 +136,8 @@ impl<T: Target> Audit<'_, T> {
         });
         unsold.collect()
     }
+}
+
+fn seats_of(request: &Request) -> impl Iterator<Item = u32> {
+    request.sale.places.seats().iter().copied()
 }

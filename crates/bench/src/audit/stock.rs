@@ -1,7 +1,47 @@
 //! A seat, a counter and a buyer's money obey one law: purchases take from a fixed stock, and
 //! refunds put back. So one small model finds double sales, overdrafts and false refusals.
 
-use crate::record::Request;
+use foldhash::HashMap;
+
+use crate::record::{Answer, Request};
+use crate::{Sale, Ticket};
+
+/// The committed refunds of one buyer or section, by the purchases that they reverse.
+pub struct Refunds<'a>(HashMap<Ticket, &'a Request>);
+
+impl<'a> Refunds<'a> {
+    pub fn among(requests: &'a [Request]) -> Self {
+        let committed = requests.iter().filter(|request| request.committed().is_some());
+        Self(committed.filter_map(|refund| Some((refund.purchase()?, refund))).collect())
+    }
+
+    pub fn has(&self, purchase: &Request) -> bool {
+        self.0.contains_key(&purchase.ticket)
+    }
+
+    /// The committed purchases among `requests`, as takings from a stock.
+    pub fn stock(
+        &self,
+        capacity: i64,
+        requests: impl IntoIterator<Item = &'a Request>,
+        amount: impl Fn(&Sale) -> i64,
+    ) -> Stock<'a> {
+        let takings = purchases(requests, Answer::Done).map(|purchase| Taking {
+            amount: amount(&purchase.sale),
+            purchase,
+            refund: self.0.get(&purchase.ticket).copied(),
+        });
+        Stock { capacity, takings: takings.collect(), skew_us: 0 }
+    }
+}
+
+/// The purchases among `requests` that got this answer.
+pub fn purchases<'a>(
+    requests: impl IntoIterator<Item = &'a Request>,
+    answer: Answer,
+) -> impl Iterator<Item = &'a Request> {
+    requests.into_iter().filter(move |it| it.reverses.is_none() && it.answer() == Some(answer))
+}
 
 /// A committed purchase, and its committed refund if there is one.
 #[derive(Clone, Copy)]
@@ -77,11 +117,16 @@ mod tests {
     use ledgerline_model::{Outcome, Timestamp};
 
     use super::*;
-    use crate::{Places, Sale, Section};
+    use crate::{Places, Section};
 
     fn request(sent_us: u64, answered_us: u64, timestamp: u64) -> Request {
         let places = Places::standing(Section { slot: 0, event: 0, block: 0 }, 1);
-        let mut request = Request::new(Sale { buyer: 0, places, amount: 40 }, None, sent_us);
+        let mut request = Request::new(
+            Ticket::from_number(0),
+            Sale { buyer: 0, places, amount: 40 },
+            None,
+            sent_us,
+        );
         request.hear(Outcome::Committed(Timestamp(timestamp)), answered_us).unwrap();
         request
     }

@@ -1,13 +1,14 @@
 //! The open-loop load: visitors arrive on time, whatever has become of the earlier ones.
 //!
 //! A few [`lanes`] share the work. A lane is a thread with its own connections, its own thinner
-//! stream of [`arrivals`] and its own log; lanes share only the [`book`]. Each [`visitor`] is a
+//! stream of [`arrivals`] and its own [`logbook`]; lanes share only the [`book`]. Each [`visitor`] is a
 //! task. Timers have a resolution of a millisecond, so a lane wakes at most that often for
 //! arrivals, and sends all that are due together.
 
 mod arrivals;
 mod book;
 mod lanes;
+mod logbook;
 mod seat_map;
 mod visitor;
 
@@ -25,11 +26,13 @@ use self::arrivals::Visitor;
 use self::book::Slot;
 use self::lanes::Lanes;
 pub use self::lanes::MAX_LANES;
+pub use self::logbook::LaneLog;
+use self::logbook::Logbook;
 use self::seat_map::SeatMapCheck;
 use crate::crew::on_threads;
 use crate::draw::Draws;
 use crate::findings::Findings;
-use crate::record::{Clock, Log, Request, Wait};
+use crate::record::Clock;
 use crate::{Part, Target, Venue, Workload};
 
 /// A lane that is behind lets the visitors that it has started run, after this many.
@@ -56,19 +59,12 @@ pub struct Tally {
     pub gave_up: AtomicU64,
 }
 
-pub struct LaneLog {
-    pub lane: u32,
-    pub requests: Log<Request>,
-    pub waits: Log<Wait>,
-    pub last_sent: Duration,
-}
-
 struct Lane<T> {
     shared: Arc<Generator>,
     target: T,
     /// For duplicates.
     second_connection: Option<T>,
-    log: RefCell<LaneLog>,
+    logbook: Rc<Logbook>,
     seat_maps: RefCell<SeatMapCheck>,
     /// The latest commit that this lane has heard of.
     latest: Cell<Timestamp>,
@@ -105,17 +101,15 @@ impl Generator {
         lanes: Lanes,
     ) -> Result<LaneLog> {
         go_first();
-        let number = self.part.lane(index);
         let mut second_connection = None;
         if self.workload.duplicate_share > 0.0 {
             second_connection = Some(T::connect(address, &self.venue).await?);
         }
-        let (requests, waits) = Default::default();
         let lane = Rc::new(Lane {
             shared: self.clone(),
             target: T::connect(address, &self.venue).await?,
             second_connection,
-            log: RefCell::new(LaneLog { lane: number, requests, waits, last_sent: Duration::ZERO }),
+            logbook: Rc::new(Logbook::new(self.part.lane(index), self.clock)),
             seat_maps: RefCell::new(SeatMapCheck::new(self.venue.places)),
             latest: Cell::default(),
             purchases: Cell::default(),
@@ -150,7 +144,8 @@ impl Generator {
         while Rc::strong_count(&lane) > 1 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        Ok(Rc::into_inner(lane).expect("no task is left").log.into_inner())
+        let logbook = Rc::into_inner(lane).and_then(|lane| Rc::into_inner(lane.logbook));
+        logbook.expect("no task is left").finish()
     }
 }
 

@@ -12,11 +12,11 @@ use rand::RngExt;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use super::{Lane, book::Pick};
+use super::{Lane, book::Pick, logbook::OpenRequest};
 use crate::crew::patiently;
 use crate::draw::{Draws, Rank, Rng};
 use crate::findings::Rule;
-use crate::record::{Answer, Errand, Request, Wait};
+use crate::record::{Answer, Errand, Wait};
 use crate::{Payment, Places, Sale, Section, StoredOrder, Target, Ticket, Trace};
 
 const GIVE_UP: Duration = Duration::from_secs(10);
@@ -45,11 +45,19 @@ impl Visit {
 
 /// How a purchase or a refund ended.
 enum End {
-    Committed(Ticket, Timestamp),
+    Committed(TxnId, Ticket, Timestamp),
     /// With `Taken`, `Funds`, or `GaveUp` after transient refusals. Nothing was changed.
     Refused(Answer),
     /// Given up with an id unanswered, which may yet commit.
     Unknown,
+}
+
+/// What is needed to look for a checkout in the stores, or to refund it.
+#[derive(Clone, Copy)]
+struct Order {
+    id: TxnId,
+    ticket: Ticket,
+    sale: Sale,
 }
 
 #[derive(Clone, Copy)]
@@ -85,7 +93,9 @@ impl<T: Target> Lane<T> {
             let end = self.purchase(&mut visit, &sale, buyer.interactive, rng).await;
             let answer = self.finish(&visit, end.answer());
             match end {
-                End::Committed(order, timestamp) => self.bought(order, timestamp, pick, rng),
+                End::Committed(id, ticket, at) => {
+                    self.bought(Order { id, ticket, sale }, at, pick, rng)
+                }
                 End::Refused(_) => pick.into_iter().for_each(Pick::release),
                 End::Unknown => {}
             }
@@ -139,22 +149,27 @@ impl<T: Target> Lane<T> {
                     sleep(visit.thought).await;
                 }
             }
-            let (order, id) = self.enter(sale, None);
+            let request = Rc::new(self.open(sale, None));
+            let (id, ticket) = (request.id, request.ticket);
             if std::mem::take(&mut duplicate) {
-                spawn_local(self.clone().duplicate(order, Draws::duplicate_delay(rng)));
+                spawn_local(self.clone().duplicate(request.clone(), Draws::duplicate_delay(rng)));
             }
-            if order.index % SAMPLE == 0 {
+            if ticket.index % SAMPLE == 0 {
                 let delay = Duration::from_millis(rng.random_range(0..16));
-                spawn_local(self.clone().watch(order, self.latest.get(), delay));
+                spawn_local(self.clone().watch(
+                    Order { id, ticket, sale: *sale },
+                    self.latest.get(),
+                    delay,
+                ));
             }
-            let send = || self.target.checkout(id, order, sale, view.as_ref());
-            if let Some(end) = self.try_once(visit, order, send).await {
+            let send = || self.target.checkout(id, ticket, sale, view.as_ref());
+            if let Some(end) = self.try_once(visit, &request, send).await {
                 return end;
             }
         }
     }
 
-    fn bought(self: &Rc<Self>, order: Ticket, at: Timestamp, pick: Option<Pick>, rng: &mut Rng) {
+    fn bought(self: &Rc<Self>, order: Order, at: Timestamp, pick: Option<Pick>, rng: &mut Rng) {
         let refunds = rng.random_bool(self.shared.workload.refund_share);
         if self.purchases.replace(self.purchases.get() + 1).is_multiple_of(SAMPLE.into()) {
             spawn_local(self.clone().read_back(order, at, refunds));
@@ -164,14 +179,13 @@ impl<T: Target> Lane<T> {
         }
     }
 
-    async fn refund(self: Rc<Self>, order: Ticket, pick: Option<Pick>, at: Duration) {
+    async fn refund(self: Rc<Self>, order: Order, pick: Option<Pick>, at: Duration) {
         self.shared.clock.sleep_until(at).await;
-        let (_, sale) = self.sent(order);
         let mut visit = self.begin(Errand::Refund, at);
         let end = loop {
-            let (ticket, id) = self.enter(&sale, Some(order.index));
-            let send = || self.target.refund(id, order, &sale);
-            if let Some(end) = self.try_once(&mut visit, ticket, send).await {
+            let request = self.open(&order.sale, Some(order.ticket));
+            let send = || self.target.refund(request.id, order.ticket, &order.sale);
+            if let Some(end) = self.try_once(&mut visit, &request, send).await {
                 break end;
             }
         };
@@ -180,12 +194,12 @@ impl<T: Target> Lane<T> {
         }
     }
 
-    async fn duplicate(self: Rc<Self>, order: Ticket, delay: Duration) {
+    async fn duplicate(self: Rc<Self>, request: Rc<OpenRequest>, delay: Duration) {
         sleep(delay).await;
-        let (id, sale) = self.sent(order);
         let connection = self.second_connection.as_ref().expect("the workload has duplicates");
-        let _ =
-            timeout(GIVE_UP, self.ask(order, || connection.checkout(id, order, &sale, None))).await;
+        let sale = request.sale();
+        let send = || connection.checkout(request.id, request.ticket, &sale, None);
+        let _ = timeout(GIVE_UP, self.ask(&request, send)).await;
     }
 
     pub(super) async fn read_seat_map(self: Rc<Self>, at: Duration, mut rng: Rng) {
@@ -202,32 +216,32 @@ impl<T: Target> Lane<T> {
     }
 
     /// Reads all three stores while a checkout is in flight, and expects all of it or none.
-    async fn watch(self: Rc<Self>, order: Ticket, since: Timestamp, delay: Duration) {
+    async fn watch(self: Rc<Self>, order: Order, since: Timestamp, delay: Duration) {
         sleep(delay).await;
-        let (id, sale) = self.sent(order);
-        let Ok(trace) = self.target.trace(id, order, &sale, since).await else { return };
+        let Order { id, ticket, sale } = order;
+        let Ok(trace) = self.target.trace(id, ticket, &sale, since).await else { return };
         let nothing = Trace { seats: 0, payments: Vec::new(), order: None };
         if trace != nothing && !self.is_whole(order, &trace, true) {
-            self.shared.findings.add(Rule::WholeReads, format!("{order} in flight: {trace:?}"));
+            self.shared.findings.add(Rule::WholeReads, format!("{ticket} in flight: {trace:?}"));
         }
     }
 
-    async fn read_back(self: Rc<Self>, order: Ticket, committed: Timestamp, refunds: bool) {
-        let (id, sale) = self.sent(order);
+    async fn read_back(self: Rc<Self>, order: Order, committed: Timestamp, refunds: bool) {
+        let Order { id, ticket, sale } = order;
         let since = Timestamp(committed.0.saturating_sub(1));
         // A system that is down shows nothing, true or false. The audit reads this order anyway.
-        let Ok(trace) = patiently(|| self.target.trace(id, order, &sale, since)).await else {
+        let Ok(trace) = patiently(|| self.target.trace(id, ticket, &sale, since)).await else {
             return;
         };
         if !self.is_whole(order, &trace, refunds) {
-            self.shared.findings.add(Rule::ReadBack, format!("{order} was bought: {trace:?}"));
+            self.shared.findings.add(Rule::ReadBack, format!("{ticket} was bought: {trace:?}"));
         }
     }
 
-    fn is_whole(&self, order: Ticket, trace: &Trace, may_be_refunded: bool) -> bool {
-        let (id, sale) = self.sent(order);
+    fn is_whole(&self, order: Order, trace: &Trace, may_be_refunded: bool) -> bool {
+        let Order { id, ticket, sale } = order;
         let refunded = may_be_refunded && trace.order.is_some_and(|stored| stored.refunded);
-        trace.order == Some(StoredOrder::expected(&self.shared.venue, order, &sale, refunded))
+        trace.order == Some(StoredOrder::expected(&self.shared.venue, ticket, &sale, refunded))
             && trace.payments == [Payment::debit(id, &sale)]
             && trace.seats == if refunded { 0 } else { sale.places.seats().len() }
     }
@@ -236,18 +250,18 @@ impl<T: Target> Lane<T> {
     async fn try_once<F: Future<Output = Result<Option<Outcome>>>>(
         &self,
         visit: &mut Visit,
-        ticket: Ticket,
+        request: &OpenRequest,
         send: impl Fn() -> F,
     ) -> Option<End> {
         let clock = &self.shared.clock;
         let sent = clock.now();
-        let mut first = pin!(self.ask(ticket, &send).fuse());
+        let mut first = pin!(self.ask(request, &send).fuse());
         let again_at = visit.deadline().min(sent + ASK_AGAIN);
         let mut outcome = clock.timeout_at(again_at, &mut first).await.flatten();
         if outcome.is_none() {
             // The first request stays open meanwhile: a slow answer is still an answer.
             outcome =
-                Box::pin(self.ask_again(ticket, &send, first, again_at, visit.deadline())).await;
+                Box::pin(self.ask_again(request, &send, first, again_at, visit.deadline())).await;
         }
         if let Errand::Checkout { interactive: true, .. } = visit.errand
             && let Some(Outcome::Aborted { reason: Reason::Conflict, .. }) = outcome
@@ -256,7 +270,9 @@ impl<T: Target> Lane<T> {
         }
         match outcome.map(|outcome| (outcome, Answer::of(outcome))) {
             None => Some(End::Unknown),
-            Some((Outcome::Committed(timestamp), _)) => Some(End::Committed(ticket, timestamp)),
+            Some((Outcome::Committed(timestamp), _)) => {
+                Some(End::Committed(request.id, request.ticket, timestamp))
+            }
             Some((_, Some(refusal))) => Some(End::Refused(refusal)),
             Some((_, None)) => {
                 (!self.back_off(visit).await).then_some(End::Refused(Answer::GaveUp))
@@ -267,7 +283,7 @@ impl<T: Target> Lane<T> {
     /// Sends an id at `from` and every second after, until it is answered or `deadline` has come.
     async fn ask_again<F: Future<Output = Result<Option<Outcome>>>>(
         &self,
-        ticket: Ticket,
+        request: &OpenRequest,
         send: impl Fn() -> F,
         first_answer: impl Future<Output = Option<Outcome>>,
         from: Duration,
@@ -280,7 +296,7 @@ impl<T: Target> Lane<T> {
             while next < deadline {
                 next += ASK_AGAIN;
                 tokio::select! {
-                    Some(outcome) = Box::pin(self.ask(ticket, &send)) => return Some(outcome),
+                    Some(outcome) = Box::pin(self.ask(request, &send)) => return Some(outcome),
                     () = clock.sleep_until(next.min(deadline)) => {}
                 }
             }
@@ -296,11 +312,11 @@ impl<T: Target> Lane<T> {
     /// Sends once, and records what comes back.
     async fn ask<F: Future<Output = Result<Option<Outcome>>>>(
         &self,
-        ticket: Ticket,
+        request: &OpenRequest,
         send: impl Fn() -> F,
     ) -> Option<Outcome> {
-        let (clock, findings) = (&self.shared.clock, &self.shared.findings);
-        self.log.borrow_mut().last_sent = clock.now();
+        let (ticket, findings) = (request.ticket, &self.shared.findings);
+        request.note_send();
         let outcome = send().await.unwrap_or_else(|error| {
             findings.add(Rule::OneOutcome, error.context(format!("{ticket} was rejected")));
             None
@@ -308,9 +324,7 @@ impl<T: Target> Lane<T> {
         if let Outcome::Committed(timestamp) = outcome {
             self.latest.set(self.latest.get().max(timestamp));
         }
-        if let Err(first) =
-            self.log.borrow_mut().requests[ticket.index].hear(outcome, clock.now_us())
-        {
+        if let Err(first) = request.hear(outcome) {
             findings.add(Rule::OneOutcome, format!("{ticket} was {first:?}, then {outcome:?}"));
         }
         Some(outcome)
@@ -341,20 +355,8 @@ impl<T: Target> Lane<T> {
         resume < visit.deadline()
     }
 
-    fn enter(&self, sale: &Sale, reverses: Option<u32>) -> (Ticket, TxnId) {
-        let mut log = self.log.borrow_mut();
-        let ticket = Ticket { lane: log.lane, index: log.requests.len() };
-        let request = Request::new(*sale, reverses, self.shared.clock.now_us());
-        let id = |request: &Request| self.shared.clock.id(ticket, request);
-        let mut salted = (0..=u8::MAX).map(|salt| Request { salt, ..request });
-        let request = salted.find(|request| self.target.likes(id(request))).unwrap_or(request);
-        log.requests.push(request);
-        (ticket, id(&request))
-    }
-
-    fn sent(&self, ticket: Ticket) -> (TxnId, Sale) {
-        let request = self.log.borrow().requests[ticket.index];
-        (self.shared.clock.id(ticket, &request), request.sale)
+    fn open(&self, sale: &Sale, reverses: Option<Ticket>) -> OpenRequest {
+        self.logbook.open(sale, reverses, |id| self.target.likes(id))
     }
 
     fn begin(&self, errand: Errand, intended: Duration) -> Visit {
@@ -366,7 +368,7 @@ impl<T: Target> Lane<T> {
     fn finish(&self, visit: &Visit, answer: Answer) -> Answer {
         let wait = self.shared.clock.now().saturating_sub(visit.intended + visit.thought);
         let logged = if wait >= GIVE_UP { Answer::GaveUp } else { answer };
-        self.log.borrow_mut().waits.push(Wait {
+        self.logbook.add_wait(Wait {
             intended_ms: visit.intended.as_millis() as u32,
             wait_us: if logged == Answer::GaveUp {
                 Wait::INFINITE

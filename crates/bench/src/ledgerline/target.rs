@@ -179,9 +179,9 @@ impl Target for Connection {
         self.client.read(reads).await?.results.into_iter().map(balance).collect()
     }
 
-    async fn payments(&self, accounts: &[Account]) -> Result<Vec<Vec<Payment>>> {
+    async fn payments<C: Default + Extend<Payment>>(&self, accounts: &[Account]) -> Result<Vec<C>> {
         let reads = accounts.iter().map(|&account| self.schema.scan_payments(account, None));
-        let mut payments = vec![Vec::new(); accounts.len()];
+        let mut payments = accounts.iter().map(|_| C::default()).collect_vec();
         let take = |place: usize, answer| {
             let Answer::Entries(page) = answer else { return Err(unexpected(answer)) };
             let page = page.items.iter().map(|entry| self.schema.payment(entry)).flatten_ok();

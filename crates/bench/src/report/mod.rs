@@ -5,6 +5,7 @@ mod cost;
 mod html;
 mod inside;
 mod plot;
+mod quantiles;
 mod recovery;
 mod summary;
 mod table;
@@ -19,11 +20,11 @@ use serde::Serialize;
 
 pub use self::cost::Cost;
 pub use self::inside::{Inside, Step, Turn};
+pub use self::quantiles::INFINITE_MS;
 pub use self::recovery::Recovery;
-pub use self::waits::{Class, INFINITE_MS, Second, Waits};
+pub use self::waits::{Class, Second, Waits};
 use crate::findings::ByRule;
 use crate::meter::{Machine, Usage};
-use crate::record::{Log, Wait};
 use crate::watch::Watch;
 use crate::{Bench, Overrides};
 
@@ -104,8 +105,8 @@ pub struct Phase {
 pub(crate) struct Measured {
     pub load: Duration,
     pub machines: Vec<Machine>,
-    pub waits: Vec<Log<Wait>>,
-    /// By phase.
+    /// By phase, as is `usage`.
+    pub waits: Vec<Waits>,
     pub usage: Vec<Usage>,
     /// At the start, and at the end of each phase.
     pub statuses: Vec<Option<ClusterStatus>>,
@@ -132,7 +133,7 @@ impl Report {
             busiest.truncate(4);
             let statuses =
                 measured.statuses[index].as_ref().zip(measured.statuses[index + 1].as_ref());
-            let waits = Waits::new(&measured.waits, start, end);
+            let waits = measured.waits[index].clone();
             Phase {
                 warmup: phase.warmup,
                 start_s: start.as_secs_f64(),

@@ -132,7 +132,7 @@ impl Phase {
             let [p50, p99, p999, max] =
                 [&waits.p50_ms, &waits.p99_ms, &waits.p999_ms, &waits.max_ms]
                     .map(|by| ms(by[&class]));
-            (class.label(), [count(waits.count[&class] as u64), p50, p99, p999, max])
+            (class.label(), [count(waits.count[&class]), p50, p99, p999, max])
         })
     }
 

@@ -2,16 +2,16 @@
 //! are exact.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::record::{Answer, Errand, Log, Wait};
-
-/// The wait of someone who gave up. JSON has no infinity, and `null` means that nobody waited,
-/// so it is the largest number there is: it fails any comparison with a limit.
-pub const INFINITE_MS: f64 = f64::MAX;
+use super::quantiles::Quantiles;
+use crate::Workload;
+use crate::record::{Answer, Errand, Wait};
+use crate::spool::Spool;
 
 /// A checkout that was given up might have ended either way, so it is in both `Bought` and
 /// `Refused`.
@@ -61,6 +61,10 @@ impl Class {
         }
     }
 
+    fn waits_among(self, waits: &[Wait]) -> Quantiles {
+        Quantiles::of(waits.iter().filter(|wait| self.has(wait)).map(|wait| wait.wait_us))
+    }
+
     fn has(self, wait: &Wait) -> bool {
         match (self, wait.errand) {
             (Self::Bought, Errand::Checkout { .. }) => {
@@ -101,7 +105,7 @@ pub struct Waits {
     pub reads_gave_up: u64,
     pub refunds_gave_up: u64,
     pub repeats: u64,
-    pub count: ByClass<usize>,
+    pub count: ByClass<u64>,
     pub p50_ms: ByClass<Option<f64>>,
     pub p99_ms: ByClass<Option<f64>>,
     pub p999_ms: ByClass<Option<f64>>,
@@ -132,148 +136,177 @@ pub struct Second {
     pub generator_late_p99_ms: Option<f64>,
 }
 
+/// The waits of this many seconds are in memory at once: 25 MB at peak.
+const STRETCH_MS: u32 = 16_000;
+
+/// A phase's waits so far.
+#[derive(Default)]
+struct Totals {
+    /// Of checkouts.
+    answers: BTreeMap<Answer, u64>,
+    repeats: u64,
+    classes: ByClass<Quantiles>,
+    lateness: Quantiles,
+    seconds: Vec<Second>,
+}
+
 impl Waits {
-    pub(crate) fn new(logs: &[Log<Wait>], start: Duration, end: Duration) -> Self {
-        let (start_ms, end_ms) = (start.as_millis() as u32, end.as_millis() as u32);
-        let all = || {
-            let waits = logs.iter().flat_map(Log::iter);
-            waits.filter(|wait| (start_ms..end_ms).contains(&wait.intended_ms))
-        };
-        let checkouts = || all().filter(|wait| matches!(wait.errand, Errand::Checkout { .. }));
-        let answered = |answer| checkouts().filter(|wait| wait.answer == answer).count() as u64;
-        let gave_up = |errand| {
-            all().filter(|wait| wait.errand == errand && wait.answer == Answer::GaveUp).count()
-                as u64
-        };
-
-        let classes: ByClass<_> =
-            Class::ALL.into_par_iter().map(|class| (class, Sorted::of(class, all()))).collect();
-        fn each<T>(classes: &ByClass<Sorted>, figure: impl Fn(&Sorted) -> T) -> ByClass<T> {
-            classes.iter().map(|(class, sorted)| (*class, figure(sorted))).collect()
+    /// `exchange` turns this part's waits in one stretch of time into those of all parts.
+    pub(crate) fn by_phase(
+        workload: &Workload,
+        logs: &[Spool<Wait>],
+        exchange: impl Fn(usize, Vec<Wait>) -> Result<Vec<Wait>>,
+    ) -> Result<Vec<Self>> {
+        let ms = |time: Duration| time.as_millis() as u32;
+        let stretches = workload.schedule().enumerate().flat_map(|(phase, (_, start, end))| {
+            let starts = (ms(start)..ms(end)).step_by(STRETCH_MS as usize);
+            starts
+                .map(move |start| (phase, start..ms(end).min(start + STRETCH_MS), Spool::default()))
+        });
+        let mut stretches: Vec<_> = stretches.collect();
+        for log in logs {
+            log.try_for_each(|wait| {
+                let place = stretches.partition_point(|(_, span, _)| span.end <= wait.intended_ms);
+                // A retry or a refund may come after the last phase.
+                stretches.get_mut(place).map_or(Ok(()), |(_, _, waits)| waits.push(wait))
+            })?;
         }
 
-        let mut by_second = vec![Vec::new(); (end_ms - start_ms).div_ceil(1_000) as usize];
-        for wait in all() {
-            by_second[(wait.intended_ms - start_ms) as usize / 1_000].push(wait);
+        let mut totals: Vec<_> = workload.phases.iter().map(|_| Totals::default()).collect();
+        for (number, (phase, span, waits)) in stretches.into_iter().enumerate() {
+            totals[phase].add(span, exchange(number, waits.to_vec()?)?);
         }
-        let seconds: Vec<_> = by_second.par_iter().map(|waits| Second::new(waits)).collect();
-        let worst =
-            seconds.iter().enumerate().filter_map(|(at, second)| Some((at, second.p99_ms?)));
+        let lengths = workload.schedule().map(|(_, start, end)| end - start);
+        Ok(totals.into_iter().zip(lengths).map(|(totals, length)| totals.over(length)).collect())
+    }
+}
+
+impl Totals {
+    /// Adds all the waits of the next stretch of time.
+    fn add(&mut self, span_ms: Range<u32>, waits: Vec<Wait>) {
+        let mut by_second = vec![Vec::new(); span_ms.len().div_ceil(1_000)];
+        for wait in &waits {
+            by_second[(wait.intended_ms - span_ms.start) as usize / 1_000].push(*wait);
+            self.repeats += u64::from(wait.repeats);
+            if let Errand::Checkout { .. } = wait.errand {
+                *self.answers.entry(wait.answer).or_default() += 1;
+            }
+        }
+        self.seconds.par_extend(by_second.par_iter().map(|waits| Second::new(waits)));
+        let classes: Vec<_> =
+            Class::ALL.par_iter().map(|class| class.waits_among(&waits)).collect();
+        for (class, more) in Class::ALL.into_iter().zip(classes) {
+            self.classes.entry(class).or_default().merge(more);
+        }
+        self.lateness.merge(lateness(&waits));
+    }
+
+    fn over(mut self, length: Duration) -> Waits {
+        fn each<T>(classes: &ByClass<Quantiles>, figure: impl Fn(&Quantiles) -> T) -> ByClass<T> {
+            classes.iter().map(|(class, waits)| (*class, figure(waits))).collect()
+        }
+        Class::ALL.into_iter().for_each(|class| _ = self.classes.entry(class).or_default());
+        let Self { answers, repeats, classes, lateness, seconds } = self;
+        let answered = |answer| answers.get(&answer).copied().unwrap_or(0);
+        let per_s = |count: u64| count as f64 / length.as_secs_f64().max(1e-3);
+        let worst = seconds.iter().enumerate().filter_map(|(at, it)| Some((at, it.p99_ms?)));
         let worst = worst.max_by(|a, b| a.1.total_cmp(&b.1));
-
-        let per_s = |count: f64| count / (end - start).as_secs_f64().max(1e-3);
-        let bought = answered(Answer::Done);
-        Self {
-            offered_per_s: per_s(checkouts().count() as f64),
-            bought_per_s: per_s(bought as f64),
-            bought,
+        let worst_reads = seconds.iter().filter_map(|it| it.reads_p99_ms).reduce(f64::max);
+        Waits {
+            offered_per_s: per_s(answers.values().sum()),
+            bought_per_s: per_s(answered(Answer::Done)),
+            bought: answered(Answer::Done),
             taken: answered(Answer::Taken),
             funds: answered(Answer::Funds),
             gave_up: answered(Answer::GaveUp),
-            interactive_gave_up: [false, true]
-                .map(|racer| gave_up(Errand::Checkout { racer, interactive: true }))
-                .iter()
-                .sum(),
-            reads_gave_up: gave_up(Errand::Read),
-            refunds_gave_up: gave_up(Errand::Refund),
-            repeats: all().map(|wait| u64::from(wait.repeats)).sum(),
-            count: each(&classes, |sorted| sorted.0.len()),
-            p50_ms: each(&classes, |sorted| sorted.quantile(0.5)),
-            p99_ms: each(&classes, |sorted| sorted.quantile(0.99)),
-            p999_ms: each(&classes, |sorted| sorted.quantile(0.999)),
-            max_ms: each(&classes, |sorted| sorted.quantile(1.0)),
-            distribution_ms: each(&classes, Sorted::distribution),
+            interactive_gave_up: classes[&Class::Interactive].infinite(),
+            reads_gave_up: classes[&Class::Reads].infinite(),
+            refunds_gave_up: classes[&Class::Refunds].infinite(),
+            repeats,
+            count: each(&classes, Quantiles::len),
+            p50_ms: each(&classes, |waits| waits.ms(0.5)),
+            p99_ms: each(&classes, |waits| waits.ms(0.99)),
+            p999_ms: each(&classes, |waits| waits.ms(0.999)),
+            max_ms: each(&classes, |waits| waits.ms(1.0)),
+            distribution_ms: each(&classes, Quantiles::distribution),
             worst_second: worst.map(|(at, _)| at),
             worst_second_p99_ms: worst.map(|(_, p99_ms)| p99_ms),
-            worst_second_reads_p99_ms: seconds
-                .iter()
-                .filter_map(|second| second.reads_p99_ms)
-                .reduce(f64::max),
-            generator_late_p99_ms: Sorted::lateness(all()).quantile(0.99),
+            worst_second_reads_p99_ms: worst_reads,
+            generator_late_p99_ms: lateness.ms(0.99),
             seconds,
         }
     }
 }
 
 impl Second {
-    fn new(waits: &[&Wait]) -> Self {
-        let is_checkout = |wait: &&&Wait| matches!(wait.errand, Errand::Checkout { .. });
-        let checkouts: Vec<_> = waits.iter().filter(is_checkout).collect();
-        let all = Sorted::new(checkouts.iter().map(|wait| wait.wait_us));
-        let p99_of = |class| Sorted::of(class, waits.iter().copied()).quantile(0.99);
+    fn new(waits: &[Wait]) -> Self {
+        let checkouts = || waits.iter().filter(|it| matches!(it.errand, Errand::Checkout { .. }));
+        let all = Quantiles::of(checkouts().map(|wait| wait.wait_us));
+        let worst_p99 = |classes: &[Class]| {
+            classes.iter().filter_map(|class| class.waits_among(waits).ms(0.99)).reduce(f64::max)
+        };
+        let service = [Class::OthersBought, Class::OthersRefused, Class::Conflicts, Class::Reads];
         Self {
-            offered: checkouts.len(),
-            bought: checkouts.iter().filter(|wait| wait.answer == Answer::Done).count(),
-            p50_ms: all.quantile(0.5),
-            p99_ms: [Class::Bought, Class::Refused].into_iter().filter_map(p99_of).reduce(f64::max),
-            max_ms: all.quantile(1.0),
-            reads_p99_ms: p99_of(Class::Reads),
-            service_p99_ms: [
-                Class::OthersBought,
-                Class::OthersRefused,
-                Class::Conflicts,
-                Class::Reads,
-            ]
-            .into_iter()
-            .filter_map(p99_of)
-            .reduce(f64::max),
-            generator_late_p99_ms: Sorted::lateness(waits.iter().copied()).quantile(0.99),
+            offered: checkouts().count(),
+            bought: checkouts().filter(|wait| wait.answer == Answer::Done).count(),
+            p50_ms: all.ms(0.5),
+            p99_ms: worst_p99(&[Class::Bought, Class::Refused]),
+            max_ms: all.ms(1.0),
+            reads_p99_ms: worst_p99(&[Class::Reads]),
+            service_p99_ms: worst_p99(&service),
+            generator_late_p99_ms: lateness(waits).ms(0.99),
         }
     }
 }
 
-/// Microseconds, ascending.
-struct Sorted(Vec<u32>);
-
-impl Sorted {
-    fn new(us: impl Iterator<Item = u32>) -> Self {
-        let mut us: Vec<_> = us.collect();
-        us.sort_unstable();
-        Self(us)
-    }
-
-    fn of<'a>(class: Class, waits: impl Iterator<Item = &'a Wait>) -> Self {
-        Self::new(waits.filter(|wait| class.has(wait)).map(|wait| wait.wait_us))
-    }
-
-    fn lateness<'a>(waits: impl Iterator<Item = &'a Wait>) -> Self {
-        let scheduled = waits.filter(|wait| wait.errand != Errand::Conflict);
-        Self::new(scheduled.map(|wait| wait.late_us))
-    }
-
-    /// By nearest rank, in milliseconds.
-    fn quantile(&self, quantile: f64) -> Option<f64> {
-        let rank = (self.0.len() as f64 * quantile).ceil() as usize;
-        let &us = self.0.get(rank.saturating_sub(1))?;
-        Some(if us == Wait::INFINITE { INFINITE_MS } else { f64::from(us) / 1e3 })
-    }
-
-    /// Eight points to each nine, for as many nines as there are waits to tell apart.
-    fn distribution(&self) -> Vec<(f64, f64)> {
-        let tails = (0..).map(|step| 0.1_f64.powf(f64::from(step) / 8.0));
-        let tails = tails.take_while(|tail| tail * self.0.len() as f64 >= 1.0);
-        tails.filter_map(|tail| Some((1.0 - tail, self.quantile(1.0 - tail)?))).collect()
-    }
+fn lateness(waits: &[Wait]) -> Quantiles {
+    let scheduled = waits.iter().filter(|wait| wait.errand != Errand::Conflict);
+    Quantiles::of(scheduled.map(|wait| wait.late_us))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Overrides, report::INFINITE_MS};
+
+    /// Of phases with these lengths.
+    fn by_phase(seconds: &[u32], log: Spool<Wait>) -> Vec<Waits> {
+        let phases = seconds.iter().map(|seconds| format!("[[phase]]\nseconds = {seconds}\n"));
+        let workload = Workload::parse(&String::from_iter(phases), &Overrides::default()).unwrap();
+        Waits::by_phase(&workload, &[log], |_, mine| Ok(mine)).unwrap()
+    }
+
+    #[test]
+    fn a_long_phase_has_the_quantiles_of_all_its_stretches() {
+        let (mut log, errand, answer) = (Spool::default(), Errand::Read, Answer::Done);
+        for intended_ms in (0..60_000).rev() {
+            let wait_us = intended_ms + 1;
+            log.push(Wait { intended_ms, wait_us, late_us: 0, repeats: 1, errand, answer })
+                .unwrap();
+        }
+        let [empty, long] = &by_phase(&[0, 50], log)[..] else { panic!("there are two phases") };
+        assert_eq!((empty.count[&Class::Reads], long.repeats), (0, 50_000));
+        assert_eq!(
+            [&long.p50_ms, &long.max_ms].map(|it| it[&Class::Reads]),
+            [25.0, 50.0].map(Some)
+        );
+        assert_eq!((long.seconds.len(), long.seconds[49].reads_p99_ms), (50, Some(49.99)));
+    }
 
     #[test]
     fn give_ups_are_infinite_in_the_second_that_they_were_meant_for() {
-        let mut log = Log::default();
+        let mut log = Spool::default();
         let errand = Errand::Checkout { racer: false, interactive: false };
         let mut add = |count, intended_ms, wait_us, answer| {
             let wait = Wait { intended_ms, wait_us, late_us: 0, repeats: 0, errand, answer };
-            (0..count).for_each(|_| log.push(wait));
+            (0..count).for_each(|_| log.push(wait).unwrap());
         };
         add(50, 999, Wait::INFINITE, Answer::GaveUp);
         add(900, 1_000, 4_000, Answer::Done);
         add(98, 2_999, 6_000, Answer::Done);
         add(2, 2_999, Wait::INFINITE, Answer::GaveUp);
 
-        let waits = Waits::new(&[log], Duration::from_secs(1), Duration::from_secs(3));
+        let waits = &by_phase(&[1, 2], log)[1];
         assert_eq!((waits.bought_per_s, waits.gave_up), (499.0, 2));
         assert_eq!(waits.p99_ms[&Class::Bought], Some(6.0));
         assert_eq!(waits.p999_ms[&Class::Bought], Some(INFINITE_MS));
@@ -284,16 +317,17 @@ mod tests {
 
     #[test]
     fn interactive_buyers_who_keep_losing_are_told_apart_from_slow_service() {
-        let mut log = Log::default();
+        let mut log = Spool::default();
         let mut add = |errand, wait_us, late_us, answer| {
-            log.push(Wait { intended_ms: 0, wait_us, late_us, repeats: 0, errand, answer });
+            log.push(Wait { intended_ms: 0, wait_us, late_us, repeats: 0, errand, answer })
+                .unwrap();
         };
         let buyer = |interactive| Errand::Checkout { racer: false, interactive };
         add(buyer(false), 4_000, 9_000, Answer::Done);
         add(buyer(true), Wait::INFINITE, 0, Answer::GaveUp);
         (0..1_000).for_each(|_| add(Errand::Conflict, 6_000, 0, Answer::Done));
 
-        let waits = Waits::new(&[log], Duration::ZERO, Duration::from_secs(1));
+        let waits = &by_phase(&[1], log)[0];
         assert_eq!((waits.offered_per_s, waits.gave_up, waits.interactive_gave_up), (2.0, 1, 1));
         let p99s = [Class::Bought, Class::OthersBought, Class::OthersRefused, Class::Conflicts];
         let expected = [Some(INFINITE_MS), Some(4.0), None, Some(6.0)];

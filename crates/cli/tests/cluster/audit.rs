@@ -195,7 +195,7 @@ impl Target for Planted {
         self.honest.balances(accounts).await
     }
 
-    async fn payments(&self, accounts: &[Account]) -> Result<Vec<Vec<Payment>>> {
+    async fn payments<C: Default + Extend<Payment>>(&self, accounts: &[Account]) -> Result<Vec<C>> {
         self.honest.payments(accounts).await
     }
 
