@@ -82,7 +82,9 @@ pub fn block_on<R>(work: impl Future<Output = Result<R>>) -> Result<R> {
 }
 
 /// Tries again while the system elects leaders or works off a backlog, but not for ever.
-pub async fn patiently<R, F: Future<Output = Result<R>>>(attempt: impl Fn() -> F) -> Result<R> {
+pub async fn patiently<R, E, F: Future<Output = Result<R, E>>>(
+    attempt: impl Fn() -> F,
+) -> Result<R, E> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         match attempt().await {

@@ -33,6 +33,6 @@ pub use record::Clock;
 pub use report::Report;
 pub use run::{Bench, Servers};
 pub use sale::{Account, Places, Sale, Section, Ticket, Venue};
-pub use target::{Payment, Seat, Sold, StoredOrder, Target, Trace};
+pub use target::{Payment, ReadError, Seat, Sold, StoredOrder, Target, Trace};
 pub use watch::Look;
 pub use workload::Workload;

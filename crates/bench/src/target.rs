@@ -5,6 +5,10 @@ use ledgerline_model::{Outcome, Timestamp, TxnId};
 
 use crate::{Account, Sale, Section, Ticket, Venue};
 
+/// Why a visitor's read failed. Under overload thousands do each second, and with `RUST_BACKTRACE`
+/// set, each [`anyhow::Error`] would walk its stack under a lock that all lanes share.
+pub type ReadError = Box<dyn std::error::Error + Send + Sync>;
+
 /// One thread's connection to the system under test. Many calls are under way at once, all on
 /// that thread, and any may be dropped unfinished.
 ///
@@ -34,7 +38,7 @@ pub trait Target: Sized + 'static {
     }
 
     /// Begins an interactive checkout: reads the places and the buyer's balance.
-    async fn look(&self, sale: &Sale) -> Result<Self::View>;
+    async fn look(&self, sale: &Sale) -> Result<Self::View, ReadError>;
 
     /// Takes the places, pays, and writes the order, all or nothing. The same id may be sent
     /// again, at any time and on any connection. `None` is "unknown". An error is an answer that
@@ -62,7 +66,7 @@ pub trait Target: Sized + 'static {
     -> Result<Trace>;
 
     /// What is sold of each section. Each is read at one instant.
-    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>>;
+    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>, ReadError>;
 
     /// `None` for an account that does not exist.
     async fn balances(&self, accounts: &[Account]) -> Result<Vec<Option<i64>>>;

@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use ledgerline_bench::{
-    Account, Payment, Sale, Seat, Section, Sold, StoredOrder, Target, Ticket, Trace, Venue,
+    Account, Payment, ReadError, Sale, Seat, Section, Sold, StoredOrder, Target, Ticket, Trace,
+    Venue,
 };
 use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
@@ -64,7 +65,7 @@ impl Target for Session {
         Ok(())
     }
 
-    async fn look(&self, sale: &Sale) -> Result<View> {
+    async fn look(&self, sale: &Sale) -> Result<View, ReadError> {
         let payer = [sale.payer()];
         let (sold, balances) =
             tokio::try_join!(self.section(sale.places.section), self.balances(&payer))?;
@@ -114,8 +115,8 @@ impl Target for Session {
         Ok(Trace { seats, payments, order: orders.into_iter().find(|it| it.order == order) })
     }
 
-    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>> {
-        try_join_all(sections.iter().map(|&section| self.section(section))).await
+    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>, ReadError> {
+        Ok(try_join_all(sections.iter().map(|&section| self.section(section))).await?)
     }
 
     async fn balances(&self, accounts: &[Account]) -> Result<Vec<Option<i64>>> {

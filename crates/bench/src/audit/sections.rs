@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use itertools::Itertools;
 use rayon::slice::ParallelSliceMut;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -45,7 +45,8 @@ impl<T: Target> Audit<'_, T> {
         let jobs = jobs(by_section, |group| group.len() * CHECKOUT_BYTES);
         self.crew.all(&self.label("seats", bucket), &jobs, async |target, groups| {
             let sections = groups.iter().map(|group| group[0].sale.places.section).collect_vec();
-            let stored = patiently(|| target.sections(&sections)).await?;
+            let stored =
+                patiently(|| target.sections(&sections)).await.map_err(Error::from_boxed)?;
             let unsold = groups.iter().zip_eq(stored).flat_map(|(group, sold)| match sold {
                 Sold::Seats(seats) => self.check_block(group, seats),
                 Sold::Count(count) => self.check_counter(group, count),

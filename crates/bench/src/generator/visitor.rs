@@ -17,7 +17,7 @@ use crate::crew::patiently;
 use crate::draw::{Draws, Rank, Rng};
 use crate::findings::Rule;
 use crate::record::{Answer, Errand, Wait};
-use crate::{Payment, Places, Sale, Section, StoredOrder, Target, Ticket, Trace};
+use crate::{Payment, Places, ReadError, Sale, Section, StoredOrder, Target, Ticket, Trace};
 
 const GIVE_UP: Duration = Duration::from_secs(10);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -331,7 +331,7 @@ impl<T: Target> Lane<T> {
     }
 
     /// Repeats a read until it succeeds, or it is time to give up.
-    async fn until_read<R, F: Future<Output = Result<R>>>(
+    async fn until_read<R, F: Future<Output = Result<R, ReadError>>>(
         &self,
         visit: &mut Visit,
         read: impl Fn() -> F,

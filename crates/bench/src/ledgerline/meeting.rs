@@ -75,7 +75,7 @@ async fn get<V: DeserializeOwned>(
     key: &str,
 ) -> Result<Option<V>> {
     let read = || vec![Documents::new(ORDERS).get(partition, key)];
-    match patiently(|| async { Ok(client.read(read()).await?) }).await?.results.pop() {
+    match patiently(|| client.read(read())).await?.results.pop() {
         Some(Answer::Document(Some(body))) => Ok(Some(serde_json::from_str(body.value.as_str())?)),
         _ => Ok(None),
     }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use itertools::Itertools;
 use ledgerline_client::{Client, Credentials, Encoded, Verdict};
 use ledgerline_model::{
@@ -12,7 +12,9 @@ use ledgerline_model::{
 
 use super::schema::{self, PAYMENTS, Schema};
 use crate::crew::patiently;
-use crate::{Account, Payment, Sale, Section, Sold, StoredOrder, Target, Ticket, Trace, Venue};
+use crate::{
+    Account, Payment, ReadError, Sale, Section, Sold, StoredOrder, Target, Ticket, Trace, Venue,
+};
 
 /// Each takes two operations, and the mint takes one.
 const ACCOUNTS_PER_TRANSACTION: usize = (limits::OPS - 1) / 2;
@@ -83,7 +85,7 @@ impl Target for Connection {
         self.client.batches_well(id)
     }
 
-    async fn look(&self, sale: &Sale) -> Result<Basis> {
+    async fn look(&self, sale: &Sale) -> Result<Basis, ReadError> {
         let mut reads = self.schema.get_places(&sale.places);
         reads.push(self.schema.get_balance(sale.payer()));
         Ok(Basis { snapshot: self.client.read(reads.clone()).await?.snapshot, reads })
@@ -141,11 +143,11 @@ impl Target for Connection {
             }
             Ok(())
         };
-        self.read_all(reads, Pages::OfOneInstant, take).await?;
+        self.read_all(reads, Pages::OfOneInstant, take).await.map_err(Error::from_boxed)?;
         Ok(trace)
     }
 
-    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>> {
+    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>, ReadError> {
         let reads = sections.iter().map(|&section| self.schema.scan_section(section)).collect();
         let mut sold = vec![Sold::Seats(Vec::new()); sections.len()];
         let take = |place: usize, answer| {
@@ -187,7 +189,7 @@ impl Target for Connection {
             let page = page.items.iter().map(|entry| self.schema.payment(entry)).flatten_ok();
             page.process_results(|page| payments[place].extend(page))
         };
-        self.read_all(reads.collect(), Pages::Latest, take).await?;
+        self.read_all(reads.collect(), Pages::Latest, take).await.map_err(Error::from_boxed)?;
         Ok(payments)
     }
 
@@ -200,7 +202,7 @@ impl Target for Connection {
                 |item: &doc::Item| schema::stored_order(schema::ticket(&item.key)?, &item.body);
             page.items.iter().map(order).process_results(|page| orders[place].extend(page))
         };
-        self.read_all(reads, Pages::Latest, take).await?;
+        self.read_all(reads, Pages::Latest, take).await.map_err(Error::from_boxed)?;
         Ok(orders)
     }
 }
@@ -234,12 +236,12 @@ impl Connection {
         reads: Vec<Read>,
         pages: Pages,
         mut take: impl FnMut(usize, Answer) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<(), ReadError> {
         let mut unfinished = reads.into_iter().enumerate().collect_vec();
         let mut snapshot = None;
         while !unfinished.is_empty() {
             let reads = || unfinished.iter().map(|(_, read)| read.clone()).collect();
-            let latest = || async { Ok(self.client.read(reads()).await?) };
+            let latest = || self.client.read(reads());
             let response = match (pages, snapshot) {
                 (Pages::Latest, _) => patiently(latest).await?,
                 (Pages::OfOneInstant, None) => latest().await?,
@@ -280,9 +282,9 @@ pub async fn insist(client: &Client, ops: impl Fn() -> Vec<Op>) -> Result<Outcom
         let outcome = match client.commit(transaction).await.map(Verdict::outcome) {
             Ok(Some(outcome)) => outcome,
             // Another try is safe only once this one has an outcome.
-            Ok(None) => match patiently(|| async { Ok(client.resolve(id).await?) }).await {
+            Ok(None) => match patiently(|| client.resolve(id)).await {
                 Ok(outcome) => outcome,
-                Err(error) => return Ok(Err(error)),
+                Err(error) => return Ok(Err(error.into())),
             },
             Err(rejection) => return Ok(Err(rejection.into())),
         };
@@ -294,6 +296,6 @@ pub async fn insist(client: &Client, ops: impl Fn() -> Vec<Op>) -> Result<Outcom
     patiently(&attempt).await?
 }
 
-fn unexpected(answer: Answer) -> anyhow::Error {
+fn unexpected(answer: Answer) -> Error {
     anyhow!("a read got the wrong kind of answer: {answer:?}")
 }

@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, sync::Arc, thread};
 use anyhow::Result;
 use ledgerline_bench::ledgerline::{Connection, Schema};
 use ledgerline_bench::{
-    Account, Bench, Overrides, Part, Payment, Rule, Sale, Section, Servers, Sold, StoredOrder,
-    Target, Ticket, Trace, Venue, Workload,
+    Account, Bench, Overrides, Part, Payment, ReadError, Rule, Sale, Section, Servers, Sold,
+    StoredOrder, Target, Ticket, Trace, Venue, Workload,
 };
 use ledgerline_client::{Client, Verdict};
 use ledgerline_model::{Action, Op, Outcome, Timestamp, Topology, Transaction, TxnId};
@@ -161,7 +161,7 @@ impl Target for Planted {
         self.honest.open(accounts).await
     }
 
-    async fn look(&self, sale: &Sale) -> Result<Self::View> {
+    async fn look(&self, sale: &Sale) -> Result<Self::View, ReadError> {
         self.honest.look(sale).await
     }
 
@@ -187,7 +187,7 @@ impl Target for Planted {
         self.honest.trace(id, order, sale, since).await
     }
 
-    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>> {
+    async fn sections(&self, sections: &[Section]) -> Result<Vec<Sold>, ReadError> {
         self.honest.sections(sections).await
     }
 
