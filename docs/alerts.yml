@@ -36,6 +36,14 @@ groups:
         annotations:
           summary: "{{ $labels.group }} turns requests away: too many are in flight."
 
+      - alert: LedgerlineApiSheddingLoad
+        # These requests never reach a decision group, so the alert above does not count them.
+        expr: sum by (instance, reason) (rate(ledgerline_api_shed_total[1m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} turns requests away: {{ $labels.reason }}. See docs/operations.md."
+
       - alert: LedgerlineAbortingForLackOfService
         # Losing a race for a seat is ordinary business, and is not counted.
         expr: >
@@ -87,6 +95,7 @@ groups:
             ledgerline_turn_cpu_recent_max_seconds is much lower, its machine or disk is to blame.
 
       - alert: LedgerlineNodeDown
+        # A node whose core thread is stuck serves no metrics, so it counts as down too.
         expr: up{job="ledgerline"} == 0
         for: 2m
         labels: {severity: ticket}

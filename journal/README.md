@@ -34,12 +34,14 @@ One page for each key decision: the problem, the options with their numbers, and
 - [After an outage](after-an-outage.md)
 - [What a real network changed](real-networks.md)
 - [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
+- [A bounded edge](a-bounded-edge.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
 - [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
 
 **Users and security**
 
 - [Clients that cannot mislead](clients-that-cannot-mislead.md)
+- [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
 - [Tokens without a round trip](tokens-without-a-round-trip.md), and [cheap handshakes](cheap-handshakes.md)
 
 **Testing**

@@ -20,6 +20,31 @@ but the body would not have asked, had it read afresh. Asking every shard before
 undo early validation, so `transact`, in both clients, repeats its reads after such a refusal and
 runs again if they are stale. It costs one read, and only on a refusal.
 
+## A true answer to the wrong question
+
+**Problem.** The example shop told a buyer who had paid that the purchase had failed, if checkout was called
+twice. `transact` took no id, so it could not be made safe against a crash. And on a secure cluster, the console said
+that another application's committed transaction "may still commit". Each answer was true of the id that was asked
+about, and the reader meant another. **They were missed** because the checkers judge ids, the shop's tests called each
+method once for each buyer, and the console's test looked up only ids that nobody had used.
+
+**Chosen.** The shop reads the order before it reports a failure. The console asks every application that its
+token may see, and says so when there are some that it may not. `transact` takes an id, and has one rule: a call that gets no
+outcome for that id by itself resolves it. The rule is needed because a second run of the body sees what the first wrote,
+and so raises "taken", or writes nothing, or is rejected as other content.
+
+| option, argued and not built | why not |
+|---|---|
+| Look the id up before running the body | The first call may commit just after the lookup. |
+| Derive a chain of ids from the saved one, to go on retrying conflicts | `resolve` of the saved id would say "aborted" while a later link had committed. |
+
+So an id allows one try, and the caller sees `conflict`. The price is that a repeat's content cannot be
+compared: two different bodies under one id are taken for the same transaction.
+
+**Others of the same kind.** The Python client reported 408 and 429 as `Rejected`, "asking again would not help", and now
+sends again. A second refund said that there was no such order. [An operator's `resolve`](what-a-stranger-can-hold.md#rules)
+could cancel the wrong application's id.
+
 ## The console's cost
 
 **Problem.** `/v1/status` asks every node and returns every histogram. A page that polled it would

@@ -39,7 +39,7 @@ impl Account {
         Charge { account: self.clone(), bytes }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.0.load(Relaxed)
     }
 }

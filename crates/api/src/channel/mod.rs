@@ -10,6 +10,7 @@
 
 mod queue;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, time::Duration};
@@ -33,6 +34,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         queue: Mutex::default(),
         last_turn: Mutex::new(Instant::now()),
         answers: Account::default(),
+        shed: Default::default(),
         wake: Box::new(wake),
     });
     let inbox = Inbox {
@@ -50,7 +52,28 @@ struct Shared {
     last_turn: Mutex<Instant>,
     /// What all clients have yet to collect.
     answers: Account,
+    /// By [`Shed`].
+    shed: [AtomicU64; 3],
     wake: Box<dyn Fn() + Send + Sync>,
+}
+
+/// Why a request was turned away here, where the node's own counters do not see it.
+#[derive(Clone, Copy)]
+pub(crate) enum Shed {
+    QueueFull,
+    TimedOutInQueue,
+    AnswersUncollected,
+}
+
+impl Shared {
+    fn shed(&self, tag: u64, why: Shed) -> Delivery {
+        self.shed[why as usize].fetch_add(1, Relaxed);
+        let cause = match why {
+            Shed::QueueFull | Shed::AnswersUncollected => Unavailable::Overloaded,
+            Shed::TimedOutInQueue => Unavailable::TimedOut,
+        };
+        Delivery::new(tag, Response::Unavailable(cause))
+    }
 }
 
 /// A request, and the tag under which its response comes back.
@@ -89,8 +112,7 @@ impl NodeHandle {
         let (mut queue, mut reader) = (lock(&self.0.queue), None);
         let was_empty = queue.is_empty();
         queue.push(mailbox, letters, Instant::now(), |tag| {
-            let shed = Delivery::new(tag, Response::Unavailable(Unavailable::Overloaded));
-            reader = mailbox.deliver(shed).or(reader.take());
+            reader = mailbox.deliver(self.0.shed(tag, Shed::QueueFull)).or(reader.take());
         });
         let needs_waking = was_empty && !queue.is_empty();
         drop(queue);
@@ -103,6 +125,15 @@ impl NodeHandle {
     /// How many commits and reads it is worth decoding for this mailbox. Any more would be shed.
     pub(crate) fn room_for(&self, mailbox: &Mailbox) -> usize {
         lock(&self.0.queue).room_for(mailbox)
+    }
+
+    /// The response to a request that is beyond [`Self::room_for`].
+    pub(crate) fn turn_away(&self, tag: u64) -> Delivery {
+        self.0.shed(tag, Shed::QueueFull)
+    }
+
+    pub(crate) fn count_of(&self, why: Shed) -> u64 {
+        self.0.shed[why as usize].load(Relaxed)
     }
 
     /// One request on its own, other than a read.
@@ -172,12 +203,11 @@ impl Inbox {
         }
         let now = Instant::now();
         *lock(&self.shared.last_turn) = now;
-        let Self { taken, unanswered, serial, to_wake, .. } = self;
+        let Self { shared, taken, unanswered, serial, to_wake } = self;
         taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
             let timeout = letter.timeout.saturating_sub(now - since);
             if timeout.is_zero() {
-                let late = Delivery::new(letter.tag, Response::Unavailable(Unavailable::TimedOut));
-                to_wake.extend(mailbox.deliver(late));
+                to_wake.extend(mailbox.deliver(shared.shed(letter.tag, Shed::TimedOutInQueue)));
                 return None;
             }
             let place = unanswered.insert((mailbox, letter.tag)) as u64;
@@ -195,7 +225,7 @@ impl Inbox {
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, &mailbox.0.answers, bytes);
                 if delivery.charge.is_none() {
-                    delivery.response = Response::Unavailable(Unavailable::Overloaded);
+                    delivery = self.shared.shed(tag, Shed::AnswersUncollected);
                 }
             }
             self.to_wake.extend(mailbox.deliver(delivery));
@@ -334,6 +364,7 @@ mod tests {
             Vec::from(take(&mailbox))[..],
             [Delivery { response: Response::Unavailable(Unavailable::Overloaded), .. }]
         ));
+        assert_eq!(handle.count_of(Shed::QueueFull), 1);
         let turns = std::iter::repeat_with(|| inbox.drain().count()).take_while(|&count| count > 0);
         assert_eq!(turns.sum::<usize>(), QUEUED_REQUESTS + 1);
     }

@@ -84,7 +84,10 @@ impl Session {
             let planned = match (&caller, work_bytes) {
                 (Err(denial), _) => Err(denial.clone()),
                 // Decoding and planning are most of a call's cost here, so overload skips them.
-                (_, Some(_)) if letters.len() >= room => Err(Denial::Overloaded),
+                (_, Some(_)) if letters.len() >= room => {
+                    self.ready.push_back(node.turn_away(tag));
+                    continue;
+                }
                 (Ok(caller), Some(bytes)) if is_costly(bytes) => {
                     let (api, mailbox) = (self.api.clone(), self.mailbox.clone());
                     self.aside.spawn(submit_costly(api, mailbox, caller.clone(), call, bytes));

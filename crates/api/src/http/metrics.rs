@@ -3,17 +3,17 @@
 use std::{collections::BTreeMap, fmt};
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use ledgerline_model::Reason;
 use ledgerline_model::status::{
     DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, TurnStats, Work,
 };
-use ledgerline_model::{Reason, Topology};
 use ledgerline_protocol::{Admin, Response};
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::{collector::Collector, metrics::MetricType, registry::Registry};
 use tokio::time::Instant;
 
 use super::Problem;
-use crate::Api;
+use crate::{Api, NodeHandle, channel::Shed};
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Buckets end at these powers of two of microseconds (64 µs to 17 s), as the status's own do.
@@ -26,7 +26,7 @@ const BUCKET_POWERS: std::ops::RangeInclusive<u32> = 6..=24;
 pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
     let fetch = async {
         match api.ask_me(Admin::Status).await {
-            Response::Status(status) => Ok(render(&api.topology, &status).into()),
+            Response::Status(status) => Ok(render(&api, &status).into()),
             other => Err(other),
         }
     };
@@ -35,13 +35,14 @@ pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], text))
 }
 
-fn render(topology: &Topology, status: &NodeStatus) -> String {
+fn render(Api { topology, node: channel, .. }: &Api, status: &NodeStatus) -> String {
     let mut families = Families::default();
     let mut node = Labelled { families: &mut families, labels: Vec::new() };
     node.gauge("ready", "Whether this node can do its work", status.ready.into());
     node.turns(&status.turns);
     if topology.is_coordinator(status.node) {
         node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
+        node.api(channel);
     }
     for replica in &status.replicas {
         node.with("group", &topology.group(replica.group).name).replica(replica);
@@ -53,6 +54,19 @@ fn render(topology: &Topology, status: &NodeStatus) -> String {
 }
 
 impl Labelled<'_> {
+    fn api(&mut self, channel: &NodeHandle) {
+        for (name, why) in [
+            ("queue_full", Shed::QueueFull),
+            ("timed_out_in_queue", Shed::TimedOutInQueue),
+            ("answers_uncollected", Shed::AnswersUncollected),
+        ] {
+            let help = "Requests that the API turned away itself";
+            self.with("reason", name).counter("api_shed", help, channel.count_of(why));
+        }
+        let bytes = channel.answers().bytes() as u64;
+        self.gauge("api_uncollected_bytes", "Answers that clients have yet to collect", bytes);
+    }
+
     fn turns(&mut self, turns: &TurnStats) {
         self.histogram("turn_seconds", "Turns of the core thread", &turns.wall);
         self.histogram("turn_cpu_seconds", "The same turns, in CPU time", &turns.cpu);

@@ -38,11 +38,11 @@ pub struct BulkQueue {
 }
 
 impl BulkQueue {
-    /// Drops the message if the queue is full. Its sender tries again, or times out.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= BULK_BYTES
+    }
+
     pub fn push(&mut self, message: &impl Serialize) -> Result<(), BadFrame> {
-        if self.bytes >= BULK_BYTES {
-            return Ok(());
-        }
         let mut piece = self.pieces.pop_back_if(|it| it.len() < PIECE_BYTES).unwrap_or_default();
         let before = piece.len();
         let appended = frame::append(message, &mut piece);
@@ -65,17 +65,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn small_frames_share_a_piece_and_a_full_queue_takes_no_more() {
+    fn small_frames_share_a_piece_and_large_ones_fill_the_queue() {
         let (mut queue, large) = (BulkQueue::default(), "x".repeat(BULK_BYTES / 2));
-        for message in ["a", "b", &large, &large, "dropped"] {
+        for message in ["a", "b", &large, &large] {
+            assert!(!queue.is_full());
             queue.push(&message).unwrap();
         }
+        assert!(queue.is_full());
         let frames = |piece: Vec<u8>| {
             let mut rest = &piece[..];
             std::iter::from_fn(|| frame::take(&mut rest, usize::MAX).unwrap()).count()
         };
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop()).map(frames)), [3, 1]);
-        queue.push(&"there is room again").unwrap();
-        assert!(!queue.is_empty());
+        assert!(queue.is_empty() && !queue.is_full());
     }
 }

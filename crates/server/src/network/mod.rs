@@ -40,7 +40,7 @@ const SCRATCH_BYTES: usize = 256 << 10;
 const QUEUED_BYTES: usize = 32 << 20;
 /// The most bulk that one turn writes to one peer, beyond a single large message.
 const BULK_BYTES_PER_TURN: usize = 512 << 10;
-/// A refused peer dials again and again. The log says so this often.
+/// A refused peer dials again and again, and a slow one loses many messages. The log says so this often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Eq)]
@@ -76,6 +76,7 @@ pub struct Network<M> {
     now: Moment,
     timers_due: Moment,
     next_warning: Moment,
+    next_drop_warning: Moment,
 }
 
 impl<M: Serialize + DeserializeOwned> Network<M> {
@@ -115,6 +116,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             now: Moment::default(),
             timers_due: Moment::default(),
             next_warning: Moment::default(),
+            next_drop_warning: Moment::default(),
         })
     }
 
@@ -163,18 +165,29 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         self.schedule(to, urgency);
         let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
         let queue = &mut self.peers[usize::from(to.0)].queue;
-        if queue.len() + unwritten < QUEUED_BYTES
-            && let Err(error) = frame::append(message, queue)
-        {
-            warn!(to = self.name(to), %error, "dropped a message");
-        }
+        let queued =
+            (queue.len() + unwritten < QUEUED_BYTES).then(|| frame::append(message, queue));
+        self.report_if_dropped(to, queued);
     }
 
     /// Like [`Self::send`], for a message that must never be in the way of those sent with that.
     pub fn send_bulk(&mut self, to: NodeId, message: &M, urgency: Urgency) {
         self.schedule(to, urgency);
-        if let Err(error) = self.peers[usize::from(to.0)].bulk.push(message) {
-            warn!(to = self.name(to), %error, "dropped a message");
+        let bulk = &mut self.peers[usize::from(to.0)].bulk;
+        let queued = (!bulk.is_full()).then(|| bulk.push(message));
+        self.report_if_dropped(to, queued);
+    }
+
+    /// `queued` is `None` if there was no room. The protocol sends the message again, or times out.
+    fn report_if_dropped(&mut self, to: NodeId, queued: Option<Result<(), frame::BadFrame>>) {
+        match queued {
+            Some(Ok(())) => {}
+            Some(Err(error)) => warn!(to = self.name(to), %error, "dropped a message"),
+            None if self.now < self.next_drop_warning => {}
+            None => {
+                self.next_drop_warning = self.now + WARNING_INTERVAL;
+                warn!(to = self.name(to), "dropping messages: the peer does not take them in time");
+            }
         }
     }
 

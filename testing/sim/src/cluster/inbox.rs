@@ -11,7 +11,7 @@ use ledgerline_model::{GroupId, NodeId};
 use ledgerline_node::{Done, Message};
 use ledgerline_protocol::{Request, RequestId};
 
-/// As in `crates/api/src/channel.rs` and `crates/server/src/network/intake.rs`.
+/// As in `crates/api/src/channel/queue.rs` and `crates/server/src/network/intake.rs`.
 const PER_TURN: u64 = 4_096;
 const QUEUED_REQUESTS: u64 = 32_768;
 
