@@ -47,12 +47,12 @@ groups:
       - alert: LedgerlineAbortingForLackOfService
         # Losing a race for a seat is ordinary business, and is not counted.
         expr: >
-          sum(rate(ledgerline_aborted_total{reason=~"busy|unavailable"}[1m]))
+          sum(rate(ledgerline_aborted_total{reason=~"busy|unavailable|disk_full"}[1m]))
           > 0.01 * sum(rate(ledgerline_transaction_seconds_count[1m]))
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Over 1% of transactions end as busy or unavailable.
+          summary: Over 1% of transactions end as busy, unavailable or disk_full.
 
       - alert: LedgerlineSlowTransactions
         expr: >
@@ -108,6 +108,35 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not caught up with {{ $labels.group }}."
+
+      - alert: LedgerlineDiskFilling
+        expr: ledgerline_disk_free_bytes / ledgerline_disk_bytes < 0.15
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: LedgerlineDiskFull
+        expr: ledgerline_disk_short > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is down to its reserve. {{ $labels.group }} refuses writes once most replicas are."
+
+      - alert: LedgerlineMergesBehind
+        # Merges become urgent at 144 layers, and writes are held back at 288.
+        expr: ledgerline_table_layers > 200
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} writes {{ $labels.group }} faster than it can merge."
+
+      - alert: LedgerlineScrubOverdue
+        # A pass takes up to a day, and the age is counted from the start of the last whole one.
+        expr: ledgerline_scrub_age_seconds > 4 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not read all of {{ $labels.group }} for {{ $value | humanizeDuration }}."
 
       - alert: LedgerlineFilesSetAside
         expr: ledgerline_set_aside_bytes > 0

@@ -17,6 +17,7 @@ from volume import Volume
 
 BALLAST_MIB = 40
 WRONG_BY_S = 55 * 60  # A clock must be right to within an hour or so.
+DISK_SHORT = re.compile(r"^ledgerline_disk_short\S* (\d+)", re.MULTILINE)
 STARTED = re.compile(r"^(\S+) +INFO started ", re.MULTILINE)
 
 
@@ -61,12 +62,17 @@ class Machines(Ambushes):
         return running
 
     async def fill_disks(self):
-        """A node may have room left in its own files, so only some must exit."""
+        """Every node must notice, and none may exit."""
         async with self.leaders_on_a_volume() as volume:
             await asyncio.to_thread(volume.fill)
             await self.workload.send_ballast(BALLAST_MIB)
-            if len(await self.outlast_exits(volume.nodes)) == len(volume.nodes):
-                self.client.mark("trouble", detail="no node exited on a full disk")
+            for node in volume.nodes:
+                token = self.cluster.metrics_token
+                _, page = await self.client.http(node.url, "GET", "/metrics", token=token)
+                if set(DISK_SHORT.findall(page.get("text", ""))) != {"1"}:
+                    self.client.mark("trouble", detail=f"{node.name} reports no full disk")
+            if len(await self.outlast_exits(volume.nodes)) < len(volume.nodes):
+                self.client.mark("trouble", detail="a node exited on a full disk")
 
     async def stall_disks(self):
         async with self.leaders_on_a_volume() as volume:

@@ -172,7 +172,7 @@ impl NodeClient {
         self.order("/v1/node/drain").await
     }
 
-    /// Reads all of the replica's data, holding up the node meanwhile: for a quiet cluster.
+    /// Reads all of the replica's data. Replicas at the same index have the same digest.
     pub async fn digest(&self, group: GroupId) -> Result<Digest, Error> {
         self.ask(Method::GET, &self.path(group, "digest")).await
     }

@@ -190,7 +190,7 @@ impl Catalog {
                 Event::CheckpointDue => {
                     // The table stays empty: the state is small enough to save whole.
                     let sieve = Arc::new(|_: &[u8], _: &[u8]| Verdict::Keep);
-                    let retention = Retention { sieve, lowest_family: 0, filtered: false };
+                    let retention = Retention { sieve, lowest_family: 0 };
                     self.replica.checkpoint(codec::encode(&self.state), retention);
                 }
             }

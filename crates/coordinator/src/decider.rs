@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     probe,
 };
 use ledgerline_replica::{Event, Replica};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Job};
 
 use crate::Shared;
 use crate::driver::{Context, Driver};
@@ -150,7 +150,7 @@ impl Decider {
         ReplicaStatus { serving: self.is_serving(now), ..self.replica.status(work) }
     }
 
-    pub fn digest(&self) -> Result<u64, Fault> {
+    pub fn digest(&self) -> Job<Result<u64, Fault>> {
         self.state.digest(self.replica.table())
     }
 

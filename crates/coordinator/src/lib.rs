@@ -29,7 +29,7 @@ use ledgerline_protocol::{
     ToCoordinator, Tuning,
 };
 use ledgerline_replica::Replica;
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Job, Lane};
 
 use self::driver::{Context, Driver};
 use self::stamper::{Purpose, Stamper};
@@ -258,10 +258,13 @@ impl Coordinator {
         (replicas.collect(), self.gateway.read_times.clone())
     }
 
-    pub fn digest(&self, group: GroupId) -> Result<u64, Fault> {
+    pub fn digest(&self, group: GroupId) -> Job<Result<u64, Fault>> {
         match self.deciders.iter().find(|decider| decider.replica.group() == group) {
             Some(decider) => decider.digest(),
-            None => Ok(self.catalog.as_ref().map_or(0, Catalog::digest)),
+            None => {
+                let digest = self.catalog.as_ref().map_or(0, Catalog::digest);
+                Job::new(Lane::Digest, move || Ok(digest))
+            }
         }
     }
 

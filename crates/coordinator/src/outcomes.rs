@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe};
 use ledgerline_storage::table::{Retention, Verdict, family_of};
-use ledgerline_storage::{Fault, Table};
+use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -125,13 +125,14 @@ impl State {
         let sieve = move |key: &[u8], _: &[u8]| {
             if family_of(key) < lowest_family { Verdict::Tombstone } else { Verdict::Keep }
         };
-        Retention { sieve: Arc::new(sieve), lowest_family, filtered: false }
+        Retention { sieve: Arc::new(sieve), lowest_family }
     }
 
-    pub fn digest(&self, table: &Table) -> Result<u64, Fault> {
-        let kept = |key: &[u8]| family_of(key) >= self.horizon.before_ms;
-        let outcomes = table.digest(|key, row| kept(key).then(|| row.to_vec()))?;
-        Ok(xxh3_64_with_seed(&codec::encode(&self.feeds), outcomes))
+    pub fn digest(&self, table: &Table) -> Job<Result<u64, Fault>> {
+        let (horizon_ms, feeds) = (self.horizon.before_ms, codec::encode(&self.feeds));
+        let outcomes =
+            table.digest(move |key, row| (family_of(key) >= horizon_ms).then(|| row.to_vec()));
+        outcomes.map(move |outcomes| Ok(xxh3_64_with_seed(&feeds, outcomes?)))
     }
 }
 

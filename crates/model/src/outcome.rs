@@ -37,10 +37,12 @@ pub enum Reason {
     /// The transaction would make one shard examine or write more than one transaction may. It says
     /// nothing about whether its conditions hold or its reads are still good.
     TooLarge,
+    /// Most replicas of a shard have only their reserve of disk left.
+    DiskFull,
 }
 
 impl Reason {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::ConditionFailed,
         Self::InsufficientFunds,
         Self::OutOfBounds,
@@ -51,12 +53,16 @@ impl Reason {
         Self::Unavailable,
         Self::Cancelled,
         Self::TooLarge,
+        Self::DiskFull,
     ];
 
     /// Whether a new try, under a new id, is worth it. The other reasons are true of committed
     /// data, or of the transaction's size.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::Conflict | Self::Busy | Self::Unavailable | Self::Cancelled)
+        matches!(
+            self,
+            Self::Conflict | Self::Busy | Self::Unavailable | Self::Cancelled | Self::DiskFull
+        )
     }
 
     pub fn as_str(self) -> &'static str {
@@ -71,6 +77,7 @@ impl Reason {
             Self::Unavailable => "unavailable",
             Self::Cancelled => "cancelled",
             Self::TooLarge => "too_large",
+            Self::DiskFull => "disk_full",
         }
     }
 }

@@ -113,6 +113,20 @@ pub struct StorageStats {
     pub table_runs: u64,
     /// Of the files that a start could not use, and that may be the last copy of something.
     pub set_aside_bytes: u64,
+    /// How many sorted sequences of runs a lookup may have to ask.
+    pub table_layers: u64,
+    /// There are so many layers that the replica adds none until merges have caught up.
+    pub merges_behind: bool,
+    /// Rows that are in no run yet, and the pages of the runs' indexes and filters that are cached.
+    pub table_memory_bytes: u64,
+    pub index_cache_bytes: u64,
+    /// Of the file system that the replica is on.
+    pub disk_bytes: u64,
+    pub disk_free_bytes: u64,
+    /// Only the reserve is free. A group takes no writes unless a majority has more.
+    pub disk_short: bool,
+    /// Every byte of the table has been written, or read and found intact, within this time.
+    pub scrub_age_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,50 +1,79 @@
 //! What an operator can ask of one node.
 
-use ledgerline_model::Invalid;
 use ledgerline_model::status::{Histogram, NodeStatus, ReplicaStatus, Standing};
-use ledgerline_protocol::{Admin, Response};
+use ledgerline_model::{GroupId, Invalid};
+use ledgerline_protocol::{Admin, Message, Response, Unavailable};
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
 
-use crate::{Node, Role};
+use crate::{Node, Role, digests::Asker};
 
 impl Node {
-    pub(crate) fn administer(&mut self, admin: Admin) -> Result<Response, Fault> {
-        let group = match (&admin, &self.role) {
-            (Admin::Status, _) => return Ok(Response::Status(Box::new(self.status()))),
-            (Admin::Locks { limit }, Role::Store(shard)) => {
-                return Ok(Response::Locks(shard.locks(*limit as usize)));
+    pub(crate) fn administer(&mut self, admin: Admin, asker: Asker) -> Result<(), Fault> {
+        let response = match (admin, &mut self.role) {
+            (Admin::Status, _) => Response::Status(Box::new(self.status())),
+            (Admin::Locks { limit }, Role::Store(it)) => Response::Locks(it.locks(limit as usize)),
+            (Admin::Locks { .. }, Role::Coordinator(_)) => Response::Locks(Vec::new()),
+            (Admin::Drain, role) => {
+                role.replicas().for_each(Replica::drain);
+                Response::Done
             }
-            (Admin::Locks { .. }, Role::Coordinator(_)) => return Ok(Response::Locks(Vec::new())),
-            (Admin::Drain, _) => {
-                self.role.replicas().for_each(Replica::drain);
-                return Ok(Response::Done);
+            (Admin::Bootstrap(group) | Admin::Vouch(group) | Admin::Digest(group), _)
+                if !crate::is_member(&self.topology, self.me, group) =>
+            {
+                Response::Rejected(Invalid::new("group", "has no replica on this node").into())
             }
-            (Admin::Bootstrap(group) | Admin::Vouch(group) | Admin::Digest(group), _) => *group,
-        };
-        let Some(replica) = self.role.replica(group) else {
-            let invalid = Invalid::new("group", "has no replica on this node");
-            return Ok(Response::Rejected(invalid.into()));
-        };
-        match admin {
-            Admin::Bootstrap(_) => replica.bootstrap(),
-            Admin::Vouch(_) => {
-                replica.vouch();
-                match &mut self.role {
+            (Admin::Bootstrap(group), role) => {
+                role.replica(group).into_iter().for_each(Replica::bootstrap);
+                Response::Done
+            }
+            (Admin::Vouch(group), role) => {
+                role.replica(group).into_iter().for_each(Replica::vouch);
+                match role {
                     Role::Coordinator(coordinator) => coordinator.vouch(group),
                     Role::Store(shard) => shard.vouch()?,
                 }
+                Response::Done
             }
-            _ => {
-                let applied_index = replica.applied_index();
-                let digest = match &self.role {
-                    Role::Coordinator(coordinator) => coordinator.digest(group)?,
-                    Role::Store(shard) => shard.digest()?,
-                };
-                return Ok(Response::Digest { applied_index, digest });
+            (Admin::Digest(group), _) => {
+                self.ask_for_digest(group, asker);
+                return Ok(());
+            }
+        };
+        self.answer(asker, response);
+        Ok(())
+    }
+
+    /// Answers those who wait for a digest of this replica, if it is done.
+    pub(crate) fn deliver_digest(&mut self, group: GroupId) {
+        if let Some((applied_index, digest)) =
+            self.role.replica(group).and_then(Replica::take_digest)
+        {
+            for asker in self.digests.finish(group) {
+                self.answer(asker, Response::Digest { applied_index, digest });
             }
         }
-        Ok(Response::Done)
+    }
+
+    fn ask_for_digest(&mut self, group: GroupId, asker: Asker) {
+        let (is_first, displaced) = self.digests.join(group, asker);
+        if let Some(asker) = displaced {
+            self.answer(asker, Response::Unavailable(Unavailable::Overloaded));
+        }
+        if is_first {
+            let job = match &self.role {
+                Role::Coordinator(coordinator) => coordinator.digest(group),
+                Role::Store(shard) => shard.digest(),
+            };
+            self.role.replica(group).expect("this node is a member").begin_digest(job);
+        }
+    }
+
+    fn answer(&mut self, Asker { id, via }: Asker, response: Response) {
+        match via {
+            Some(coordinator) => self.outbox.push((coordinator, Message::Response(id, response))),
+            None => self.responses.push((id, response)),
+        }
     }
 
     fn status(&self) -> NodeStatus {

@@ -5,6 +5,7 @@
 //! arrives in a turn, the larger every batch becomes.
 
 mod admin;
+mod digests;
 mod hand_back;
 mod reach;
 mod role;
@@ -23,6 +24,7 @@ use ledgerline_replica::{Envelope, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
+use self::digests::{Asker, Digests};
 use self::{hand_back::Checks, reach::Reach, role::Role, turns::TurnLog};
 
 /// Encoded with `ledgerline_protocol::codec`.
@@ -53,6 +55,7 @@ pub struct Node {
     reach: Reach,
     checks: Checks,
     turns: TurnLog,
+    digests: Digests,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -90,10 +93,21 @@ impl Node {
         for shard in topology.shards() {
             shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
         }
-        let (checks, turns, outbox, responses) = Default::default();
+        let (checks, turns, digests, outbox, responses) = Default::default();
         let (now, reach) = (clock.now, Reach::new(&topology));
-        let mut node =
-            Self { topology, me, now, role, shards, reach, checks, turns, outbox, responses };
+        let mut node = Self {
+            topology,
+            me,
+            now,
+            role,
+            shards,
+            reach,
+            checks,
+            turns,
+            digests,
+            outbox,
+            responses,
+        };
         node.set_clock(clock);
         Ok(node)
     }
@@ -134,7 +148,8 @@ impl Node {
         let rejected = |problem| Response::Rejected(Invalid::new("node", problem).into());
         let response = match (request, &mut self.role) {
             (Request::Admin(node, admin), _) if node == self.me => {
-                self.administer(admin).inspect_err(|fault| self.mark(fault))?
+                let asker = Asker { id, via: None };
+                return self.administer(admin, asker).inspect_err(|fault| self.mark(fault));
             }
             (Request::Admin(node, _), _) if usize::from(node.0) >= self.shards.len() => {
                 rejected("is not in the cluster")
@@ -151,7 +166,9 @@ impl Node {
 
     pub fn handle_done(&mut self, group: GroupId, done: Done) -> Result<(), Fault> {
         let replica = self.role.replica(group).expect("the job was one of this node's");
-        replica.handle_done(done).inspect_err(|fault| self.mark(fault))
+        replica.handle_done(done).inspect_err(|fault| self.mark(fault))?;
+        self.deliver_digest(group);
+        Ok(())
     }
 
     /// A hint that the peer's process is gone: its connection was closed or refused. It only
@@ -253,8 +270,7 @@ impl Node {
                 shard.handle_new_term(group, term);
             }
             (Request(id, protocol::Request::Admin(_, admin), _), _) if sender_shard.is_none() => {
-                let response = self.administer(admin)?;
-                self.outbox.push((from, Response(id, response)));
+                self.administer(admin, Asker { id, via: Some(from) })?;
             }
             (Request(id, request, timeout), Role::Coordinator(it)) if sender_shard.is_none() => {
                 it.handle_request(from, id, request, timeout)?;

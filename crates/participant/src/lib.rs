@@ -42,7 +42,7 @@ use ledgerline_protocol::{
     Clock, Every, Finish, Message, Moment, Outbox, ToCoordinator, ToShard, Tuning, codec, probe,
 };
 use ledgerline_replica::{Event, Replica};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Job};
 
 pub use self::draft::{Bounds, Current, Draft};
 pub use self::key::{Key, Span};
@@ -188,7 +188,7 @@ impl Shard {
         self.leader.as_ref().map_or_else(Vec::new, |leader| leader.describe(limit, self.now))
     }
 
-    pub fn digest(&self) -> Result<u64, Fault> {
+    pub fn digest(&self) -> Job<Result<u64, Fault>> {
         self.replica.table().digest(|_, row| version::essence(row))
     }
 

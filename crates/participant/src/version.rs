@@ -237,7 +237,7 @@ pub fn retention(horizon: Timestamp) -> Retention {
         Version { value: Some(_), .. } => Verdict::KeepLast,
         Version { value: None, .. } => Verdict::Tombstone,
     };
-    Retention { sieve: Arc::new(sieve), lowest_family: 0, filtered: true }
+    Retention { sieve: Arc::new(sieve), lowest_family: 0 }
 }
 
 /// What replicas must agree on, though they collect versions at different times.

@@ -18,6 +18,7 @@ impl From<Reason> for pb::Reason {
             Reason::Unavailable => Self::Unavailable,
             Reason::Cancelled => Self::Cancelled,
             Reason::TooLarge => Self::TooLarge,
+            Reason::DiskFull => Self::DiskFull,
         }
     }
 }

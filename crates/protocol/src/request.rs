@@ -102,6 +102,8 @@ pub enum Unavailable {
     Unverified,
     /// A group that the request needs is not answering, and too many are waiting for it already.
     Stalled,
+    /// Most replicas of the decision group have only their reserve of disk left.
+    DiskFull,
 }
 
 impl fmt::Display for Unavailable {
@@ -110,6 +112,7 @@ impl fmt::Display for Unavailable {
             Self::TimedOut => "no answer came before the timeout",
             Self::Overloaded => "too many requests are in flight",
             Self::Stalled => "a part of the cluster that this request needs is not answering",
+            Self::DiskFull => "the coordinators' disks are full, so they take no new transactions",
             Self::Unverified => "the token cannot be checked while the catalog is out of reach",
         })
     }

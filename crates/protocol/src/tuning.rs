@@ -1,6 +1,6 @@
 //! The bound on every queue and file.
 //!
-//! Servers always use the defaults. They are values, not constants, so that the simulator can
+//! Servers use the defaults, except for the size of the cache. They are values, not constants, so that the simulator can
 //! shrink them until checkpoints, snapshots and full queues happen all the time.
 
 use crate::work::{MICROSECOND, MILLISECOND, Work};
@@ -20,8 +20,12 @@ pub struct Tuning {
     pub log_bytes: usize,
     /// The unit in which a table's files are checksummed and read.
     pub block_bytes: usize,
-    /// How many runs of like size are merged into one. At least 2.
+    /// How many of a table's layers of like size are merged into one. At least 2.
     pub merge_runs: usize,
+    /// A merge writes files of about this size, and larger ones in a large table.
+    pub run_bytes: u64,
+    /// What one replica keeps in memory of its table's indexes and filters.
+    pub index_cache_bytes: usize,
     /// One piece of a snapshot or of a feed in transit.
     pub chunk_bytes: usize,
     /// A shard takes no new branch while this much waits for its log. The branches and reads that it
@@ -60,6 +64,8 @@ impl Default for Tuning {
             log_bytes: 1 << 30,
             block_bytes: 4 << 10,
             merge_runs: 8,
+            run_bytes: 32 << 20,
+            index_cache_bytes: 256 << 20,
             chunk_bytes: 512 << 10,
             backlog_bytes: 16 << 20,
             waiters: 20_000,

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_protocol::{Moment, probe};
-use ledgerline_storage::table::{Retention, Run, RunInfo, Written};
+use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ const URGENT_GAP: Duration = Duration::from_secs(2);
 pub struct Manifest {
     pub position: Position,
     pub runs: Vec<RunInfo>,
+    pub layers: Vec<LayerInfo>,
     pub state: Bytes,
 }
 
@@ -34,12 +35,15 @@ pub struct Checkpoint {
 pub struct Checkpoints {
     pub latest: Checkpoint,
     /// What the owner needed as of the latest. A merge must drop no more than that.
-    retention: Option<Retention>,
+    retention: Retention,
     taking: Option<Taking>,
     /// Waiting for their record to be synced.
     recorded: VecDeque<Recorded>,
     /// The frame that records the last checkpoint that was copied from a peer.
     pub installed_frame: u64,
+    /// The frame that records the last step of a merge, until the runs that it replaced are removed.
+    /// The next step waits for that, or merges could fill the disk with runs that await removal.
+    merged_frame: Option<u64>,
     /// A hollow peer needs a checkpoint at or after this index.
     pub wanted_index: u64,
     pub logged_bytes: u64,
@@ -73,11 +77,12 @@ struct Recorded {
 impl Checkpoints {
     pub fn new(manifest: Manifest, table: &Table, rng: &mut fastrand::Rng) -> Self {
         Self {
-            latest: Checkpoint { manifest, runs: table.runs().to_vec() },
-            retention: None,
+            latest: Checkpoint { manifest, runs: table.runs().cloned().collect() },
+            retention: Retention::everything(),
             taking: None,
             recorded: VecDeque::new(),
             installed_frame: 0,
+            merged_frame: None,
             wanted_index: 0,
             logged_bytes: 0,
             due_percent: rng.u64(10..=100),
@@ -131,11 +136,14 @@ impl Replica {
             &self.checkpoints;
         let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
         let table_limit = self.tuning.checkpoint_table_bytes as u64;
+        let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
+            || reaches(self.table.unflushed_bytes() as u64, table_limit);
+        // While merges are far behind, the table grows overfull, which holds back the writes.
         taking.is_none()
             && self.applied > latest.manifest.position
+            && !self.is_hollow()
             && (*wanted_index > latest.manifest.position.index
-                || reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
-                || reaches(self.table.unflushed_bytes() as u64, table_limit))
+                || is_full && !self.table.has_too_many_layers())
     }
 
     /// The disk is not keeping up with checkpoints, so the leader must stop taking work.
@@ -151,7 +159,7 @@ impl Replica {
                 unreachable!("it was flushing")
             };
             self.table.expire(&retention);
-            self.checkpoints.retention = Some(retention);
+            self.checkpoints.retention = retention;
             self.stats.checkpoints += 1;
             self.record_checkpoint(position, state);
         }
@@ -160,21 +168,41 @@ impl Replica {
     pub(crate) fn handle_merged(&mut self, written: Written) {
         if self.table.adopt(written) {
             self.stats.merges += 1;
+            self.checkpoints.merged_frame = Some(self.log.open_frame());
             self.record_latest_again();
+        }
+    }
+
+    /// The runs that were obsolete as of the checkpoint in this frame are gone.
+    pub(crate) fn handle_removed(&mut self, frame: u64) {
+        if self.checkpoints.merged_frame.take_if(|merged| *merged <= frame).is_some() {
+            self.measure_room();
+            self.continue_merging();
         }
     }
 
     /// Gives up the table for a copy of a peer's checkpoint, which lies within the log.
     pub(crate) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
         tracing::info!(group = self.group.name, manifest.position.index, "installing a snapshot");
-        self.table.replace(runs);
-        (self.checkpoints.taking, self.checkpoints.retention) = (None, None);
+        self.replace_table(runs, &manifest.layers);
         self.checkpoints.installed_frame = self.log.open_frame();
         self.applied = manifest.position;
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
         self.record_checkpoint(manifest.position, manifest.state);
+    }
+
+    /// Only for a hollow replica, whose table is of no use. A restart will find it hollow too.
+    pub(crate) fn give_up_table(&mut self) {
+        assert!(self.is_hollow());
+        self.replace_table(Vec::new(), &[]);
+        self.record_checkpoint(Position::default(), Bytes::new());
+    }
+
+    fn replace_table(&mut self, runs: Vec<Arc<Run>>, layers: &[LayerInfo]) {
+        self.table.replace(runs, layers);
+        (self.checkpoints.taking, self.checkpoints.retention) = (None, Retention::everything());
     }
 
     /// The runs have changed, or where the log begins.
@@ -184,9 +212,10 @@ impl Replica {
     }
 
     fn record_checkpoint(&mut self, position: Position, state: Bytes) {
-        let runs = self.table.runs().to_vec();
+        let (runs, layers): (Vec<_>, _) =
+            (self.table.runs().cloned().collect(), self.table.layers().collect());
         let manifest =
-            Manifest { position, runs: runs.iter().map(|run| run.info).collect(), state };
+            Manifest { position, runs: runs.iter().map(|run| run.info).collect(), layers, state };
         let latest = Checkpoint { manifest: manifest.clone(), runs };
         self.table.drop_later(mem::replace(&mut self.checkpoints.latest, latest));
         let (frame, entries) = (self.log.open_frame(), self.raft.store());
@@ -196,7 +225,13 @@ impl Replica {
 
         let remove_obsolete = self.table.remove_obsolete();
         self.checkpoints.recorded.push_back(Recorded { frame, first_frame, remove_obsolete });
-        if let Some(job) = self.checkpoints.retention.as_ref().and_then(|r| self.table.merge(r)) {
+        self.continue_merging();
+    }
+
+    pub(crate) fn continue_merging(&mut self) {
+        if self.checkpoints.merged_frame.is_none()
+            && let Some(job) = self.table.merge(&self.checkpoints.retention, self.room.for_merges())
+        {
             self.spawn(job, Finished::Merge);
         }
     }
@@ -206,7 +241,7 @@ impl Replica {
         let synced = self.log.synced_frame();
         while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= synced) {
             self.log.release_before(done.first_frame);
-            self.spawn(done.remove_obsolete, |()| Finished::Chore);
+            self.spawn(done.remove_obsolete, move |()| Finished::Removed { frame: done.frame });
         }
     }
 }

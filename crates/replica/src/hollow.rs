@@ -29,6 +29,8 @@ pub struct Holding {
     secured_index: u64,
     /// See [`SetAside`](crate::set_aside::SetAside).
     loss_was_accepted: bool,
+    /// See [`Room`](crate::room::Room).
+    is_short_of_disk: bool,
 }
 
 impl Replica {
@@ -53,14 +55,20 @@ impl Replica {
 
     pub(crate) fn holding(&self) -> Holding {
         let applied_index = if self.is_whole() { self.applied.index } else { 0 };
-        let loss_was_accepted = self.set_aside.loss_was_accepted();
-        Holding { applied_index, secured_index: self.raft.store().secured_index, loss_was_accepted }
+        Holding {
+            applied_index,
+            secured_index: self.raft.store().secured_index,
+            loss_was_accepted: self.set_aside.loss_was_accepted(),
+            is_short_of_disk: self.room.is_short(),
+        }
     }
 
     pub(crate) fn note_holding(&mut self, from: Seat, theirs: Holding) {
         if theirs.loss_was_accepted {
             self.set_aside.accept_loss();
         }
+        self.end_upload_if_held(from, theirs.applied_index);
+        self.room.note_peer(from, theirs.is_short_of_disk);
         self.links[from.0].applied_index = theirs.applied_index;
         let peers = self.peers().map(|peer| self.links[peer.0].applied_index);
         let by_peers = reached_by(self.group.members.majority() - 1, peers);
@@ -82,7 +90,7 @@ impl Replica {
         self.raft.raft.send_append(message.to);
     }
 
-    /// Gives up the log. The table stays as it is until there is a better one.
+    /// Gives up the log. The table stays until there is a better one, or its room is needed.
     pub(crate) fn skip_to(&mut self, position: Position) {
         tracing::info!(group = self.group.name, position.index, "skipping ahead of the table");
         if self.is_hollow() {

@@ -5,6 +5,7 @@
 //! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
 //! - `checkpoint`: truncating the log;
 //! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
+//! - `room`: what to do as the disk fills;
 //! - `scrub`: finding damage in data that nobody reads;
 //! - `set_aside`: when files that a start could not use may be deleted;
 //! - `rejoin`, `link` and `hearsay`: coming back safely with an old or empty disk, which Raft
@@ -23,6 +24,7 @@ mod link;
 mod message;
 mod persist;
 mod rejoin;
+mod room;
 mod scrub;
 mod set_aside;
 mod transfer;
@@ -58,6 +60,7 @@ pub struct Replica {
     tuning: Tuning,
     rng: fastrand::Rng,
     now: Moment,
+    unix_ms: u64,
     next_tick: Moment,
 
     raft: RawNode<Entries>,
@@ -78,9 +81,12 @@ pub struct Replica {
     checkpoints: checkpoint::Checkpoints,
     transfers: transfer::Transfers,
     leadership: leadership::Leadership,
+    room: room::Room,
     scrub: scrub::Scrub,
     set_aside: set_aside::SetAside,
 
+    /// See [`Self::take_digest`].
+    digest: Option<(u64, u64)>,
     output: Output,
     stats: StorageStats,
 }
@@ -124,10 +130,12 @@ enum Finished {
     Segment(Segment),
     Flush(Written),
     Merge(Written),
+    Removed { frame: u64 },
     ChunkRead { to: Seat, run: u64, offset: u64, bytes: Bytes },
     ChunkWritten(transfer::Partial),
     Copy(Option<Arc<Run>>),
     Scrubbed(Box<Verification>),
+    Digest { applied_index: u64, digest: u64 },
     Chore,
 }
 
@@ -205,8 +213,11 @@ impl Replica {
             table: found.table,
             transfers: transfer::Transfers::new(Seat((me.0 + 1) % size)),
             leadership: leadership::Leadership::default(),
-            scrub: scrub::Scrub::after(None),
+            room: room::Room::default(),
+            scrub: found.scrub,
+            unix_ms: 0,
             set_aside: found.set_aside,
+            digest: None,
             output: Output::default(),
             stats: StorageStats::default(),
             next_tick: now,
@@ -226,7 +237,7 @@ impl Replica {
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
-        self.now = clock.now;
+        (self.now, self.unix_ms) = (clock.now, clock.unix_ms);
         if self.now >= self.next_tick {
             self.note_lateness(self.now - self.next_tick, clock.worked);
         }
@@ -258,12 +269,16 @@ impl Replica {
             Finished::Segment(segment) => self.log.handle_segment(segment),
             Finished::Flush(written) => self.handle_flushed(written),
             Finished::Merge(written) => self.handle_merged(written),
+            Finished::Removed { frame } => self.handle_removed(frame),
             Finished::ChunkRead { to, run, offset, bytes } => {
                 self.handle_chunk_read(to, run, offset, bytes);
             }
             Finished::ChunkWritten(partial) => self.handle_chunk_written(partial),
             Finished::Copy(run) => self.handle_copied(run),
-            Finished::Scrubbed(last) => self.scrub = scrub::Scrub::after(Some(last)),
+            Finished::Scrubbed(verification) => self.handle_scrubbed(verification),
+            Finished::Digest { applied_index, digest } => {
+                self.digest = Some((applied_index, digest))
+            }
             Finished::Chore => {}
         }
         Ok(())
@@ -275,6 +290,7 @@ impl Replica {
             self.tick_rejoin();
             self.tick_leadership();
             self.tick_transfers();
+            self.tick_room();
             self.tick_scrub();
             self.trim_entries();
         }
@@ -286,6 +302,8 @@ impl Replica {
             } else if let Some(change) = self.poll_leadership() {
                 if let Event::Yield = change {
                     self.table.expect_no_lookups();
+                } else if let Some(job) = self.table.preload() {
+                    self.spawn(job, |()| Finished::Chore);
                 }
                 return Some(change);
             } else if let Some((position, data)) = self.next_to_apply()
@@ -310,6 +328,7 @@ impl Replica {
         self.allowance = None;
         self.send_confirm();
         self.write_frame();
+        self.table.trim_cache(Allowance::of(self.tuning.turn_work));
         if let Some(job) = self.table.drop_garbage() {
             self.spawn(job.map(Ok::<(), Fault>), |()| Finished::Chore);
         }
@@ -345,6 +364,17 @@ impl Replica {
     /// For applying entries, and for a leader's rows that are ahead of the log.
     pub fn table_mut(&mut self) -> &mut Table {
         &mut self.table
+    }
+
+    /// Runs a job that hashes the table and the owner's state as they are now.
+    pub fn begin_digest(&mut self, job: Job<Result<u64, Fault>>) {
+        let applied_index = self.applied.index;
+        self.spawn(job, move |digest| Finished::Digest { applied_index, digest });
+    }
+
+    /// The applied index at which a digest began, and the digest, once it is done.
+    pub fn take_digest(&mut self) -> Option<(u64, u64)> {
+        self.digest.take()
     }
 
     /// If a read has met damage, has the next start rebuild the disk from the other replicas.
@@ -388,9 +418,17 @@ impl Replica {
             applied_index: self.applied.index,
             storage: StorageStats {
                 log_disk_bytes: self.log.disk_bytes(),
-                table_disk_bytes: self.table.runs().iter().map(|run| run.info.bytes).sum(),
+                table_disk_bytes: self.table.runs().map(|run| run.info.bytes).sum(),
+                table_runs: self.table.runs().count() as u64,
+                table_layers: self.table.layers().count() as u64,
+                merges_behind: self.table.has_too_many_layers(),
+                table_memory_bytes: self.table.unflushed_bytes() as u64,
+                index_cache_bytes: self.table.cache_bytes() as u64,
                 set_aside_bytes: self.set_aside.bytes(),
-                table_runs: self.table.runs().len() as u64,
+                disk_bytes: self.room.space().total_bytes,
+                disk_free_bytes: self.room.space().free_bytes,
+                disk_short: self.room.is_short(),
+                scrub_age_s: self.scrub.age_s(self.unix_ms),
                 ..self.stats.clone()
             },
             work,

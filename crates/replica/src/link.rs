@@ -99,7 +99,6 @@ impl Replica {
             self.peers().filter(|&peer| peer != from).for_each(|peer| self.renew_link(peer));
         }
         self.note_holding(from, envelope.holding);
-        self.transfers.end_upload_if_held(from, envelope.holding.applied_index);
         Some(envelope.message)
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Manifest;
 use crate::message::{Message, RaftMessage};
+use crate::scrub::{self, Scrub};
 use crate::set_aside::SetAside;
 use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
 
@@ -27,7 +28,7 @@ pub enum Record {
     Vows(Vows),
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Vows {
     term: u64,
     vote: u64,
@@ -38,6 +39,7 @@ pub struct Vows {
     loss_was_accepted: bool,
     /// How many files the log had. If a start finds fewer, somebody has deleted one.
     segments: usize,
+    scrubbed: scrub::Progress,
 }
 
 pub struct Persistence {
@@ -135,6 +137,7 @@ impl Replica {
             lost: self.standing.is_lost(),
             loss_was_accepted: self.set_aside.loss_was_accepted(),
             segments: self.log.segment_count(),
+            scrubbed: self.scrub.progress(),
         }));
         if self.standing.is_sound() {
             self.persistence.witnessed_from.get_or_insert(self.log.open_frame());
@@ -204,6 +207,7 @@ pub struct Recovered {
     pub provenance: Provenance,
     pub lost: bool,
     pub set_aside: SetAside,
+    pub scrub: Scrub,
     /// Nothing on the disk says that it was ever part of a working group.
     pub unused: bool,
 }
@@ -278,7 +282,7 @@ fn replay(
     entries.recovered.commit =
         vows.replicated_index.max(start.index).max(checkpoint.position.index);
 
-    let table = Table::open(disk.clone(), &checkpoint.runs, tuning)?;
+    let table = Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?;
     if provenance == Provenance::Unknown && log.segment_count() < vows.segments {
         provenance = Provenance::Behind;
     }
@@ -287,7 +291,8 @@ fn replay(
     let bytes = directory::set_aside_bytes(&**disk)?;
     let (lost, unused) = (vows.lost, vows.term == 0 && bytes.is_none());
     let set_aside = SetAside::new(bytes, vows.loss_was_accepted);
-    Ok(Recovered { log, table, entries, checkpoint, provenance, lost, set_aside, unused })
+    let scrub = Scrub::resume(vows.scrubbed);
+    Ok(Recovered { log, table, entries, checkpoint, provenance, lost, set_aside, scrub, unused })
 }
 
 /// A run that the last checkpoint does not name is waste only if the log is known to be complete.

@@ -5,7 +5,7 @@
 //! asks again, and fetches only the runs that it lacks. Raft knows nothing of this, and so neither
 //! terms nor leaders matter: whatever a replica has applied is replicated.
 
-use std::{io, mem, sync::Arc};
+use std::{collections::BTreeMap, io, mem, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::Membership;
@@ -62,13 +62,16 @@ impl Transfers {
         let (uploads, copy, copied) = Default::default();
         Self { uploads, source, offer: None, idle_ticks: 0, copy, copied }
     }
-
-    pub fn end_upload_if_held(&mut self, peer: Seat, applied_index: u64) {
-        self.uploads[peer.0].take_if(|it| it.checkpoint.manifest.position.index <= applied_index);
-    }
 }
 
 impl Replica {
+    pub(crate) fn end_upload_if_held(&mut self, peer: Seat, applied_index: u64) {
+        let is_held = |it: &mut Upload| it.checkpoint.manifest.position.index <= applied_index;
+        if let Some(upload) = self.transfers.uploads[peer.0].take_if(is_held) {
+            self.table.drop_later(upload);
+        }
+    }
+
     pub(crate) fn handle_want(&mut self, to: Seat, index: u64) {
         let suffices = |checkpoint: &Checkpoint| checkpoint.manifest.position.index >= index;
         let upload = &mut self.transfers.uploads[to.0];
@@ -127,6 +130,7 @@ impl Replica {
         if from == self.transfers.source && self.is_hollow() && is_news {
             self.discard_copies_except(&manifest.runs);
             self.transfers.offer = Some(manifest);
+            self.make_room_for_copy();
             self.note_progress();
         }
     }
@@ -170,10 +174,11 @@ impl Replica {
 
     pub(crate) fn tick_transfers(&mut self) {
         for slot in &mut self.transfers.uploads {
-            slot.take_if(|upload| {
+            let abandoned = slot.take_if(|upload| {
                 upload.idle_ticks += 1;
                 upload.idle_ticks > ABANDON_TICKS
             });
+            abandoned.into_iter().for_each(|upload| self.table.drop_later(upload));
         }
         if !self.is_hollow() || matches!(self.transfers.copy, Copy::Writing(_)) {
             return;
@@ -206,6 +211,29 @@ impl Replica {
             self.discard_copies_except(&[]);
             let manifest = self.transfers.offer.take().expect("it was just here");
             self.install(Checkpoint { manifest, runs });
+        }
+    }
+
+    /// If the rest of the copy does not fit on the disk, deletes what the copy is going to replace.
+    /// A majority has applied more than that, and a peer has just offered it. But after a loss
+    /// that an operator has accepted, this replica's files may have what nobody else's do.
+    pub(crate) fn make_room_for_copy(&mut self) {
+        let Transfers { offer: Some(offer), copied, .. } = &self.transfers else { return };
+        let offered: u64 = offer.runs.iter().map(|run| run.bytes).sum();
+        let missing = offered.saturating_sub(copied.iter().map(|run| run.info.bytes).sum());
+        if self.room.fits(missing) || self.set_aside.loss_was_accepted() {
+            return;
+        }
+        if let Some(job) = self.set_aside.remove(&self.disk) {
+            self.spawn(job, |()| Finished::Chore);
+        }
+        if self.table.runs().next().is_some() {
+            probe!("a hollow replica gives up its table to make room");
+            tracing::warn!(
+                group = self.group.name,
+                "deleting the old table to make room for a copy"
+            );
+            self.give_up_table();
         }
     }
 
@@ -268,16 +296,17 @@ impl Upload {
 
 /// A copy of its own for each of the runs, or else the first run that has none. The table has
 /// some of them if its last copy came from the same source, not long ago.
-fn match_copies(
+fn match_copies<'a>(
     runs: &[RunInfo],
-    copied: &[Arc<Run>],
-    table: &[Arc<Run>],
+    copied: &'a [Arc<Run>],
+    table: impl Iterator<Item = &'a Arc<Run>>,
 ) -> Result<Vec<Arc<Run>>, RunInfo> {
-    let mut copies = [copied, table].concat();
-    let mut take = |run: &RunInfo| {
-        let at = copies.iter().position(|copy| copy.info.hash == run.hash).ok_or(*run)?;
-        Ok(copies.swap_remove(at))
-    };
+    let mut by_hash = BTreeMap::<u64, Vec<_>>::new();
+    for copy in table.chain(copied) {
+        by_hash.entry(copy.info.hash).or_default().push(copy);
+    }
+    let mut take =
+        |run: &RunInfo| by_hash.get_mut(&run.hash).and_then(Vec::pop).cloned().ok_or(*run);
     runs.iter().map(&mut take).collect()
 }
 

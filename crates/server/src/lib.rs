@@ -49,12 +49,14 @@ pub struct Config {
     pub keys: Keys,
     /// If it has none, listen beyond loopback all the same.
     pub insecure: bool,
+    /// For the indexes and filters of all the node's tables together.
+    pub index_cache_bytes: usize,
 }
 
 /// Runs the node on this thread until SIGTERM or SIGINT, or until an error, which may be a
 /// [`Fault`]. Other threads may still be writing then: the caller must end the process.
 pub fn run(config: Config) -> Result<()> {
-    let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure } = config;
+    let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure, .. } = config;
     let entry = topology.node(me);
     let ClusterFile { id, security, .. } = topology.file();
     let tls = security.as_ref().map(|it| NodeTls::load(&it.authority, id, &entry.name, &keys));
@@ -77,9 +79,9 @@ pub fn run(config: Config) -> Result<()> {
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
     let clock = os::clock(os::cpu_time());
-    let node = Node::open(topology.clone(), me, Tuning::default(), seed, clock, |group| {
-        data.disk(group.id)
-    })?;
+    let index_cache_bytes = config.index_cache_bytes / topology.groups_of(me).count().max(1);
+    let tuning = Tuning { index_cache_bytes, ..Tuning::default() };
+    let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 

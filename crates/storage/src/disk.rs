@@ -18,6 +18,8 @@ pub trait Disk: Send + Sync {
     /// Whoever has the file open can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Of the whole file system. It must not wait for the device.
+    fn space(&self) -> io::Result<Space>;
 
     /// A few bytes kept *outside* the directory, that outlive the process but not the boot.
     /// They are how a replica knows that its directory was not replaced by an older one.
@@ -26,9 +28,18 @@ pub trait Disk: Send + Sync {
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()>;
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    /// What is in use, and what is free.
+    pub total_bytes: u64,
+    /// What this process may still write.
+    pub free_bytes: u64,
+}
+
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
-    /// Fills the whole buffer, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills the whole buffer, or fails with [`io::ErrorKind::UnexpectedEof`]. Data that the device
+    /// has lost is [`io::ErrorKind::InvalidData`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
@@ -46,7 +57,7 @@ pub enum Access {
 /// Why a replica cannot go on. Neither is ever retried: the node stops.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
-    /// The disk refused: it is full, or a sync failed.
+    /// The disk refused a write, or a sync failed.
     #[error("disk error: {0}")]
     Io(io::Error),
     /// The disk returned something other than what was written. On its next start the replica
@@ -64,6 +75,7 @@ impl From<io::Error> for Fault {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => {
                 Self::Damaged(format!("a file is missing or cut short: {error}"))
             }
+            io::ErrorKind::InvalidData => Self::Damaged(format!("a file cannot be read: {error}")),
             _ => Self::Io(error),
         }
     }
@@ -84,8 +96,10 @@ pub enum Lane {
     Log,
     /// Checkpoints, snapshots and housekeeping.
     Checkpoint,
-    /// Long, and never urgent.
+    /// Long, and urgent only if merges have fallen behind.
     Merge,
+    /// An operator has asked for the whole table to be read.
+    Digest,
 }
 
 impl<T: 'static> Job<T> {

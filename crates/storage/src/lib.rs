@@ -10,9 +10,11 @@ mod log;
 mod memory_disk;
 pub mod table;
 
-pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES};
+pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
 pub use log::{Frame, Log, Provenance, Segment, SegmentSpec};
 pub use table::Table;
+
+const CHECKSUM_BYTES: usize = size_of::<u32>();
 
 fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use crate::{Access, Disk, File};
+use crate::{Access, Disk, File, Space};
 
 #[derive(Default)]
 pub struct MemoryDisk {
@@ -53,6 +53,10 @@ impl Disk for MemoryDisk {
 
     fn sync(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        Ok(Space { total_bytes: u64::MAX, free_bytes: u64::MAX })
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {

@@ -220,7 +220,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         true => dice.scale(least, most) as usize,
         false => usual,
     };
-    Tuning {
+    let tuning = Tuning {
         backlog_bytes: queue(usual.backlog_bytes, 256, 8 << 10),
         waiters: queue(usual.waiters, 1, 8),
         replay_work: queue(usual.replay_work as usize, 1_000, 100_000) as u64,
@@ -240,5 +240,9 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         turn_work: dice.scale(1_000, 2 * usual.turn_work),
         slice_work: dice.scale(1, usual.slice_work),
         ..usual
-    }
+    };
+    // These two have no draws of their own, which would give every old seed other faults.
+    let (run_bytes, index_cache_bytes) =
+        (tuning.checkpoint_table_bytes as u64, tuning.catch_up_bytes);
+    Tuning { run_bytes, index_cache_bytes, ..tuning }
 }

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fmt};
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use ledgerline_model::Reason;
 use ledgerline_model::status::{
-    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, TurnStats, Work,
+    DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, StorageStats,
+    TurnStats, Work,
 };
 use ledgerline_protocol::{Admin, Response};
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
@@ -93,10 +94,7 @@ impl Labelled<'_> {
         self.counter("checkpoints", "Checkpoints taken", storage.checkpoints);
         self.counter("merges", "Merges of the table's runs", storage.merges);
         self.counter("snapshots_installed", "Snapshots received", storage.snapshots_installed);
-        self.gauge("log_disk_bytes", "The size of the log's files", storage.log_disk_bytes);
-        self.gauge("table_disk_bytes", "The size of the table's files", storage.table_disk_bytes);
-        self.gauge("table_runs", "The number of the table's files", storage.table_runs);
-        self.gauge("set_aside_bytes", "The size of its damaged-* files", storage.set_aside_bytes);
+        self.disk(storage);
         match &replica.work {
             Work::Catalog { timestamps } => {
                 self.counter("timestamps", "Timestamps issued", *timestamps);
@@ -104,6 +102,21 @@ impl Labelled<'_> {
             Work::Decision(stats) => self.decision(stats),
             Work::Shard(stats) => self.shard(stats),
         }
+    }
+
+    fn disk(&mut self, it: &StorageStats) {
+        self.gauge("disk_bytes", "The size of the replica's file system", it.disk_bytes);
+        self.gauge("disk_free_bytes", "How much of it is free", it.disk_free_bytes);
+        self.gauge("disk_short", "Whether only the reserve is free", it.disk_short.into());
+        self.gauge("log_disk_bytes", "The size of the log's files", it.log_disk_bytes);
+        self.gauge("table_disk_bytes", "The size of the table's files", it.table_disk_bytes);
+        self.gauge("set_aside_bytes", "The size of its damaged-* files", it.set_aside_bytes);
+        self.gauge("table_runs", "The number of the table's files", it.table_runs);
+        self.gauge("table_layers", "Layers of files that a lookup may ask", it.table_layers);
+        self.gauge("merges_behind", "Whether writes wait for merges", it.merges_behind.into());
+        self.gauge("table_memory_bytes", "Rows that are in no file yet", it.table_memory_bytes);
+        self.gauge("index_cache_bytes", "Indexes and filters in memory", it.index_cache_bytes);
+        self.gauge("scrub_age_seconds", "Since all of the table was known intact", it.scrub_age_s);
     }
 
     fn decision(&mut self, stats: &DecisionStats) {

@@ -134,7 +134,7 @@ pub mod schemas {
     pub struct TimeoutMs(u32);
 
     pub fn reason() -> Object {
-        let about = "`conflict`, `busy`, `unavailable` and `cancelled` are worth a new try, \
+        let about = "`conflict`, `busy`, `unavailable`, `disk_full` and `cancelled` are worth a new try, \
             under a new id. The others are true of committed data.";
         let names = Reason::ALL.map(Reason::as_str);
         let schema = Object::builder().schema_type(Type::String).enum_values(Some(names));

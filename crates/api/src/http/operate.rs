@@ -149,8 +149,8 @@ pub async fn vouch(State(api): State<Api>, group: Segment) -> Result<Json<Done>,
 
 /// A digest of a replica's data
 ///
-/// Replicas at the same index have the same digest. This reads all of the data and holds up the
-/// node meanwhile, so it is for a quiet cluster.
+/// Replicas at the same index have the same digest. This reads all of the data in the background.
+/// Only in a quiet cluster do the replicas stay at one index for long enough to be compared.
 #[utoipa::path(get, path = "/v1/node/groups/{group}/digest",
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "`applied_index` and `digest`.", body = Object)),

@@ -35,9 +35,10 @@ impl Problem {
 pub fn status_of(cause: Unavailable) -> StatusCode {
     match cause {
         Unavailable::TimedOut => StatusCode::GATEWAY_TIMEOUT,
-        Unavailable::Overloaded | Unavailable::Unverified | Unavailable::Stalled => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+        Unavailable::Overloaded
+        | Unavailable::Unverified
+        | Unavailable::Stalled
+        | Unavailable::DiskFull => StatusCode::SERVICE_UNAVAILABLE,
     }
 }
 

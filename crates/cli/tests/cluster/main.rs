@@ -8,6 +8,7 @@ mod client_commands;
 mod commands;
 mod content;
 mod faults;
+mod full_disks;
 mod grpc;
 mod harness;
 mod hostile;

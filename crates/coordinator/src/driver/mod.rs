@@ -269,6 +269,9 @@ impl Driver {
         }
         // Transactions that are stuck must leave room for `resolve`, which needs no store.
         let (tuning, is_commit) = (&cx.shared.tuning, asker.digest.is_some());
+        if is_commit && cx.replica.refusal() == Some(Reason::DiskFull) {
+            return Err(Response::Unavailable(Unavailable::DiskFull));
+        }
         let reserved = if is_commit { tuning.transactions.div_ceil(8) } else { 0 };
         let is_full = self.pending.len() + reserved >= tuning.transactions
             || is_commit && self.pending_bytes >= tuning.transaction_bytes

@@ -108,9 +108,8 @@ impl Leader {
 
     /// Leaves the evaluation in the branch if, and only if, it is paused.
     fn evaluate(&mut self, branch: &mut Branch, cx: &Context) -> Result<Verdict, Fault> {
-        if cx.replica.is_short_of_log() {
-            // That lasts as long as a table takes to copy, so there is no point in waiting.
-            return Ok(Verdict::Refused(Reason::Busy, None));
+        if let Some(reason) = cx.replica.refusal() {
+            return Ok(Verdict::Refused(reason, None));
         }
         if let Some(key) = self.lack_of_room(branch, cx) {
             probe!("a shard's backlog is full");

@@ -37,6 +37,33 @@ fn rest_after(took: Duration) -> Duration {
     LONGEST_REST.min(for_queue.max(for_gentleness))
 }
 
+/// Repeats a write for as long as the disk has no room for it. A replica keeps a reserve, so this
+/// takes something else filling the disk. To the replica it is then a disk that has stalled: it stops
+/// leading, and goes on when there is room. A write is safe to repeat. A sync is not, and never is.
+pub fn wait_for_room<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let is_full = |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+    let mut has_waited = false;
+    loop {
+        match write() {
+            Err(error) if is_full(error.kind()) => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::error!(%error, "a write waits until the disk has room");
+                }
+                thread::sleep(LONGEST_REST);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// A sector that the device cannot read is repaired like one with a bad checksum: from the others.
+fn lost_if_unreadable(error: io::Error) -> io::Error {
+    match rustix::io::Errno::from_io_error(&error) {
+        Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
+    }
+}
+
 pub struct RealFile {
     file: fs::File,
     access: Access,
@@ -56,7 +83,7 @@ impl RealFile {
         while !bytes.is_empty() {
             let room = PIECE_BYTES - (offset % PIECE_BYTES as u64) as usize;
             let (part, rest) = bytes.split_at(room.min(bytes.len()));
-            self.file.write_all_at(part, offset)?;
+            wait_for_room(|| self.file.write_all_at(part, offset))?;
             (offset, bytes) = (offset + part.len() as u64, rest);
             if part.len() == room {
                 let began = Instant::now();
@@ -75,7 +102,7 @@ impl File for RealFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.access == Access::Bulk {
-            return self.file.read_exact_at(buffer, offset);
+            return self.file.read_exact_at(buffer, offset).map_err(lost_if_unreadable);
         }
         // Checked first, since reading on after a short, unaligned read would be refused.
         if offset + buffer.len() as u64 > self.size()? {
@@ -97,7 +124,7 @@ impl File for RealFile {
         piece_offsets(offset).zip(bytes.chunks(PIECE_BYTES)).try_for_each(|(offset, piece)| {
             with_aligned(piece.len(), |aligned| {
                 aligned.copy_from_slice(piece);
-                self.file.write_all_at(aligned, offset)
+                wait_for_room(|| self.file.write_all_at(aligned, offset))
             })
         })
     }

@@ -14,12 +14,13 @@ use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology};
-use ledgerline_storage::{Access, Disk, File};
+use ledgerline_storage::{Access, Disk, File, Space};
 
 pub use file::stand_back_as;
 pub use witness::witness_directory;
 
-use self::{file::RealFile, witness::Witness};
+use self::file::{RealFile, wait_for_room};
+use self::witness::Witness;
 use crate::outwait_predecessor;
 
 pub struct DataDir {
@@ -83,7 +84,8 @@ impl Disk for ReplicaDir {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }
-        RealFile::wrap(private_file().create_new(true).open(self.path.join(name))?, access)
+        let create = || private_file().create_new(true).open(self.path.join(name));
+        RealFile::wrap(wait_for_room(create)?, access)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
@@ -100,6 +102,14 @@ impl Disk for ReplicaDir {
 
     fn sync(&self) -> io::Result<()> {
         fs::File::open(&self.path)?.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        // As `df` does, this leaves out the blocks that only root may use.
+        let it = rustix::fs::statvfs(&self.path)?;
+        let blocks = [it.f_blocks - it.f_bfree + it.f_bavail, it.f_bavail];
+        let [total_bytes, free_bytes] = blocks.map(|count| count * it.f_frsize);
+        Ok(Space { total_bytes, free_bytes })
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {

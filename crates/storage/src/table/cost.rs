@@ -11,9 +11,9 @@ pub const FAMILY: Work = 120;
 /// One step of a binary search, which compares a key or judges a value in a row of its own.
 pub const PROBE: Work = 40;
 /// Asking one run's filter.
-pub const FILTER: Work = 30;
-/// The system call that reads a block, and the search for the block in the run's index.
-pub const BLOCK: Work = 1_500;
+pub const FILTER: Work = 100;
+/// The system call that reads a block or a page.
+pub const READ: Work = 1_000;
 /// Stepping from one row to the next.
 pub const ROW: Work = 20;
 

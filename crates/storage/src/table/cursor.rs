@@ -3,7 +3,7 @@
 use ledgerline_protocol::work;
 
 use super::memtable::{self, Row};
-use super::{cost, run};
+use super::{cost, layer, layer::Layer};
 use crate::Fault;
 
 /// Rows in order of key, and each key's newest first.
@@ -17,7 +17,7 @@ pub struct Cursor<'a> {
 pub(super) enum Source<'a> {
     Indexed(memtable::Rows<'a>),
     Sorted(memtable::Sorted<'a>),
-    Run(run::Rows<'a>),
+    Layer(layer::Rows<'a>),
 }
 
 impl Source<'_> {
@@ -25,7 +25,7 @@ impl Source<'_> {
         match self {
             Self::Indexed(rows) => rows.row(),
             Self::Sorted(rows) => rows.row(),
-            Self::Run(rows) => rows.row(),
+            Self::Layer(rows) => rows.row(),
         }
     }
 
@@ -33,7 +33,7 @@ impl Source<'_> {
         match self {
             Self::Indexed(rows) => rows.advance(),
             Self::Sorted(rows) => rows.advance(),
-            Self::Run(rows) => rows.advance()?,
+            Self::Layer(rows) => rows.step(|run| run.advance())?,
         }
         Ok(())
     }
@@ -43,7 +43,7 @@ impl Source<'_> {
         match self {
             Self::Indexed(rows) => rows.skip_key(),
             Self::Sorted(_) => self.skip_values(key, |_| true)?,
-            Self::Run(rows) => rows.skip_key(key)?,
+            Self::Layer(rows) => rows.step(|run| run.skip_key(key))?,
         }
         Ok(())
     }
@@ -58,7 +58,7 @@ impl Source<'_> {
                     rows.advance();
                 }
             }
-            Self::Run(rows) => rows.skip_values(key, skip)?,
+            Self::Layer(rows) => rows.step(|run| run.skip_values(key, skip))?,
         }
         Ok(())
     }
@@ -70,6 +70,17 @@ impl<'a> Cursor<'a> {
         let mut order: Vec<_> = (0..sources.len()).filter(|at| key(at).is_some()).collect();
         order.sort_by_key(key);
         Self { sources, order }
+    }
+
+    /// At the beginning of some memtables, given as their logged rows, and of some older layers.
+    /// Both are oldest first. The memtables are sorted, so this is for jobs.
+    pub(super) fn over(memtables: &[&'a [u8]], layers: &'a [Layer]) -> Result<Self, Fault> {
+        let sorted = memtables.iter().rev().map(|rows| Source::Sorted(memtable::Sorted::new(rows)));
+        let mut sources: Vec<_> = sorted.collect();
+        for layer in layers.iter().rev() {
+            sources.extend(layer.all()?.map(Source::Layer));
+        }
+        Ok(Self::new(sources))
     }
 
     /// The key and value under the cursor.

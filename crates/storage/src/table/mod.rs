@@ -1,54 +1,58 @@
 //! An ordered map from keys to *lists* of values, newest first, that lives mostly on disk.
 //!
 //! Writes only ever add a value, to a memtable. A checkpoint freezes the memtable and writes it
-//! out as an immutable *run*, so its cost follows what changed and not what is stored. Runs of
-//! like size are merged in the background, which is when the owner's [`Retention`] drops the
-//! values that nobody can need. A list of runs is a complete snapshot, cheap to keep and to send.
+//! out as an immutable *run*, so its cost follows what changed and not what is stored. Each such
+//! run is a new *layer* of the table. Layers of like size are merged in the background, which is when
+//! the owner's [`Retention`] drops the values that nobody can need. A list of runs and layers is a
+//! complete snapshot, cheap to keep and to send.
 //!
 //! A key's first eight bytes are its *family*. Keys of one family lie together, and a scan stays
-//! within one, which lets it skip every run that does not have the family.
+//! within one, which lets it skip every layer that does not have the family.
 
-mod block;
 mod cost;
 mod cursor;
-mod filter;
+mod layer;
+mod layers;
 mod memtable;
+mod merging;
+mod rewrite;
 mod run;
 #[cfg(test)]
 mod tests;
 
-use std::{cell::Cell, io, mem, ops::ControlFlow, ops::Range, sync::Arc};
+use std::collections::BTreeSet;
+use std::{cell::Cell, io, mem, ops::ControlFlow, sync::Arc};
 
-use bytes::Bytes;
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Tuning, probe};
 use xxhash_rust::xxh3::Xxh3;
 
-use self::block::Packing;
 pub use self::cursor::Cursor;
 use self::cursor::Source;
-use self::memtable::{Frozen, Indexed, Memtable, Sorted};
-use self::run::Filtering;
+use self::layer::Layer;
+pub use self::layer::LayerInfo;
+use self::layers::Layers;
+use self::memtable::{Frozen, Indexed, Memtable};
+use self::merging::Policy;
+use self::rewrite::Rewrite;
+pub use self::rewrite::{Retention, Sieve, Verdict};
+use self::run::{Packing, Reader};
 pub use self::run::{Run, RunInfo, Verification};
 use crate::{Disk, Fault, Job, Lane, directory};
 
-/// Merging mostly serves lookups, so a table that has few, as on any follower, lets this many
-/// times more runs pile up, and so rewrites its data that much less often.
-const UNREAD_PATIENCE: usize = 6;
 /// Lookups are few if there is less than one for this much that is written. A table of large values
-/// has so few runs for their size that asking every run's filter is cheaper than rewriting them.
+/// has so few layers for their size that asking every layer's filter is cheaper than rewriting them.
 const BYTES_PER_LOOKUP: usize = 512;
 
 pub struct Table {
     disk: Arc<dyn Disk>,
     block_bytes: usize,
-    merge_runs: usize,
+    cache_bytes: usize,
+    policy: Policy,
     active: Memtable,
     /// Being written as the next run.
     frozen: Option<Frozen>,
-    /// Oldest first.
-    runs: Vec<Arc<Run>>,
-    merging: bool,
+    layers: Layers,
     /// Since the last flush, and whether that was many between the last two.
     lookups: Cell<usize>,
     is_read_often: bool,
@@ -61,34 +65,20 @@ pub struct Table {
     garbage: Vec<Box<dyn Send>>,
 }
 
-/// What the table's owner still needs.
-#[derive(Clone)]
-pub struct Retention {
-    /// Judges each key's values, newest first.
-    pub sieve: Arc<Sieve>,
-    /// Runs with only families below this one are dropped whole.
-    pub lowest_family: u64,
-    /// Whether runs need filters. They do not if lookups mostly fall outside their range of keys.
-    pub filtered: bool,
-}
-
-pub type Sieve = dyn Fn(&[u8], &[u8]) -> Verdict + Send + Sync;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    Keep,
-    /// Keep this value, and none older.
-    KeepLast,
-    /// This value and the older ones amount to nothing. It is kept only to hide them.
-    Tombstone,
-}
-
-/// The result of a flush or a merge.
+/// The result of a flush, or of one step of a merge.
 pub struct Written {
     generation: u64,
-    run: Run,
-    /// The runs that a merge read.
-    replaces: Vec<u64>,
+    /// `None` if no row was kept.
+    run: Option<Run>,
+    source: Rewritten,
+}
+
+enum Rewritten {
+    Memtable,
+    /// Up to but excluding this key, or else to their end.
+    Layers {
+        next_key: Option<Vec<u8>>,
+    },
 }
 
 pub fn family_of(key: &[u8]) -> u64 {
@@ -97,19 +87,23 @@ pub fn family_of(key: &[u8]) -> u64 {
 
 impl Table {
     /// Opens the runs that a checkpoint names. Any others are [`strays`](Self::strays).
-    pub fn open(disk: Arc<dyn Disk>, runs: &[RunInfo], tuning: &Tuning) -> Result<Self, Fault> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        runs: &[RunInfo],
+        layers: &[LayerInfo],
+        tuning: &Tuning,
+    ) -> Result<Self, Fault> {
         let runs = runs.iter().map(|info| Run::open(&*disk, *info).map(Arc::new));
-        let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        let layers = Layers::new(runs.collect::<Result<_, _>>()?, layers);
         let names = directory::numbered(&*disk, "run-")?;
-        let memtable_bytes = 4 * tuning.checkpoint_table_bytes + tuning.backlog_bytes;
         Ok(Self {
             disk,
             block_bytes: tuning.block_bytes,
-            merge_runs: tuning.merge_runs,
-            active: Memtable::new(memtable_bytes),
+            cache_bytes: tuning.index_cache_bytes,
+            policy: Policy { width: tuning.merge_runs, run_bytes: tuning.run_bytes },
+            active: Memtable::new(4 * tuning.checkpoint_table_bytes + tuning.backlog_bytes),
             frozen: None,
-            runs,
-            merging: false,
+            layers,
             lookups: Cell::new(0),
             is_read_often: false,
             generation: 0,
@@ -123,9 +117,8 @@ impl Table {
     /// Usually a crash has left them behind. But if the log has lost its latest checkpoint, they
     /// are the table itself.
     pub fn strays(&self) -> io::Result<Vec<String>> {
-        let mut names = directory::numbered(&*self.disk, "run-")?;
-        names.retain(|&name| self.runs.iter().all(|run| run.info.name != name));
-        Ok(names.into_iter().map(Run::file_name).collect())
+        let (names, own) = (directory::numbered(&*self.disk, "run-")?, self.run_names());
+        Ok(names.into_iter().filter(|name| !own.contains(name)).map(Run::file_name).collect())
     }
 
     /// Gives the key a new value: whatever `write` appends to the buffer that it is lent.
@@ -179,7 +172,7 @@ impl Table {
     }
 
     /// Like [`values`](Self::values), but begins at the first value for which `skip` is false.
-    /// If `skip` is true of a value, it must be true of all newer ones. In each memtable and run,
+    /// If `skip` is true of a value, it must be true of all newer ones. In each memtable and layer,
     /// the search takes time that is logarithmic in the number of the key's values.
     pub fn values_from<T>(
         &self,
@@ -199,9 +192,9 @@ impl Table {
             }
         }
         self.lookups.update(|count| count + 1);
-        let hash = filter::hash(key);
-        for run in self.runs.iter().rev().filter(|run| run.may_hold(key, hash)) {
-            let mut rows = run.seek(key)?;
+        let hash = run::hash(key);
+        for layer in self.layers.iter().rev() {
+            let Some(mut rows) = layer.find(key, hash)? else { continue };
             rows.skip_values(key, |value| !has_begun && skip(value))?;
             while let Some((_, value)) = rows.row().filter(|(found, _)| *found == key) {
                 has_begun = true;
@@ -220,33 +213,70 @@ impl Table {
         work::charge(cost::FAMILY);
         let in_memory = self.memtables().filter_map(|memtable| memtable.seek(from));
         let mut sources: Vec<_> = in_memory.map(Source::Indexed).collect();
-        for run in self.runs.iter().rev().filter(|run| run.may_hold_family(from)) {
-            sources.push(Source::Run(run.seek(from)?));
+        let hash = run::hash(&from[..8]);
+        for layer in self.layers.iter().rev() {
+            sources.extend(layer.scan(from, hash)?.map(Source::Layer));
         }
         Ok(Cursor::new(sources))
     }
 
-    /// A hash of every key with its newest value, as `essence` reduces it. Reads everything.
-    pub fn digest(&self, essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>>) -> Result<u64, Fault> {
-        // The cursor passes over blocks that hold only older values, and so over their damage.
-        self.runs.iter().try_for_each(|run| run.verify())?;
+    /// A job that hashes every key with its newest value, as `essence` reduces it. It reads all that
+    /// is logged now, whatever happens to the table meanwhile.
+    pub fn digest(
+        &self,
+        essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>> + Send + 'static,
+    ) -> Job<Result<u64, Fault>> {
         let frozen = self.frozen.as_ref().map(Frozen::logged).unwrap_or_default();
-        let mut cursor = everything(&[self.active.logged(), &frozen], &self.runs)?;
-        let mut digest = Xxh3::new();
-        while let Some((key, value)) = cursor.row() {
-            let key = key.to_vec();
-            if let Some(essence) = essence(&key, value) {
-                digest.update(&key);
-                digest.update(&essence);
+        let active = self.active.logged().to_vec();
+        cost::copy(active.len());
+        let layers: Vec<_> = self.layers.iter().map(Layer::uncached).collect();
+        Job::new(Lane::Digest, move || {
+            // The cursor passes over blocks that hold only older values, and so over their damage.
+            layers.iter().flat_map(|layer| &layer.runs).try_for_each(|it| it.run.verify())?;
+            let mut cursor = Cursor::over(&[&frozen, &active], &layers)?;
+            let mut digest = Xxh3::new();
+            while let Some((key, value)) = cursor.row() {
+                let key = key.to_vec();
+                if let Some(essence) = essence(&key, value) {
+                    digest.update(&key);
+                    digest.update(&essence);
+                }
+                cursor.skip(&key)?;
             }
-            cursor.skip(&key)?;
-        }
-        Ok(digest.digest())
+            Ok(digest.digest())
+        })
+    }
+
+    /// A job that has the system cache as many of the newest runs' indexes and filters as this table
+    /// may keep in memory. Otherwise a new leader might wait for the disk for each of their pages.
+    pub fn preload(&self) -> Option<Job<Result<(), Fault>>> {
+        let (runs, mut room): (Vec<_>, _) =
+            (self.runs().rev().cloned().collect(), self.cache_bytes);
+        (!runs.is_empty()).then(|| {
+            Job::new(Lane::Merge, move || {
+                for run in runs {
+                    let Some(left) = room.checked_sub(run.preload()? as usize) else { break };
+                    room = left;
+                }
+                Ok(())
+            })
+        })
+    }
+
+    /// Evicts pages of indexes and filters that are beyond the budget. Call it after every few
+    /// milliseconds of lookups.
+    pub fn trim_cache(&mut self, allowance: Allowance) {
+        self.layers.trim_cache(self.cache_bytes, allowance);
+    }
+
+    /// The size of the pages of indexes and filters that are in memory.
+    pub fn cache_bytes(&self) -> usize {
+        self.layers.cache_bytes()
     }
 
     /// Whether a read of one of the runs, here or in a job, has met damage.
     pub fn is_damaged(&self) -> bool {
-        self.runs.iter().any(|run| run.is_damaged())
+        self.runs().any(|run| run.is_damaged())
     }
 
     /// What is logged but in no run, and not yet being written to one.
@@ -254,8 +284,18 @@ impl Table {
         self.active.logged().len()
     }
 
-    pub fn runs(&self) -> &[Arc<Run>] {
-        &self.runs
+    /// Layer by layer, oldest first.
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        self.layers.runs()
+    }
+
+    pub fn layers(&self) -> impl Iterator<Item = LayerInfo> {
+        self.layers.iter().map(Layer::info)
+    }
+
+    /// Whether merges are so far behind that the owner should flush nothing more for now.
+    pub fn has_too_many_layers(&self) -> bool {
+        self.policy.is_overrun(self.layers.len())
     }
 
     /// Freezes everything that is logged. Once the job's result is [adopted](Self::adopt), the runs
@@ -264,63 +304,68 @@ impl Table {
         assert!(self.frozen.is_none(), "one flush at a time");
         self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
         let rows = self.frozen.insert(self.active.freeze()).logged();
-        let end = self.runs.len();
-        self.write(Lane::Checkpoint, Some(rows), end..end, retention)
+        let is_oldest = self.runs().next().is_none();
+        let (rewrite, generation) = (self.rewrite(retention, is_oldest, u64::MAX), self.generation);
+        Job::new(Lane::Checkpoint, move || {
+            let run = rewrite.run(&mut Cursor::over(&[&rows], &[])?)?;
+            Ok(Written { generation, run, source: Rewritten::Memtable })
+        })
     }
 
-    /// A job that merges some runs, if there are enough of like size and none is under way.
-    pub fn merge(&mut self, retention: &Retention) -> Option<Job<Result<Written, Fault>>> {
-        let sizes: Vec<_> = self.runs.iter().map(|run| run.info.bytes).collect();
-        let enough = self.merge_runs * if self.is_read_often { 1 } else { UNREAD_PATIENCE };
-        let inputs = like_sized(&sizes, enough).filter(|_| !self.merging)?;
-        self.merging = true;
-        Some(self.write(Lane::Merge, None, inputs, retention))
+    /// A job that writes the next run of a merge, if a merge is wanted, and fits in `room_bytes` of
+    /// the disk, and no such job is under way.
+    pub fn merge(
+        &mut self,
+        retention: &Retention,
+        room_bytes: u64,
+    ) -> Option<Job<Result<Written, Fault>>> {
+        let step = self.layers.begin_step(self.policy, self.is_read_often, room_bytes)?;
+        let rewrite = self.rewrite(retention, step.is_oldest, step.run_bytes);
+        let generation = self.generation;
+        let mut job = Job::new(Lane::Merge, move || {
+            let mut cursor = Cursor::over(&[], &step.inputs)?;
+            let run = rewrite.run(&mut cursor)?;
+            let next_key = cursor.row().map(|(key, _)| key.to_vec());
+            Ok(Written { generation, run, source: Rewritten::Layers { next_key } })
+        });
+        job.is_urgent = step.is_urgent;
+        Some(job)
     }
 
     /// Returns false if the table has been replaced since the job began.
-    pub fn adopt(&mut self, Written { generation, run, replaces }: Written) -> bool {
-        if generation != self.generation {
-            probe!("a snapshot overtakes a flush or a merge");
-            self.obsolete.push(run.info.name);
-            return false;
-        }
-        let at = match replaces.first() {
-            None => {
+    pub fn adopt(&mut self, Written { generation, run, source }: Written) -> bool {
+        match source {
+            _ if generation != self.generation => {
+                probe!("a snapshot overtakes a flush or a merge");
+                self.obsolete.extend(run.map(|run| run.info.name));
+                return false;
+            }
+            Rewritten::Memtable => {
                 let frozen = self.frozen.take();
                 self.drop_later(frozen);
-                self.runs.len()
+                run.into_iter().for_each(|run| self.layers.add_flushed(run));
             }
-            Some(&first) => {
-                probe!("runs are merged");
-                self.merging = false;
-                self.runs.iter().position(|run| run.info.name == first).expect("inputs stay")
+            Rewritten::Layers { next_key } => {
+                let gone = self.layers.end_step(run, next_key.as_deref());
+                self.retire(gone);
             }
-        };
-        let empty = run.is_empty().then_some(run.info.name);
-        let output = empty.is_none().then(|| Arc::new(run));
-        let inputs: Vec<_> = self.runs.splice(at..at + replaces.len(), output).collect();
-        self.drop_later(inputs);
-        self.obsolete.extend(replaces.into_iter().chain(empty));
+        }
         true
     }
 
     /// Drops the runs that hold nothing but expired families.
     pub fn expire(&mut self, retention: &Retention) {
-        if !self.merging {
-            let expired =
-                self.runs.extract_if(.., |run| run.last_family() < retention.lowest_family);
-            self.obsolete.extend(expired.map(|run| run.info.name));
-        }
+        let gone = self.layers.expire(retention.lowest_family);
+        self.retire(gone);
     }
 
     /// Becomes a copy of another replica's table, which may share runs with this one.
-    pub fn replace(&mut self, runs: Vec<Arc<Run>>) {
-        let old = mem::replace(&mut self.runs, runs);
-        let is_gone = |&name: &u64| self.runs.iter().all(|run| run.info.name != name);
-        self.obsolete.extend(old.iter().map(|run| run.info.name).filter(is_gone));
+    pub fn replace(&mut self, runs: Vec<Arc<Run>>, layers: &[LayerInfo]) {
+        let old_names = self.run_names();
+        let old = mem::replace(&mut self.layers, Layers::new(runs, layers));
+        self.obsolete.extend(old_names.difference(&self.run_names()));
         let memtables = (self.active.take(), self.frozen.take());
         self.drop_later((old, memtables));
-        self.merging = false;
         self.generation += 1;
     }
 
@@ -361,65 +406,24 @@ impl Table {
         std::iter::once(self.active.indexed()).chain(self.frozen.iter().map(Frozen::indexed))
     }
 
-    fn write(
-        &mut self,
-        lane: Lane,
-        memtable: Option<Bytes>,
-        inputs: Range<usize>,
-        retention: &Retention,
-    ) -> Job<Result<Written, Fault>> {
-        let is_oldest = inputs.start == 0;
-        let inputs = self.runs[inputs].to_vec();
-        let (disk, name, retention) = (self.disk.clone(), self.new_name(), retention.clone());
-        let (generation, block_bytes) = (self.generation, self.block_bytes);
-        let packing = if self.is_read_often { Packing::Quick } else { Packing::Tight };
-        Job::new(lane, move || {
-            let filtering = match &memtable {
-                _ if !retention.filtered => Filtering::None,
-                Some(_) => Filtering::Exact,
-                None => Filtering::AtMost { names: inputs.iter().map(|run| run.names()).sum() },
-            };
-            let mut writer = run::Writer::create(&*disk, name, block_bytes, packing, filtering)?;
-            let mut cursor = everything(memtable.as_deref().as_slice(), &inputs)?;
-            let mut finished_key = Vec::new();
-            while let Some((key, value)) = cursor.row() {
-                let verdict = (retention.sieve)(key, value);
-                if verdict == Verdict::Tombstone && is_oldest {
-                    probe!("a tombstone is dropped");
-                } else {
-                    writer.push(key, value)?;
-                }
-                if verdict == Verdict::Keep {
-                    cursor.advance()?;
-                } else {
-                    key.clone_into(&mut finished_key);
-                    cursor.skip(&finished_key)?;
-                }
-            }
-            let replaces = inputs.iter().map(|run| run.info.name).collect();
-            Ok(Written { generation, run: writer.finish(&*disk)?, replaces })
-        })
+    fn run_names(&self) -> BTreeSet<u64> {
+        self.runs().map(|run| run.info.name).collect()
     }
-}
 
-/// The memtables are given as their logged rows, newest first. The runs are oldest first.
-fn everything<'a>(memtables: &[&'a [u8]], runs: &'a [Arc<Run>]) -> Result<Cursor<'a>, Fault> {
-    let memory = memtables.iter().map(|rows| Ok(Source::Sorted(Sorted::new(rows))));
-    let disk = runs.iter().rev().map(|run| run.seek(&[0; 8]).map(Source::Run));
-    Ok(Cursor::new(memory.chain(disk).collect::<Result<_, _>>()?))
-}
+    fn retire(&mut self, gone: Vec<Reader>) {
+        self.obsolete.extend(gone.iter().map(|reader| reader.run.info.name));
+        self.drop_later(gone);
+    }
 
-/// The newest stretch of at least `enough` runs in which none dwarfs all the newer ones.
-fn like_sized(sizes: &[u64], enough: usize) -> Option<Range<usize>> {
-    let (mut end, mut largest) = (sizes.len(), 0);
-    for (at, &size) in sizes.iter().enumerate().rev() {
-        if size > largest * 3 {
-            if end - (at + 1) >= enough {
-                return Some(at + 1..end);
-            }
-            end = at + 1;
+    fn rewrite(&mut self, retention: &Retention, is_oldest: bool, run_bytes: u64) -> Rewrite {
+        Rewrite {
+            disk: self.disk.clone(),
+            name: self.new_name(),
+            block_bytes: self.block_bytes,
+            packing: if self.is_read_often { Packing::Quick } else { Packing::Tight },
+            retention: retention.clone(),
+            is_oldest,
+            run_bytes,
         }
-        largest = largest.max(size);
     }
-    (end >= enough).then_some(0..end)
 }

@@ -14,6 +14,7 @@ Reason = Literal[
     "unavailable",
     "cancelled",
     "too_large",
+    "disk_full",
 ]
 
 
@@ -42,7 +43,7 @@ class Aborted(Error):
     @property
     def transient(self) -> bool:
         """Whether a new try is worth it. The other reasons are true of the data, or of its size."""
-        return self.reason in ("conflict", "busy", "unavailable", "cancelled")
+        return self.reason in ("conflict", "busy", "unavailable", "cancelled", "disk_full")
 
     def __str__(self) -> str:
         return self.reason if self.op is None else f"{self.reason}, in ops[{self.op}]"

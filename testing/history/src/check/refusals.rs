@@ -28,7 +28,7 @@ pub fn check(
         };
         let states = || order.states_between(fate.first_sent, heard);
         let is_true_of = |transaction: &Transaction| match reason {
-            Reason::Busy | Reason::Unavailable | Reason::Cancelled => true,
+            Reason::Busy | Reason::Unavailable | Reason::Cancelled | Reason::DiskFull => true,
             Reason::Conflict => transaction.basis.as_ref().is_some_and(|basis| {
                 let last = states().last().expect("there is always a first state");
                 snapshots.may_have_expired(basis.snapshot, heard.at)

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ledgerline_model::GroupId;
-use ledgerline_storage::{Access, Disk, File, PAGE_BYTES};
+use ledgerline_storage::{Access, Disk, File, PAGE_BYTES, Space};
 
 use super::platter::{Directory, Edit, Inode};
 
@@ -24,6 +24,10 @@ pub struct DriveState {
     pub trap: Option<(Operation, u32)>,
     /// No file can be made or grow.
     pub full: bool,
+    /// No file can grow once all of them together have this size. Without it the drive is huge.
+    pub capacity_bytes: Option<u64>,
+    /// It has been found `full`, or with a capacity.
+    pub has_been_limited: bool,
     /// The process was given an error, so it has a reason to stop.
     pub has_failed: bool,
 }
@@ -70,6 +74,14 @@ impl DriveState {
             _ => {}
         }
         Ok(())
+    }
+
+    pub fn space(&mut self) -> Space {
+        self.has_been_limited |= self.full || self.capacity_bytes.is_some();
+        let used = || self.directories.values().map(|it| it.bytes() as u64).sum();
+        let total_bytes = self.capacity_bytes.unwrap_or(1 << 40);
+        let free_bytes = self.capacity_bytes.map_or(total_bytes, |it| it.saturating_sub(used()));
+        Space { total_bytes, free_bytes: if self.full { 0 } else { free_bytes } }
     }
 
     fn make_room(&mut self) -> io::Result<()> {
@@ -137,6 +149,10 @@ impl Disk for Mount {
         Ok(())
     }
 
+    fn space(&self) -> io::Result<Space> {
+        Ok(self.drive.state().space())
+    }
+
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {
         Ok(self.begin(Operation::Read)?.witnesses.get(&self.group).cloned())
     }
@@ -181,11 +197,12 @@ impl File for Handle {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let range = self.range(offset, bytes.len());
-        let (mut drive, mut content) = (self.drive.state(), self.inode.content());
+        let mut drive = self.drive.state();
+        let (free_bytes, mut content) = (drive.space().free_bytes, self.inode.content());
         let was_alive = !drive.blown;
         let mut result = drive.begin(Operation::Write);
-        if result.is_ok() && range.end > content.bytes.len() {
-            result = drive.make_room();
+        if result.is_ok() && range.end as u64 > content.bytes.len() as u64 + free_bytes {
+            result = drive.fail(ErrorKind::StorageFull);
         }
         // A write that fails or is interrupted may have got some pages in.
         let partial = bytes.len() / 2 / PAGE_BYTES * PAGE_BYTES;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing, Work};
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::{Admin, Request, RequestId, Response};
+use ledgerline_storage::Lane;
 
 use super::host::Doubt;
 use super::inbox::Input;
@@ -51,8 +52,22 @@ impl Cluster {
         let life = host.life;
         self.inspector.answer = None;
         self.turn(node);
+        self.run_digests(node);
         // The word of a process that an ambush has just killed is out of date.
         self.inspector.answer.take().filter(|_| self.host(node).life == life)
+    }
+
+    /// The operator takes no time, so neither does the job that a digest needs.
+    fn run_digests(&mut self, node: NodeId) {
+        let Some(process) = self.process(node) else { return };
+        let lanes = process.lanes.iter_mut().filter(|((_, lane), _)| *lane == Lane::Digest);
+        let jobs = lanes
+            .flat_map(|(&(group, _), queue)| queue.jobs.drain(..).map(move |job| (group, job)));
+        let done: Vec<_> = jobs.map(|(group, job)| Input::Done(group, job.run())).collect();
+        if !done.is_empty() {
+            done.into_iter().for_each(|done| process.inbox.push(done));
+            self.turn(node);
+        }
     }
 
     pub fn status(&mut self, node: NodeId) -> Option<NodeStatus> {
@@ -121,6 +136,8 @@ impl Cluster {
         let halt = replica.halt();
         assert!(halt.is_none() || self.has_lost_data, "node {node}: {halt:?}");
         let (host, group) = (self.host(node), replica.group);
+        let can_fill = host.drive.state().has_been_limited;
+        assert!(can_fill || !replica.storage.disk_short, "node {node} has plenty of disk");
         host.led.remove(&group);
         host.led.extend((replica.leader == Some(node)).then_some(group));
         match replica.standing {

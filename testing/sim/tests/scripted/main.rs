@@ -18,6 +18,7 @@ mod limits;
 mod losses;
 mod overload;
 mod reach;
+mod room;
 mod starved;
 mod takeover;
 

@@ -1,5 +1,6 @@
 //! Tests of the table through its public methods.
 
+mod large;
 mod model;
 mod scaling;
 
@@ -7,11 +8,11 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use ledgerline_protocol::Tuning;
 
-use super::{Retention, Table, Verdict, like_sized};
+use super::{Retention, Table};
 use crate::memory_disk::MemoryDisk;
 
 fn empty_table(tuning: &Tuning) -> Table {
-    Table::open(Arc::new(MemoryDisk::default()), &[], tuning).unwrap()
+    Table::open(Arc::new(MemoryDisk::default()), &[], &[], tuning).unwrap()
 }
 
 fn key(family: u64, name: u64) -> Vec<u8> {
@@ -23,12 +24,8 @@ fn number(value: &[u8]) -> u64 {
     u64::from_be_bytes(*value.first_chunk().unwrap())
 }
 
-fn keep_all() -> Retention {
-    Retention { sieve: Arc::new(|_, _| Verdict::Keep), lowest_family: 0, filtered: true }
-}
-
 fn flush(table: &mut Table) {
-    let written = table.flush(&keep_all()).run().unwrap();
+    let written = table.flush(&Retention::everything()).run().unwrap();
     assert!(table.adopt(written));
 }
 
@@ -36,11 +33,4 @@ fn flush(table: &mut Table) {
 fn as_of(table: &Table, key: &[u8], snapshot: u64) -> Option<u64> {
     let is_newer = |value: &[u8]| number(value) > snapshot;
     table.values_from(key, is_newer, |value| ControlFlow::Break(number(value))).unwrap()
-}
-
-#[test]
-fn merges_leave_much_larger_runs_alone() {
-    assert_eq!(like_sized(&[80, 10, 12], 3), None);
-    assert_eq!(like_sized(&[80, 10, 12, 9], 3), Some(1..4));
-    assert_eq!(like_sized(&[80, 1, 70, 10], 3), Some(0..3));
 }

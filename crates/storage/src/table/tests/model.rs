@@ -29,7 +29,11 @@ enum Action {
     DropIndex,
     /// Begins a flush, or ends the one under way.
     Flush,
-    Merge,
+    /// Likewise for one step of a merge, with so much room on the disk.
+    Merge(u64),
+    TrimCache,
+    /// Opens the table from what a checkpoint would record, however far its merges have got.
+    Restart,
     /// Nobody will read at a snapshot more than this far behind the log any more.
     RaiseHorizon(u64),
     /// Reads everything, at the horizon plus this.
@@ -48,7 +52,9 @@ fn action() -> impl Strategy<Value = Action> {
         1 => (0..2_000u64).prop_map(Action::Index),
         1 => Just(Action::DropIndex),
         6 => Just(Action::Flush),
-        4 => Just(Action::Merge),
+        12 => prop_oneof![Just(u64::MAX), 0..4_000u64].prop_map(Action::Merge),
+        1 => Just(Action::TrimCache),
+        1 => Just(Action::Restart),
         1 => (0..100u64).prop_map(Action::RaiseHorizon),
         2 => (0..300u64).prop_map(Action::Read),
     ]
@@ -60,6 +66,7 @@ fn is_deletion(value: &[u8]) -> bool {
 
 struct Pair {
     table: Table,
+    tuning: Tuning,
     /// Every key and value, oldest first. A value's number is one more than its position.
     rows: Vec<(Vec<u8>, Vec<u8>)>,
     logged: usize,
@@ -87,7 +94,7 @@ impl Pair {
             Action::Retract(key) => {
                 self.table.retract();
                 self.rows.truncate(self.logged);
-                let (mut leader, value) = (empty_table(&tuning(64)), self.record(&key, 1));
+                let (mut leader, value) = (empty_table(&self.tuning), self.record(&key, 1));
                 leader.push_ahead(&key, |row| row.extend(value));
                 self.table.apply(leader.ahead());
                 self.logged += 1;
@@ -98,15 +105,32 @@ impl Pair {
                 Some(job) => assert!(self.table.adopt(job.run().unwrap())),
                 None => self.flush = Some(self.table.flush(&self.retention())),
             },
-            Action::Merge => match self.merge.take() {
+            Action::Merge(room) => match self.merge.take() {
                 Some(job) => assert!(self.table.adopt(job.run().unwrap())),
-                None => self.merge = self.table.merge(&self.retention()),
+                None => self.merge = self.table.merge(&self.retention(), room),
             },
+            Action::TrimCache => self.table.trim_cache(Allowance::of(u64::MAX)),
+            Action::Restart => self.restart(),
             Action::RaiseHorizon(behind) => {
                 self.horizon = self.horizon.max((self.logged as u64).saturating_sub(behind));
             }
             Action::Read(above) => self.check(self.horizon + above),
         }
+    }
+
+    fn restart(&mut self) {
+        if self.flush.is_some() {
+            self.act(Action::Flush);
+        }
+        self.act(Action::Flush);
+        self.act(Action::Flush);
+        self.table.remove_obsolete().run().unwrap();
+        let runs: Vec<_> = self.table.runs().map(|run| run.info).collect();
+        let layers: Vec<_> = self.table.layers().collect();
+        assert_eq!(self.table.strays().unwrap(), [""; 0]);
+        self.table = Table::open(self.table.disk.clone(), &runs, &layers, &self.tuning).unwrap();
+        self.merge = None;
+        self.rows.truncate(self.logged);
     }
 
     fn record(&mut self, key: &[u8], padding: usize) -> Vec<u8> {
@@ -123,7 +147,7 @@ impl Pair {
             _ if is_deletion(value) => Verdict::Tombstone,
             _ => Verdict::KeepLast,
         };
-        Retention { sieve: Arc::new(sieve), lowest_family: 0, filtered: true }
+        Retention { sieve: Arc::new(sieve), lowest_family: 0 }
     }
 
     /// Of a key's values, newest first, those that the table must have kept.
@@ -169,28 +193,27 @@ impl Pair {
     }
 }
 
-fn tuning(block_bytes: usize) -> Tuning {
-    let (checkpoint_table_bytes, backlog_bytes) = (1 << 10, 1 << 10);
-    Tuning { block_bytes, merge_runs: 2, checkpoint_table_bytes, backlog_bytes, ..<_>::default() }
-}
-
 proptest! {
     #[test]
     fn lookups_scans_and_digests_agree_with_a_list_of_rows(
-        actions in prop::collection::vec(action(), 0..250),
+        actions in prop::collection::vec(action(), 0..300),
         block_bytes in 1..300usize,
+        run_bytes in 1..1_000u64,
+        merge_runs in 2..4usize,
     ) {
-        let (table, rows) = (empty_table(&tuning(block_bytes)), Vec::new());
-        let mut pair = Pair { table, rows, logged: 0, horizon: 0, flush: None, merge: None };
+        let index_cache_bytes = 500;
+        let tuning = Tuning { block_bytes, run_bytes, merge_runs, index_cache_bytes, ..<_>::default() };
+        let (table, rows, flush, merge) = (empty_table(&tuning), Vec::new(), None, None);
+        let mut pair = Pair { table, tuning, rows, logged: 0, horizon: 0, flush, merge };
         actions.into_iter().for_each(|action| pair.act(action));
         pair.check(pair.horizon);
         pair.check(u64::MAX);
 
-        let mut plain = empty_table(&tuning(block_bytes));
+        let mut plain = empty_table(&pair.tuning);
         for (key, value) in &pair.rows[..pair.logged] {
             plain.push(key, |row| row.extend(value));
         }
         let essence = |_: &[u8], value: &[u8]| (!is_deletion(value)).then(|| value.to_vec());
-        prop_assert_eq!(pair.table.digest(essence).unwrap(), plain.digest(essence).unwrap());
+        prop_assert_eq!(pair.table.digest(essence).run().unwrap(), plain.digest(essence).run().unwrap());
     }
 }

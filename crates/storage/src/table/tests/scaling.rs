@@ -6,8 +6,8 @@ use std::{cell::Cell, ops::ControlFlow};
 use ledgerline_protocol::Tuning;
 use ledgerline_protocol::work::{self, Allowance, MICROSECOND, Work};
 
-use super::{as_of, empty_table, flush, keep_all, key, number};
-use crate::Table;
+use super::{as_of, empty_table, flush, key, number};
+use crate::table::{Retention, Table};
 
 fn cost<T>(act: impl FnOnce() -> T) -> Work {
     let before = work::spent();
@@ -60,9 +60,12 @@ fn the_newest_value_costs_the_same_however_many_are_older() {
         let mut table = counter(values);
         let in_memory = cost(|| as_of(&table, &key(1, 1), u64::MAX));
         flush(&mut table);
-        (in_memory, cost(|| as_of(&table, &key(1, 1), u64::MAX)) / MICROSECOND)
+        as_of(&table, &key(1, 1), u64::MAX);
+        (in_memory, cost(|| as_of(&table, &key(1, 1), u64::MAX)))
     });
-    assert_eq!(costs[0], costs[1]);
+    let [(small_in_memory, small_on_disk), (large_in_memory, large_on_disk)] = costs;
+    assert_eq!(small_in_memory, large_in_memory);
+    assert!(large_on_disk < small_on_disk + MICROSECOND, "{costs:?}");
 }
 
 #[test]
@@ -84,7 +87,7 @@ fn a_new_leader_indexes_its_memtables_a_slice_at_a_time() {
         numbers.for_each(|n| table.push(&key(n, 1), |row| row.extend(n.to_be_bytes())));
     };
     fill(&mut table, 0..50_000);
-    let _under_way = table.flush(&keep_all());
+    let _under_way = table.flush(&Retention::everything());
     fill(&mut table, 50_000..100_000);
 
     let (slice, mut is_ready) = (500 * MICROSECOND, false);

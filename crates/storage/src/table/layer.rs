@@ -1,0 +1,106 @@
+//! One sorted sequence of rows, cut into runs. A flush makes a layer of one run, and a merge makes
+//! one of several. All the values that a layer has of a key are in the same run.
+
+use serde::{Deserialize, Serialize};
+
+use super::run::{self, Reader};
+use super::{family_of, memtable::Row};
+use crate::Fault;
+
+/// What a checkpoint records of a layer. It has the next `runs` of the checkpoint's list of runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerInfo {
+    pub(super) runs: usize,
+    pub(super) from: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct Layer {
+    /// In order of key.
+    pub runs: Vec<Reader>,
+    /// Keys below this have been merged into another layer, though the first run may still have some.
+    pub from: Vec<u8>,
+}
+
+impl Layer {
+    pub fn info(&self) -> LayerInfo {
+        LayerInfo { runs: self.runs.len(), from: self.from.clone() }
+    }
+
+    /// The same rows, for a job.
+    pub fn uncached(&self) -> Self {
+        Self { runs: self.runs.iter().map(Reader::uncached).collect(), from: self.from.clone() }
+    }
+
+    /// Gives up the keys below `key`, and returns the runs that had no others.
+    pub fn drop_below(&mut self, key: &[u8]) -> Vec<Reader> {
+        if *self.from < *key {
+            key.clone_into(&mut self.from);
+        }
+        let gone = self.runs.len() - self.reaching(key).len();
+        self.runs.drain(..gone).collect()
+    }
+
+    /// The rows from `key` on, if the layer may have that key, whose hash is given.
+    pub fn find(&self, key: &[u8], hash: u64) -> Result<Option<run::Rows<'_>>, Fault> {
+        match self.reaching(key).first() {
+            Some(run) if *self.from <= *key && run.may_hold(key, hash)? => {
+                run::Rows::seek(run, key).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The rows from `from` on, if the layer may have more of that family, whose hash is given.
+    pub fn scan(&self, from: &[u8], hash: u64) -> Result<Option<Rows<'_>>, Fault> {
+        let start = from.max(&self.from);
+        // This run ends at or after `start`. So if a later one has the family, this one has it too.
+        match self.reaching(start) {
+            [run, rest @ ..]
+                if family_of(start) == family_of(from) && run.may_hold(from, hash)? =>
+            {
+                Ok(Some(Rows { current: run::Rows::seek(run, start)?, rest }))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    pub fn all(&self) -> Result<Option<Rows<'_>>, Fault> {
+        let start = LOWEST_KEY.max(&self.from);
+        let [run, rest @ ..] = self.reaching(start) else { return Ok(None) };
+        Ok(Some(Rows { current: run::Rows::seek(run, start)?, rest }))
+    }
+
+    /// The runs from the first that has a key at or after `key`.
+    fn reaching(&self, key: &[u8]) -> &[Reader] {
+        &self.runs[self.runs.partition_point(|reader| reader.run.last_key() < key)..]
+    }
+}
+
+const LOWEST_KEY: &[u8] = &[0; 8];
+
+/// A position in a layer.
+pub struct Rows<'a> {
+    current: run::Rows<'a>,
+    rest: &'a [Reader],
+}
+
+impl<'a> Rows<'a> {
+    pub fn row(&self) -> Option<Row<'_>> {
+        self.current.row()
+    }
+
+    /// Moves within the present run, and goes on to the next if that reaches its end.
+    pub fn step(
+        &mut self,
+        step: impl FnOnce(&mut run::Rows<'a>) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        step(&mut self.current)?;
+        if self.current.row().is_none()
+            && let Some(next) = self.rest.split_off_first()
+        {
+            self.current = run::Rows::seek(next, LOWEST_KEY)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! The part of the table that is on disk: its layers, and how far each merge has got.
+//!
+//! A merge proceeds in *steps*, each of which writes one run. After every step the layers are a
+//! complete table, which a checkpoint can record: the merge's output has the keys below some key,
+//! and its inputs have the rest.
+//!
+//! ```text
+//!             keys ->            next step
+//! input       ........[####|###][########]     [ ] is a run, and . was one that has been removed.
+//! input       ............[|#######][####]
+//! output      [#####][####]|
+//! ```
+//!
+//! So a merge needs little room however large it is, and survives a restart. And between two steps
+//! of a long merge there is time for a short one, of the layers that have been flushed meanwhile.
+
+use std::{ops::Range, sync::Arc};
+
+use ledgerline_protocol::{probe, work::Allowance};
+
+use super::layer::{Layer, LayerInfo};
+use super::merging::{self, LayerSize, Policy};
+use super::run::{CacheSize, Reader, Run};
+
+pub struct Layers {
+    /// Oldest first. One may have no runs, while a merge is under way.
+    layers: Vec<Layer>,
+    /// The inputs of each merge that has begun. Its output is the layer before them. A later merge
+    /// is of newer layers, and is finished first.
+    merges: Vec<Range<usize>>,
+    is_stepping: bool,
+    cache_size: CacheSize,
+    /// The layer and the run whose cache is swept next.
+    hand: (usize, usize),
+}
+
+/// What one step of a merge is to do.
+pub struct Step {
+    /// Oldest first.
+    pub inputs: Vec<Layer>,
+    /// No layer is older than the inputs, so a tombstone has nothing to hide.
+    pub is_oldest: bool,
+    pub run_bytes: u64,
+    pub is_urgent: bool,
+}
+
+impl Layers {
+    pub fn new(runs: Vec<Arc<Run>>, infos: &[LayerInfo]) -> Self {
+        let cache_size = CacheSize::default();
+        let mut runs = runs.into_iter().map(|run| Reader::cached(run, &cache_size));
+        let layer = |info: &LayerInfo| Layer {
+            runs: runs.by_ref().take(info.runs).collect(),
+            from: info.from.clone(),
+        };
+        let layers = infos.iter().map(layer).collect();
+        assert!(runs.next().is_none(), "every run is in a layer");
+        Self { layers, merges: Vec::new(), is_stepping: false, cache_size, hand: (0, 0) }
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Layer> {
+        self.layers.iter().filter(|layer| !layer.runs.is_empty())
+    }
+
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        self.layers.iter().flat_map(|layer| &layer.runs).map(|reader| &reader.run)
+    }
+
+    pub fn len(&self) -> usize {
+        self.layers.len()
+    }
+
+    pub fn cache_bytes(&self) -> usize {
+        self.cache_size.get()
+    }
+
+    pub fn add_flushed(&mut self, run: Run) {
+        let runs = vec![Reader::cached(Arc::new(run), &self.cache_size)];
+        self.layers.push(Layer { runs, from: Vec::new() });
+    }
+
+    /// The next step, unless one is under way, or none is wanted, or none fits in `room_bytes`.
+    pub fn begin_step(
+        &mut self,
+        policy: Policy,
+        is_read_often: bool,
+        room_bytes: u64,
+    ) -> Option<Step> {
+        if self.is_stepping {
+            return None;
+        }
+        let mut sizes: Vec<_> = self.layers.iter().map(measure).collect();
+        let first_free = self.merges.last().map_or(0, |inputs| inputs.end);
+        if let Some(inputs) = policy.choose(&sizes, first_free, is_read_often, room_bytes) {
+            if !self.merges.is_empty() {
+                probe!("a merge begins between two steps of another");
+            }
+            self.layers.insert(inputs.start, Layer::default());
+            sizes.insert(inputs.start, LayerSize { bytes: 0, largest_run_bytes: 0 });
+            self.merges.push(inputs.start + 1..inputs.end + 1);
+        }
+        let (inputs, run_bytes) = (self.merges.last()?.clone(), policy.run_bytes(&sizes));
+        if room_bytes < merging::total(&sizes[inputs.clone()]).min(run_bytes) {
+            return None;
+        }
+        self.is_stepping = true;
+        Some(Step {
+            is_oldest: self.layers[..inputs.start - 1].iter().all(|layer| layer.runs.is_empty()),
+            inputs: self.layers[inputs].iter().map(Layer::uncached).collect(),
+            run_bytes,
+            is_urgent: policy.is_urgent(self.layers.len()),
+        })
+    }
+
+    /// The step has written `run`, and stopped before `next_key` unless it has reached the end.
+    /// Returns the runs that have left the table.
+    pub fn end_step(&mut self, run: Option<Run>, next_key: Option<&[u8]>) -> Vec<Reader> {
+        let inputs = self.merges.last().expect("a step is of the latest merge").clone();
+        self.is_stepping = false;
+        let output = run.map(|run| Reader::cached(Arc::new(run), &self.cache_size));
+        self.layers[inputs.start - 1].runs.extend(output);
+        let gone = match next_key {
+            Some(key) => {
+                probe!("a merge takes several steps");
+                self.layers[inputs].iter_mut().flat_map(|layer| layer.drop_below(key)).collect()
+            }
+            None => {
+                probe!("runs are merged");
+                self.merges.pop();
+                self.layers.drain(inputs).flat_map(|layer| layer.runs).collect()
+            }
+        };
+        self.remove_empty_layers();
+        gone
+    }
+
+    /// Takes out the runs that have only families below this one.
+    pub fn expire(&mut self, lowest_family: u64) -> Vec<Reader> {
+        let is_expired = |reader: &mut Reader| reader.run.last_family() < lowest_family;
+        let layers = self.layers.iter_mut();
+        let gone = layers.flat_map(|layer| layer.runs.extract_if(.., is_expired)).collect();
+        self.remove_empty_layers();
+        gone
+    }
+
+    /// Evicts pages until the cache is within `most_bytes`, or the allowance is spent.
+    pub fn trim_cache(&mut self, most_bytes: usize, allowance: Allowance) {
+        // Two rounds evict everything. What is still counted then belongs to runs that have left.
+        let mut rounds = 0;
+        while self.cache_size.get() > most_bytes && rounds < 3 && !allowance.is_spent() {
+            let (layer, run) = self.hand;
+            self.hand = match self.layers.get_mut(layer).map(|layer| layer.runs.get_mut(run)) {
+                Some(Some(reader)) => {
+                    reader.sweep();
+                    (layer, run + 1)
+                }
+                Some(None) => (layer + 1, 0),
+                None => {
+                    rounds += 1;
+                    (0, 0)
+                }
+            };
+        }
+    }
+
+    /// Those that a merge counts on stay where they are.
+    fn remove_empty_layers(&mut self) {
+        let first_free = self.merges.last().map_or(0, |inputs| inputs.end);
+        self.layers.extract_if(first_free.., |layer| layer.runs.is_empty()).for_each(drop);
+    }
+}
+
+fn measure(layer: &Layer) -> LayerSize {
+    let sizes = || layer.runs.iter().map(|reader| reader.run.info.bytes);
+    LayerSize { bytes: sizes().sum(), largest_run_bytes: sizes().max().unwrap_or(0) }
+}

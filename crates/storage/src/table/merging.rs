@@ -1,0 +1,141 @@
+//! Which layers to merge, and how urgently.
+//!
+//! Layers of like size are merged (size-tiered compaction), so a row is rewritten about once for
+//! each power of [`Tuning::merge_runs`] in the size of the table.
+//!
+//! [`Tuning::merge_runs`]: ledgerline_protocol::Tuning::merge_runs
+
+use std::ops::Range;
+
+/// Merging mostly serves lookups, so a table that has few, as on any follower, lets this many
+/// times more layers pile up, and so rewrites its data that much less often. See `journal/storage.md`.
+const UNREAD_PATIENCE: usize = 6;
+/// A patient table has up to a pile of layers in each of its tiers, and a terabyte has three or
+/// four tiers. With more piles than this, merges have fallen behind and stop standing back.
+const URGENT_PILES: usize = 3;
+/// With this many, no more layers are added until merges have caught up.
+const MOST_PILES: usize = 6;
+
+/// A merge writes runs of at least the usual size. In a large table they are larger, by up to
+/// [`LARGEST_RUN_FACTOR`] times, so that there are about this many files.
+const RUNS_IN_A_LARGE_TABLE: u64 = 512;
+/// A merge holds 8 bytes for each key of the run that it is writing.
+const LARGEST_RUN_FACTOR: u64 = 8;
+
+#[derive(Clone, Copy)]
+pub struct Policy {
+    /// How many layers of like size make a merge.
+    pub width: usize,
+    pub run_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LayerSize {
+    pub bytes: u64,
+    pub largest_run_bytes: u64,
+}
+
+impl Policy {
+    pub fn is_urgent(self, layers: usize) -> bool {
+        layers >= URGENT_PILES * UNREAD_PATIENCE * self.width
+    }
+
+    pub fn is_overrun(self, layers: usize) -> bool {
+        layers >= MOST_PILES * UNREAD_PATIENCE * self.width
+    }
+
+    /// The size at which a merge ends one run and begins the next.
+    pub fn run_bytes(self, layers: &[LayerSize]) -> u64 {
+        let largest = self.run_bytes * LARGEST_RUN_FACTOR;
+        (total(layers) / RUNS_IN_A_LARGE_TABLE).clamp(self.run_bytes, largest)
+    }
+
+    /// Layers to merge, among those from `first` on. `layers` is the whole table, oldest first, and
+    /// `room_bytes` is how much of the disk a merge may take.
+    pub fn choose(
+        self,
+        layers: &[LayerSize],
+        first: usize,
+        is_read_often: bool,
+        room_bytes: u64,
+    ) -> Option<Range<usize>> {
+        // Old values of a key are dropped only when they meet the newer ones in a merge. While the
+        // disk has plenty of room, that can wait.
+        let is_cramped = room_bytes < total(layers);
+        let is_patient = !is_read_often && !is_cramped && !self.is_urgent(layers.len());
+        let enough = self.width * if is_patient { UNREAD_PATIENCE } else { 1 };
+        let wanted = match layers {
+            [oldest, newer @ ..] if is_cramped && first == 0 && total(newer) > oldest.bytes / 4 => {
+                0..layers.len()
+            }
+            _ => like_sized(&layers[first..], enough).map(|it| first + it.start..first + it.end)?,
+        };
+        let run_bytes = self.run_bytes(layers);
+        let starts = wanted.start..wanted.end - 1;
+        let mut candidates = starts.map(|start| start..wanted.end);
+        candidates.find(|inputs| room_needed(&layers[inputs.clone()], run_bytes) <= room_bytes)
+    }
+}
+
+pub fn total(layers: &[LayerSize]) -> u64 {
+    layers.iter().map(|layer| layer.bytes).sum()
+}
+
+/// An input's run is removed once the merge has passed its last key. So at worst the disk holds one
+/// run of each input twice over, besides the run being written and the one before it.
+fn room_needed(inputs: &[LayerSize], run_bytes: u64) -> u64 {
+    let half_read: u64 = inputs.iter().map(|layer| layer.largest_run_bytes).sum();
+    total(inputs).min(half_read + 2 * run_bytes)
+}
+
+/// The newest stretch of at least `enough` layers in which none dwarfs all the newer ones.
+fn like_sized(layers: &[LayerSize], enough: usize) -> Option<Range<usize>> {
+    let (mut end, mut largest) = (layers.len(), 0);
+    for (at, layer) in layers.iter().enumerate().rev() {
+        if layer.bytes > largest * 3 {
+            if end - (at + 1) >= enough {
+                return Some(at + 1..end);
+            }
+            end = at + 1;
+        }
+        largest = largest.max(layer.bytes);
+    }
+    (end >= enough).then_some(0..end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const POLICY: Policy = Policy { width: 3, run_bytes: 10 };
+    const PLENTY: u64 = u64::MAX;
+
+    fn layers(sizes: &[u64]) -> Vec<LayerSize> {
+        sizes.iter().map(|&bytes| LayerSize { bytes, largest_run_bytes: bytes.min(10) }).collect()
+    }
+
+    #[test]
+    fn much_larger_layers_are_left_alone() {
+        let choose = |sizes: &[u64]| POLICY.choose(&layers(sizes), 0, true, PLENTY);
+        assert_eq!(choose(&[80, 10, 12]), None);
+        assert_eq!(choose(&[80, 10, 12, 9]), Some(1..4));
+        assert_eq!(choose(&[80, 1, 70, 10]), Some(0..3));
+    }
+
+    #[test]
+    fn a_table_that_nobody_reads_is_patient_until_the_disk_is_cramped() {
+        let table = layers(&[1_000, 10, 10, 10]);
+        assert_eq!(POLICY.choose(&table, 0, false, PLENTY), None);
+        assert_eq!(POLICY.choose(&table, 0, false, 500), Some(1..4));
+        assert_eq!(POLICY.choose(&layers(&[1_000, 300]), 0, false, 500), Some(0..2));
+    }
+
+    #[test]
+    fn a_merge_needs_room_for_a_run_of_each_input_and_is_narrowed_until_it_fits() {
+        let choose = |room| POLICY.choose(&layers(&[1_000; 4]), 0, true, room);
+        assert_eq!(
+            [choose(60), choose(59), choose(40), choose(39)],
+            [Some(0..4), Some(1..4), Some(2..4), None]
+        );
+    }
+}

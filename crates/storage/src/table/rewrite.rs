@@ -1,0 +1,80 @@
+//! The work of a flush, or of one step of a merge: copying the rows that are still needed to a run.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::probe;
+
+use super::cursor::Cursor;
+use super::run::{Packing, Run, Writer};
+use crate::{Disk, Fault};
+
+/// What the table's owner still needs.
+#[derive(Clone)]
+pub struct Retention {
+    /// Judges each key's values, newest first.
+    pub sieve: Arc<Sieve>,
+    /// Runs with only families below this one are dropped whole.
+    pub lowest_family: u64,
+}
+
+impl Retention {
+    pub fn everything() -> Self {
+        Self { sieve: Arc::new(|_, _| Verdict::Keep), lowest_family: 0 }
+    }
+}
+
+pub type Sieve = dyn Fn(&[u8], &[u8]) -> Verdict + Send + Sync;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Keep,
+    /// Keep this value, and none older.
+    KeepLast,
+    /// This value and the older ones amount to nothing. It is kept only to hide them.
+    Tombstone,
+}
+
+pub struct Rewrite {
+    pub disk: Arc<dyn Disk>,
+    pub name: u64,
+    pub block_bytes: usize,
+    pub packing: Packing,
+    pub retention: Retention,
+    /// The table has no older rows than these, so a tombstone has nothing to hide.
+    pub is_oldest: bool,
+    /// The run ends with the key that takes it to this size.
+    pub run_bytes: u64,
+}
+
+impl Rewrite {
+    /// Leaves the cursor at the first key that it has not dealt with. If it keeps no row, it
+    /// makes no file.
+    pub fn run(&self, cursor: &mut Cursor) -> Result<Option<Run>, Fault> {
+        let mut writer: Option<Writer> = None;
+        let mut finished_key = Vec::new();
+        while let Some((key, value)) = cursor.row() {
+            if writer
+                .as_ref()
+                .is_some_and(|it| it.bytes() >= self.run_bytes && it.last_key() != key)
+            {
+                break;
+            }
+            let verdict = (self.retention.sieve)(key, value);
+            if verdict == Verdict::Tombstone && self.is_oldest {
+                probe!("a tombstone is dropped");
+            } else if let Some(writer) = &mut writer {
+                writer.push(key, value)?;
+            } else {
+                let new = Writer::create(&*self.disk, self.name, self.block_bytes, self.packing)?;
+                writer.insert(new).push(key, value)?;
+            }
+            if verdict == Verdict::Keep {
+                cursor.advance()?;
+            } else {
+                key.clone_into(&mut finished_key);
+                cursor.skip(&finished_key)?;
+            }
+        }
+        Ok(writer.map(|writer| writer.finish(&*self.disk)).transpose()?)
+    }
+}

@@ -1,0 +1,136 @@
+//! The pages of a run's index and filter that are in memory.
+//!
+//! Each run has a slot for each of its pages, so finding one takes no search. A lookup fills slots
+//! through a shared reference. They are emptied between lookups, by the CLOCK algorithm: a sweep
+//! evicts the pages that have not been used since the sweep before.
+
+use std::borrow::Cow;
+use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use ledgerline_protocol::work;
+
+use super::super::{cost, family_of};
+use super::{Run, Summary, filter, index::Index};
+use crate::Fault;
+
+/// How many bytes of pages all the readers of one table hold.
+#[derive(Clone, Default)]
+pub struct CacheSize(Arc<AtomicUsize>);
+
+impl CacheSize {
+    pub fn get(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// A run, and the pages of it that have been read.
+pub struct Reader {
+    pub run: Arc<Run>,
+    /// A job reads each page once, and keeps none.
+    cache: Option<Cache>,
+}
+
+struct Cache {
+    index: Box<[Slot<Box<Index>>]>,
+    filter: Box<[Slot<Box<[u8]>>]>,
+    /// This cache's part of `total`.
+    bytes: Cell<usize>,
+    total: CacheSize,
+}
+
+struct Slot<T> {
+    page: OnceCell<T>,
+    is_used: Cell<bool>,
+}
+
+impl Reader {
+    pub fn cached(run: Arc<Run>, total: &CacheSize) -> Self {
+        let Summary { index_pages, filter_bytes, filter_page_bytes, .. } = &run.summary;
+        let (index, filter) =
+            (slots(index_pages.len()), slots(filter_bytes.div_ceil(*filter_page_bytes)));
+        let cache = Cache { index, filter, bytes: Cell::new(0), total: total.clone() };
+        Self { run, cache: Some(cache) }
+    }
+
+    pub fn uncached(&self) -> Self {
+        Self { run: self.run.clone(), cache: None }
+    }
+
+    /// Whether the run may have the key or the family with this hash. `key` is in that family.
+    pub fn may_hold(&self, key: &[u8], hash: u64) -> Result<bool, Fault> {
+        let Summary { first_family, filter_bytes, filter_page_bytes, .. } = self.run.summary;
+        let Some(cache) = self.cache.as_ref().filter(|_| first_family <= family_of(key)) else {
+            return Ok(first_family <= family_of(key));
+        };
+        work::charge(cost::FILTER);
+        let line = filter::line_of(hash, filter_bytes);
+        let page = cache.filter[line / filter_page_bytes].get(|| {
+            let page = self.run.read_filter_page(line / filter_page_bytes)?;
+            cache.grow(page.len());
+            Ok(page.into())
+        })?;
+        Ok(filter::may_hold(&page[line % filter_page_bytes..], hash))
+    }
+
+    pub(super) fn index_page(&self, page: usize) -> Result<Cow<'_, Index>, Fault> {
+        let Some(cache) = &self.cache else {
+            return self.run.read_index_page(page).map(Cow::Owned);
+        };
+        let page = cache.index[page].get(|| {
+            let page = self.run.read_index_page(page)?;
+            cache.grow(page.memory_bytes());
+            Ok(Box::new(page))
+        })?;
+        Ok(Cow::Borrowed(page))
+    }
+
+    /// Evicts the pages that have not been used since the last sweep.
+    pub fn sweep(&mut self) {
+        let Some(cache) = &mut self.cache else { return };
+        let index = sweep(&mut cache.index, |page| page.memory_bytes());
+        let filter = sweep(&mut cache.filter, |page| page.len());
+        cache.shrink(index + filter);
+    }
+}
+
+fn slots<T>(count: usize) -> Box<[Slot<T>]> {
+    (0..count).map(|_| Slot { page: OnceCell::new(), is_used: Cell::new(false) }).collect()
+}
+
+/// Returns how many bytes that has freed.
+fn sweep<T>(slots: &mut [Slot<T>], bytes: impl Fn(&T) -> usize) -> usize {
+    work::charge(cost::ROW + 2 * slots.len() as u64);
+    let unused = slots.iter_mut().filter(|slot| !slot.is_used.take());
+    let evicted = unused.filter_map(|slot| slot.page.take());
+    evicted.inspect(|_| work::charge(cost::FAMILY)).map(|page| bytes(&page)).sum()
+}
+
+impl<T> Slot<T> {
+    fn get(&self, read: impl FnOnce() -> Result<T, Fault>) -> Result<&T, Fault> {
+        self.is_used.set(true);
+        match self.page.get() {
+            Some(page) => Ok(page),
+            None => read().map(|page| self.page.get_or_init(|| page)),
+        }
+    }
+}
+
+impl Cache {
+    fn grow(&self, bytes: usize) {
+        self.bytes.update(|own| own + bytes);
+        self.total.0.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    fn shrink(&self, bytes: usize) {
+        self.bytes.update(|own| own - bytes);
+        self.total.0.fetch_sub(bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Cache {
+    fn drop(&mut self) {
+        self.shrink(self.bytes.get());
+    }
+}

@@ -1,0 +1,183 @@
+//! An immutable file of sorted rows.
+//!
+//! ```text
+//! | blocks of rows, compressed | index pages | filter pages | summary |
+//! ```
+//!
+//! Every part has a checksum of its own. Only the summary, which is a few hundred bytes for each
+//! megabyte, is always in memory. A lookup asks one page of the filter, and if the key may be there,
+//! one index page leads it to one block. Pages are read when they are needed, and then [cached](cache).
+
+mod block;
+mod cache;
+mod filter;
+mod index;
+mod rows;
+mod writer;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{ops::Range, sync::Arc};
+
+use ledgerline_protocol::{codec, work};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use self::index::Index;
+pub(super) use self::{
+    block::Packing,
+    cache::{CacheSize, Reader},
+    filter::hash,
+    rows::Rows,
+    writer::Writer,
+};
+use super::{cost, family_of};
+use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, unseal};
+
+/// Runs are written and verified in pieces of this size.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// What a checkpoint records of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunInfo {
+    /// Local to one directory: a copy gets a name of its own.
+    pub name: u64,
+    pub bytes: u64,
+    /// Of the whole file.
+    pub hash: u64,
+    summary_at: u64,
+}
+
+pub struct Run {
+    pub info: RunInfo,
+    file: Arc<dyn File>,
+    summary: Summary,
+    /// A node may have several replicas, and must know which of them to rebuild.
+    damaged: AtomicBool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    first_family: u64,
+    blocks: usize,
+    /// In every index page but the last.
+    blocks_per_page: usize,
+    index_pages: Index,
+    /// Without the checksums. The filter has the run's keys and its families.
+    filter_bytes: usize,
+    filter_page_bytes: usize,
+}
+
+impl Run {
+    pub fn file_name(name: u64) -> String {
+        format!("run-{name}")
+    }
+
+    pub fn open(disk: &dyn Disk, info: RunInfo) -> Result<Self, Fault> {
+        let file = disk.open(&Self::file_name(info.name), Access::Bulk)?;
+        let mut bytes = vec![0; (info.bytes - info.summary_at) as usize];
+        file.read_at(info.summary_at, &mut bytes)?;
+        let summary = unseal(&bytes).and_then(|bytes| codec::decode(bytes).ok());
+        let summary = summary.ok_or_else(|| bad_checksum(info, "its summary"))?;
+        Ok(Self { info, file, summary, damaged: false.into() })
+    }
+
+    /// Raw bytes, for a copy. The receiver [verifies](Self::verify) the whole.
+    pub fn read_raw(&self, offset: u64, most_bytes: usize) -> Result<Vec<u8>, Fault> {
+        let mut bytes = vec![0; most_bytes.min(self.info.bytes.saturating_sub(offset) as usize)];
+        self.file.read_at(offset, &mut bytes).map_err(|error| self.note(error.into()))?;
+        Ok(bytes)
+    }
+
+    /// Reads the whole file.
+    pub fn verify(self: &Arc<Self>) -> Result<(), Fault> {
+        Verification::of(self.clone()).advance(usize::MAX)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged.load(Ordering::Relaxed)
+    }
+
+    /// Reads the index and the filter only to have the system cache them. Returns their size.
+    pub(super) fn preload(&self) -> Result<u64, Fault> {
+        let pages = self.summary.index_pages.start_of(0)..self.info.summary_at;
+        pages
+            .clone()
+            .step_by(PIECE_BYTES)
+            .try_for_each(|at| self.read_raw(at, PIECE_BYTES).map(drop))?;
+        Ok(pages.end - pages.start)
+    }
+
+    pub(super) fn last_key(&self) -> &[u8] {
+        self.summary.index_pages.last_key(self.summary.index_pages.len() - 1)
+    }
+
+    pub(super) fn last_family(&self) -> u64 {
+        family_of(self.last_key())
+    }
+
+    fn read_index_page(&self, page: usize) -> Result<Index, Fault> {
+        let bytes = self.read_sealed(self.summary.index_pages.extent(page), "its index")?;
+        cost::copy(bytes.len());
+        Ok(codec::decode(&bytes).expect("checksummed"))
+    }
+
+    fn read_filter_page(&self, page: usize) -> Result<Vec<u8>, Fault> {
+        let Summary { index_pages, filter_page_bytes, .. } = &self.summary;
+        let sealed_bytes = (filter_page_bytes + CHECKSUM_BYTES) as u64;
+        let start = index_pages.start_of(index_pages.len()) + page as u64 * sealed_bytes;
+        self.read_sealed(start..self.info.summary_at.min(start + sealed_bytes), "its filter")
+    }
+
+    /// Every read that a lookup makes goes through here.
+    fn read_sealed(&self, extent: Range<u64>, part: &str) -> Result<Vec<u8>, Fault> {
+        work::charge(cost::READ + (extent.end - extent.start) / 4);
+        let mut bytes = self.read_raw(extent.start, (extent.end - extent.start) as usize)?;
+        let content = unseal(&bytes).ok_or_else(|| self.note(bad_checksum(self.info, part)))?;
+        bytes.truncate(content.len());
+        Ok(bytes)
+    }
+
+    fn note(&self, fault: Fault) -> Fault {
+        self.damaged.fetch_or(matches!(fault, Fault::Damaged(_)), Ordering::Relaxed);
+        fault
+    }
+}
+
+/// A check of a whole file against its hash, made a piece at a time.
+pub struct Verification {
+    run: Arc<Run>,
+    offset: u64,
+    hash: Xxh3,
+}
+
+impl Verification {
+    pub fn of(run: Arc<Run>) -> Self {
+        Self { run, offset: 0, hash: Xxh3::new() }
+    }
+
+    pub fn run(&self) -> RunInfo {
+        self.run.info
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.offset == self.run.info.bytes
+    }
+
+    pub fn advance(&mut self, most_bytes: usize) -> Result<(), Fault> {
+        let end = self.run.info.bytes.min(self.offset.saturating_add(most_bytes as u64));
+        while self.offset < end {
+            let piece =
+                self.run.read_raw(self.offset, PIECE_BYTES.min((end - self.offset) as usize))?;
+            self.hash.update(&piece);
+            self.offset += piece.len() as u64;
+        }
+        if self.is_complete() && self.hash.digest() != self.run.info.hash {
+            return Err(self.run.note(bad_checksum(self.run.info, "the file")));
+        }
+        Ok(())
+    }
+}
+
+fn bad_checksum(info: RunInfo, part: &str) -> Fault {
+    Fault::Damaged(format!("{}: bad checksum in {part}", Run::file_name(info.name)))
+}

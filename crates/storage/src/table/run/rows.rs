@@ -1,0 +1,146 @@
+//! Reading a run's rows.
+
+use std::{borrow::Cow, ops::Range};
+
+use ledgerline_protocol::work;
+
+use super::super::{cost, family_of};
+use super::{Reader, block, index::Index};
+use crate::Fault;
+
+/// A position in a run. A row is two bytes of key length, four of value length, key and value.
+pub struct Rows<'a> {
+    reader: &'a Reader,
+    /// The index page that was last used, and its number.
+    page: Option<(usize, Cow<'a, Index>)>,
+    block: usize,
+    /// The block's rows. Empty at the end of the run.
+    bytes: Vec<u8>,
+    key: Range<usize>,
+    value: Range<usize>,
+}
+
+impl<'a> Rows<'a> {
+    /// From the first key that is not below `from`.
+    pub fn seek(reader: &'a Reader, from: &[u8]) -> Result<Self, Fault> {
+        let mut rows = Self::nowhere(reader);
+        let block = rows.find_block(|index| index.reaching(from))?;
+        rows.load(block)?;
+        let family = family_of(from);
+        while rows.row().is_some_and(|(key, _)| (family_of(key), key) < (family, from)) {
+            rows.advance()?;
+        }
+        Ok(rows)
+    }
+
+    pub fn row(&self) -> Option<(&[u8], &[u8])> {
+        Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
+    }
+
+    pub fn advance(&mut self) -> Result<(), Fault> {
+        work::charge(cost::ROW);
+        if self.value.end < self.bytes.len() {
+            self.parse(self.value.end);
+            return Ok(());
+        }
+        self.load(self.block + 1)
+    }
+
+    /// Moves past what is left of `key`. Its values can fill many blocks, which are not read.
+    pub fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
+        let block = self.block_after(key)?;
+        if block != self.block {
+            self.load(block)?;
+        }
+        self.skip_in_order(key, |_| true)
+    }
+
+    /// Moves to `key`'s first value for which `skip` is false, or else to the next key. It reads
+    /// a number of blocks that is logarithmic in the number that the key's values fill.
+    pub fn skip_values(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+        if !self.is_at(key, &skip) {
+            return Ok(());
+        }
+        // The place is in the last block that begins with a value to skip, or just after it.
+        let mut low = self.block;
+        let mut high = self.reader.run.summary.blocks.min(self.block_after(key)? + 1);
+        // An old snapshot skips whole runs, so the far end is tried first.
+        let mut middle = high - 1;
+        while low + 1 < high {
+            let mut probe = Self::nowhere(self.reader);
+            probe.load(middle)?;
+            if probe.is_at(key, &skip) {
+                (*self, low) = (probe, middle);
+            } else {
+                high = middle;
+            }
+            middle = low.midpoint(high);
+        }
+        self.skip_in_order(key, skip)
+    }
+
+    fn nowhere(reader: &'a Reader) -> Self {
+        Self { reader, page: None, block: 0, bytes: Vec::new(), key: 0..1, value: 0..0 }
+    }
+
+    fn is_at(&self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> bool {
+        self.row().is_some_and(|(next, value)| next == key && skip(value))
+    }
+
+    fn skip_in_order(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+        while self.is_at(key, &skip) {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    /// The first block that ends with a later key than `key`, which is the present one.
+    fn block_after(&mut self, key: &[u8]) -> Result<usize, Fault> {
+        let (page, slot) = self.entry_of(self.block)?;
+        if page.last_key(slot) != key {
+            return Ok(self.block);
+        }
+        self.find_block(|index| index.passing(key))
+    }
+
+    /// Searches the summary for an index page, and that page for a block.
+    fn find_block(&mut self, search: impl Fn(&Index) -> usize) -> Result<usize, Fault> {
+        let summary = &self.reader.run.summary;
+        let first = search(&summary.index_pages) * summary.blocks_per_page;
+        if first >= summary.blocks {
+            return Ok(summary.blocks);
+        }
+        Ok(first + search(self.entry_of(first)?.0))
+    }
+
+    /// The index page that has the block, and the block's place in it.
+    fn entry_of(&mut self, block: usize) -> Result<(&Index, usize), Fault> {
+        let per_page = self.reader.run.summary.blocks_per_page;
+        let number = block / per_page;
+        let page = match self.page.take() {
+            Some((last, page)) if last == number => page,
+            _ => self.reader.index_page(number)?,
+        };
+        Ok((&self.page.insert((number, page)).1, block % per_page))
+    }
+
+    fn load(&mut self, block: usize) -> Result<(), Fault> {
+        self.block = block;
+        if block == self.reader.run.summary.blocks {
+            self.bytes.clear();
+            self.key = 0..1;
+            return Ok(());
+        }
+        let (page, slot) = self.entry_of(block)?;
+        let extent = page.extent(slot);
+        self.bytes = block::decompress(&self.reader.run.read_sealed(extent, "a block")?);
+        self.parse(0);
+        Ok(())
+    }
+
+    fn parse(&mut self, at: usize) {
+        let &[a, b, c, d, e, f] = self.bytes[at..].first_chunk().expect("a checked block");
+        self.key = at + 6..at + 6 + usize::from(u16::from_le_bytes([a, b]));
+        self.value = self.key.end..self.key.end + u32::from_le_bytes([c, d, e, f]) as usize;
+    }
+}

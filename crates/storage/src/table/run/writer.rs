@@ -1,0 +1,162 @@
+//! Writing a run. Its index and the hashes for its filter stay in memory until the end.
+
+use std::{io, sync::Arc};
+
+use ledgerline_protocol::codec;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::super::family_of;
+use super::{PIECE_BYTES, Packing, Run, RunInfo, Summary, block, filter, index::Index};
+use crate::{Access, Disk, File, seal};
+
+/// An index page is for one block for every this many bytes that a block has. With the usual
+/// blocks and keys that is 128 blocks, and about 8 KiB.
+const BLOCK_BYTES_PER_ENTRY: usize = 32;
+
+pub struct Writer {
+    name: u64,
+    output: Output,
+    block_bytes: usize,
+    packing: Packing,
+    /// The rows of the open block.
+    rows: Vec<u8>,
+    first_family: u64,
+    last_key: Vec<u8>,
+    index_pages: Vec<Index>,
+    hashes: Vec<u64>,
+}
+
+/// A file that is written in large pieces, and hashed on the way.
+struct Output {
+    file: Arc<dyn File>,
+    written: u64,
+    buffer: Vec<u8>,
+    hash: Xxh3,
+}
+
+impl Writer {
+    pub fn create(
+        disk: &dyn Disk,
+        name: u64,
+        block_bytes: usize,
+        packing: Packing,
+    ) -> io::Result<Self> {
+        let file = disk.create(&Run::file_name(name), Access::Bulk)?;
+        let output = Output { file, written: 0, buffer: Vec::new(), hash: Xxh3::new() };
+        let (rows, first_family, last_key, index_pages, hashes) = Default::default();
+        Ok(Self {
+            name,
+            output,
+            block_bytes,
+            packing,
+            rows,
+            first_family,
+            last_key,
+            index_pages,
+            hashes,
+        })
+    }
+
+    /// The size of the blocks so far.
+    pub fn bytes(&self) -> u64 {
+        self.output.end()
+    }
+
+    pub fn last_key(&self) -> &[u8] {
+        &self.last_key
+    }
+
+    /// Keys must come in order.
+    pub fn push(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        // A large value gets a block of its own, so that no lookup of a neighbour decompresses it.
+        if value.len() >= self.block_bytes {
+            self.close_block()?;
+        }
+        if key != self.last_key {
+            assert!(key > &self.last_key[..]);
+            if self.last_key.is_empty() {
+                self.first_family = family_of(key);
+            }
+            if !self.last_key.starts_with(&key[..8]) {
+                self.hashes.push(filter::hash(&key[..8]));
+            }
+            self.hashes.push(filter::hash(key));
+            key.clone_into(&mut self.last_key);
+        }
+        self.rows.extend((key.len() as u16).to_le_bytes());
+        self.rows.extend((value.len() as u32).to_le_bytes());
+        self.rows.extend_from_slice(key);
+        self.rows.extend_from_slice(value);
+        if self.rows.len() >= self.block_bytes { self.close_block() } else { Ok(()) }
+    }
+
+    /// Syncs the file. A run is never empty, so there must have been a row.
+    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
+        self.close_block()?;
+        let mut summary = Summary {
+            first_family: self.first_family,
+            blocks: self.index_pages.iter().map(Index::len).sum(),
+            blocks_per_page: self.blocks_per_page(),
+            index_pages: Index::starting_at(self.output.end()),
+            filter_bytes: 0,
+            filter_page_bytes: self.block_bytes.next_multiple_of(filter::LINE_BYTES),
+        };
+        for page in &self.index_pages {
+            self.output.append(|bytes| codec::encode_into(page, bytes))?;
+            summary.index_pages.push(page.last_key(page.len() - 1), self.output.end());
+        }
+        let filter = filter::build(&self.hashes);
+        summary.filter_bytes = filter.len();
+        for page in filter.chunks(summary.filter_page_bytes) {
+            self.output.append(|bytes| bytes.extend_from_slice(page))?;
+        }
+        let summary_at = self.output.end();
+        self.output.append(|bytes| codec::encode_into(&summary, bytes))?;
+        self.output.write()?;
+        let Output { file, written: bytes, hash, .. } = self.output;
+        file.sync()?;
+        disk.sync()?;
+        let info = RunInfo { name: self.name, bytes, hash: hash.digest(), summary_at };
+        Ok(Run { info, file, summary, damaged: false.into() })
+    }
+
+    fn blocks_per_page(&self) -> usize {
+        self.block_bytes.div_ceil(BLOCK_BYTES_PER_ENTRY)
+    }
+
+    fn close_block(&mut self) -> io::Result<()> {
+        if self.rows.is_empty() {
+            return Ok(());
+        }
+        if self.index_pages.last().is_none_or(|page| page.len() == self.blocks_per_page()) {
+            self.index_pages.push(Index::starting_at(self.output.end()));
+        }
+        self.output.append(|bytes| block::compress(&self.rows, self.packing, bytes))?;
+        self.rows.clear();
+        let page = self.index_pages.last_mut().expect("it was just added");
+        page.push(&self.last_key, self.output.end());
+        Ok(())
+    }
+}
+
+impl Output {
+    fn end(&self) -> u64 {
+        self.written + self.buffer.len() as u64
+    }
+
+    /// Adds one part of the file, and its checksum.
+    fn append(&mut self, part: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let start = self.buffer.len();
+        part(&mut self.buffer);
+        seal(&mut self.buffer, start);
+        if self.buffer.len() >= PIECE_BYTES { self.write() } else { Ok(()) }
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        self.file.write_at(self.written, &self.buffer)?;
+        self.hash.update(&self.buffer);
+        self.written += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+}

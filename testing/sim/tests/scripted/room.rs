@@ -1,0 +1,221 @@
+//! Disks that fill, merges that fall behind, and scrubbing that is interrupted.
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::status::{Standing, StorageStats};
+use ledgerline_model::{NodeId, Op, Outcome, ReadRequest, Reason};
+use ledgerline_protocol::{Response, Tuning, Unavailable};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_storage::{Lane, PAGE_BYTES};
+
+use crate::{C0, C1, C2, SEATS, Script};
+
+const DISK_BYTES: u64 = 4 << 20;
+
+/// The limits are about as small beside the disk as the usual ones are beside a disk of 4 GiB.
+fn with_small_files() -> Script {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning {
+        segment_bytes: 8 * PAGE_BYTES as u64,
+        checkpoint_log_bytes: 32 << 10,
+        checkpoint_table_bytes: 16 << 10,
+        catch_up_bytes: 64 << 10,
+        run_bytes: 32 << 10,
+        chunk_bytes: 64 << 10,
+        ..setup.tuning
+    };
+    Script::with(Setup { tuning, ..setup })
+}
+
+/// A put of 8 KiB that does not compress.
+fn put(key: usize, version: u64) -> Vec<Op> {
+    let mut dice = Dice::new(key as u64 ^ version << 32);
+    let value: String = (0..8 << 10).map(|_| char::from(dice.u32(32..127) as u8)).collect();
+    vec![ops::put(&format!("block-{key}"), "1", &value)]
+}
+
+impl Script {
+    fn limit_disks(&mut self, nodes: &[NodeId], bytes: u64) {
+        for &node in nodes {
+            self.cluster.host(node).drive.state().capacity_bytes = Some(bytes);
+        }
+    }
+
+    fn percent_full(&mut self, node: NodeId) -> u64 {
+        let space = self.cluster.host(node).drive.state().space();
+        100 - space.free_bytes * 100 / space.total_bytes
+    }
+
+    fn storage(&mut self, node: NodeId) -> Result<StorageStats> {
+        let group = self.group_of(node);
+        Ok(self.cluster.replica(node, group).context("it is down")?.storage)
+    }
+
+    /// Commits new keys until the node's disk is so full. Returns the next key.
+    fn fill(&mut self, node: NodeId, percent: u64, mut key: usize) -> Result<usize> {
+        while self.percent_full(node) < percent {
+            self.commit(C0, put(key, 0))?;
+            key += 1;
+        }
+        Ok(key)
+    }
+
+    fn try_put(&mut self, key: usize) -> Option<Response> {
+        let ask = self.transaction(put(key, 0));
+        self.call(C0, ask, ms(5_000))
+    }
+
+    fn reads_first_key(&mut self) -> Result<()> {
+        let read = ReadRequest { snapshot: None, reads: vec![ops::get("block-0", "1")] };
+        let response = self.call(C0, Ask::Read(read), ms(1_000));
+        ensure!(matches!(response, Some(Response::Read(_))), "a read was told {response:?}");
+        Ok(())
+    }
+
+    /// A node that exits and restarts counts from zero again.
+    fn checkpoints(&mut self) -> Result<Vec<u64>> {
+        SEATS.into_iter().map(|node| Ok(self.storage(node)?.checkpoints)).collect()
+    }
+}
+
+#[test]
+fn a_shard_fills_its_disks_refuses_writes_and_goes_on_when_they_grow() -> Result<()> {
+    let mut script = with_small_files();
+    script.limit_disks(&SEATS, DISK_BYTES);
+    let mut key = script.fill(SEATS[0], 85, 0)?;
+    let (checkpoints, layers) = (script.checkpoints()?, script.storage(SEATS[0])?.table_layers);
+    ensure!(checkpoints.iter().all(|&count| count > 200), "a node has exited: {checkpoints:?}");
+    ensure!(layers < 30, "merges have stopped, with {layers} layers");
+
+    loop {
+        key += 1;
+        match script.try_put(key) {
+            Some(Response::Decided(Outcome::Committed(_))) => script.run_for(ms(30)),
+            Some(Response::Decided(Outcome::Aborted { reason: Reason::DiskFull, .. })) => break,
+            other => bail!("at {}%, it was told {other:?}", script.percent_full(SEATS[0])),
+        }
+    }
+    script.run_for(ms(10_000));
+    script.reads_first_key()?;
+    ensure!(script.kept() == Some(0), "the shard has not logged what was committed");
+    ensure!(script.checkpoints()?.iter().zip(checkpoints).all(|(now, then)| *now > then));
+
+    script.limit_disks(&SEATS, 2 * DISK_BYTES);
+    script.run_for(ms(300));
+    script.commit(C0, put(key, 0))?;
+    script.finish()
+}
+
+#[test]
+fn old_versions_do_not_fill_the_disk_of_a_replica_that_nobody_reads() -> Result<()> {
+    let retention = ledgerline_model::cluster::Retention { versions_s: 1, ..<_>::default() };
+    let tuning = with_small_files().setup.tuning.clone();
+    let mut script =
+        Script::with(Setup { tuning, ..Setup::steady(Shape { retention, ..<_>::default() }) });
+    script.limit_disks(&SEATS, DISK_BYTES);
+    // Two fifths of the disk are live, and are written five times.
+    (0..5).try_for_each(|version| {
+        (0..200).try_for_each(|key| script.commit(C0, put(key, version)))
+    })?;
+    script.finish()
+}
+
+#[test]
+fn coordinators_that_are_short_of_disk_take_no_commits_but_answer_the_rest() -> Result<()> {
+    let mut script = Script::new();
+    let sale = script.transaction(put(0, 0));
+    script.decide(C0, sale.clone())?;
+    for node in [C0, C1, C2] {
+        script.limit_disks(&[node], u64::MAX / 200);
+        let space = script.cluster.host(node).drive.state().space();
+        script.limit_disks(&[node], (space.total_bytes - space.free_bytes) * 103 / 100);
+    }
+    script.run_for(ms(300));
+    let response = script.try_put(1);
+    ensure!(matches!(response, Some(Response::Unavailable(Unavailable::DiskFull))), "{response:?}");
+    script.decide(C0, sale)?;
+    script.reads_first_key()?;
+
+    script.limit_disks(&[C0, C1, C2], 100 * DISK_BYTES);
+    script.run_for(ms(300));
+    script.commit(C0, put(2, 0))?;
+    script.finish()
+}
+
+fn awaits_a_copy(script: &mut Script, node: NodeId) -> Result<()> {
+    let is_repaired = |script: &mut Script| {
+        script.standing(node) == Some(Standing::Sound)
+            && script.storage(node).is_ok_and(|it| it.snapshots_installed > 0)
+    };
+    script.until(script.now() + ms(10_000), "it has a copy of the table", is_repaired)
+}
+
+#[test]
+fn damage_is_repaired_on_a_disk_that_is_four_fifths_full() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    let seats = script.group_of(node);
+    script.limit_disks(&SEATS, DISK_BYTES);
+    script.fill(node, 80, 0)?;
+    script.run_for(ms(1_000));
+    script.cluster.crash(node);
+    let files = script.cluster.host(node).drive.state().directory(seats).copy();
+    for (_, file) in files.files.iter().filter(|(name, _)| name.starts_with("run-")) {
+        let last = file.content().bytes.len() - 1;
+        file.content().flip_bit(last, 0);
+    }
+    script.cluster.swap_files(node, seats, files);
+    script.cluster.start(node);
+    awaits_a_copy(&mut script, node)?;
+    script.finish()
+}
+
+#[test]
+fn a_replica_that_was_away_catches_up_without_room_for_two_tables() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.limit_disks(&SEATS, DISK_BYTES);
+    let key = script.fill(node, 65, 0)?;
+    script.cluster.crash(node);
+    script.fill(SEATS[0], 80, key)?;
+    script.cluster.start(node);
+    awaits_a_copy(&mut script, node)?;
+    script.finish()
+}
+
+#[test]
+fn writes_wait_while_merges_are_far_behind() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    (setup.tuning.merge_runs, setup.tuning.backlog_bytes) = (2, 32 << 10);
+    let mut script = Script::with(setup);
+    SEATS.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Merge]));
+    let is_refused = |&key: &usize| {
+        !matches!(script.try_put(key), Some(Response::Decided(Outcome::Committed(_))))
+    };
+    let key = (0..1_000).find(is_refused).context("nothing held the writes back")?;
+    for node in SEATS {
+        let layers = script.storage(node)?.table_layers;
+        ensure!(layers <= 72, "node {node} has {layers} layers");
+    }
+    ensure!(SEATS.into_iter().any(|node| script.storage(node).is_ok_and(|it| it.merges_behind)));
+
+    SEATS.iter().for_each(|&node| script.cluster.stall(node, &[]));
+    script.commit(C0, put(key, 0))?;
+    script.finish()
+}
+
+#[test]
+fn scrubbing_gets_through_a_table_although_the_node_keeps_restarting() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    (setup.tuning.chunk_bytes, setup.tuning.checkpoint_table_bytes) = (1 << 10, 24 << 10);
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    (0..30).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    // At a chunk a second, a run takes up to half a minute and a pass about four minutes.
+    for _ in 0..20 {
+        script.run_for(ms(40_000));
+        script.cluster.crash(node);
+        script.cluster.start(node);
+    }
+    let age_s = script.storage(node)?.scrub_age_s;
+    ensure!((200..700).contains(&age_s), "the last whole pass began {age_s} s ago");
+    script.finish()
+}
