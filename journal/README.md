@@ -42,6 +42,8 @@ One page for each key decision: the problem, the options with their numbers, and
 
 - [Clients that cannot mislead](clients-that-cannot-mislead.md)
 - [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
+- [One parser, and one spelling for each document](canonical-json.md)
+- [Telling a repeat from a reused id](content-digest.md)
 - [Tokens without a round trip](tokens-without-a-round-trip.md), and [cheap handshakes](cheap-handshakes.md)
 
 **Testing**
