@@ -133,6 +133,20 @@ def test_a_refusal_of_what_a_stale_read_asked_for_is_tried_again(client):
         client.transact(body)
 
 
+def test_a_buyer_who_puts_conditions_first_hears_taken_without_reading_again(client):
+    runs = []
+
+    def body(txn):
+        txn.put_conditions_first()
+        runs.append(txn.read(seats.get("A", "1")))
+        client.commit(seats.put("A", "1", "bob"))
+        txn.write(seats.put("A", "1", "ada", if_=ABSENT))
+
+    with pytest.raises(Aborted, match="condition_failed"):
+        client.transact(body)
+    assert runs == [None]
+
+
 def test_a_body_that_swallows_its_conflict_or_raises_writes_nothing(client):
     runs = []
 

@@ -98,6 +98,7 @@ impl Bench {
     pub fn run<T: Target>(&self, address: &T::Address, servers: &dyn Servers) -> Result<Report> {
         let workload = &self.workload;
         let venue = Venue {
+            conditions_first: workload.conditions_first,
             run: self.run.clone(),
             places: workload.places(),
             block_seats: workload.block_seats,

@@ -131,6 +131,8 @@ pub struct Venue {
     pub places: i64,
     pub block_seats: u32,
     pub order_bytes: [u32; 2],
+    /// Interactive buyers ask to hear "taken" in place of a conflict.
+    pub conditions_first: bool,
     pub(crate) seed: u64,
 }
 

@@ -12,13 +12,20 @@ pub struct Interactive {
     client: Client,
     basis: Option<Basis>,
     ops: Vec<Op>,
+    conditions_first: bool,
     /// A read has shown that something changed after the snapshot, so no write can commit.
     doomed: bool,
 }
 
 impl Client {
     pub fn interactive(&self) -> Interactive {
-        Interactive { client: self.clone(), basis: None, ops: Vec::new(), doomed: false }
+        Interactive {
+            client: self.clone(),
+            basis: None,
+            ops: Vec::new(),
+            conditions_first: false,
+            doomed: false,
+        }
     }
 
     /// Runs `body` and commits what it pushed. After a conflict or another passing abort it runs
@@ -106,7 +113,7 @@ impl Interactive {
             None => self.client.read(reads.clone()).await?,
             Some(basis) => self.client.read_at(basis.snapshot, reads.clone()).await?,
         };
-        let empty = Basis { snapshot: response.snapshot, reads: Vec::new() };
+        let empty = Basis::new(response.snapshot, Vec::new());
         self.basis.get_or_insert(empty).reads.extend(reads);
         self.doomed |= response.stale;
         Ok(response.results)
@@ -117,6 +124,13 @@ impl Interactive {
         self.ops.push(op.into());
     }
 
+    /// Lets the commit blame an operation that fails, even if a read is stale too. A buyer whose seat
+    /// has just gone then hears so at once, and [`Client::transact`] does not run its body again.
+    /// Ask for this only if the body would push the same operations whatever it had read.
+    pub fn put_conditions_first(&mut self) {
+        self.conditions_first = true;
+    }
+
     /// Aborted with [`Reason::Conflict`] if any read would now answer differently.
     /// A transaction that only read takes its place at its snapshot, and sends nothing.
     pub async fn commit(self) -> Result<Verdict, Rejection> {
@@ -125,7 +139,8 @@ impl Interactive {
     }
 
     async fn commit_as(self, id: TxnId) -> Result<Verdict, Rejection> {
-        match self.basis {
+        let conditions_first = self.conditions_first;
+        match self.basis.map(|basis| Basis { conditions_first, ..basis }) {
             Some(basis) if self.ops.is_empty() => Ok(Verdict::Committed(basis.snapshot)),
             _ if self.doomed => Ok(Verdict::Aborted { reason: Reason::Conflict, op: None }),
             basis => self.client.commit(Transaction { id, ops: self.ops, basis }).await,

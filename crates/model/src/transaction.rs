@@ -26,15 +26,26 @@ impl Transaction {
 pub struct Basis {
     pub snapshot: Timestamp,
     pub reads: Vec<Read>,
+    /// An operation that fails may be blamed even if a read is stale too. Otherwise that is always a
+    /// conflict, because the application may have chosen the operation by what it read.
+    pub conditions_first: bool,
 }
 
 impl Basis {
-    /// From the two optional fields of a request.
-    pub fn of(snapshot: Option<Timestamp>, reads: Vec<Read>) -> Result<Option<Self>, Invalid> {
+    pub fn new(snapshot: Timestamp, reads: Vec<Read>) -> Self {
+        Self { snapshot, reads, conditions_first: false }
+    }
+
+    /// From the optional fields of a request.
+    pub fn of(
+        snapshot: Option<Timestamp>,
+        reads: Vec<Read>,
+        conditions_first: bool,
+    ) -> Result<Option<Self>, Invalid> {
         if snapshot.is_none() && !reads.is_empty() {
             return Err(Invalid::new("snapshot", "is needed with `reads`"));
         }
-        Ok(snapshot.map(|snapshot| Self { snapshot, reads }))
+        Ok(snapshot.map(|snapshot| Self { snapshot, reads, conditions_first }))
     }
 }
 

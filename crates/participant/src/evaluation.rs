@@ -36,6 +36,9 @@ pub struct Evaluation {
     reads_confirmed: usize,
     confirming: Option<Box<Confirming>>,
     reads_tally: Tally,
+    /// A read has changed, but the transaction puts its conditions first. So it will be refused, and
+    /// its operations are evaluated only to find the reason.
+    is_stale: bool,
     steps_done: usize,
     steps_tally: Tally,
     /// What the operations have cost, and so what a replay would.
@@ -60,6 +63,7 @@ impl Evaluation {
             reads_confirmed: 0,
             confirming: None,
             reads_tally: Tally::up_to(limits.examined_bytes),
+            is_stale: false,
             steps_done: 0,
             steps_tally: Tally::up_to(limits.examined_bytes),
             steps_work: 0,
@@ -84,7 +88,11 @@ impl Evaluation {
             }
             result = self.confirm_reads(&body.reads, snapshot, &mut view, locks);
         }
-        // A conflict goes before any other reason, so the operations must wait for the reads.
+        if body.conditions_first && matches!(result, Err(Stop::Refused(Reason::Conflict))) {
+            (self.is_stale, self.reads_confirmed) = (true, body.reads.len());
+            (result, self.obstacle) = (Ok(()), None);
+        }
+        // By default a conflict goes before any other reason, so the operations wait for the reads.
         let mut op = None;
         if result.is_ok() && self.obstacle.is_none() {
             let before = work::spent();
@@ -94,13 +102,19 @@ impl Evaluation {
         }
         let verdict = match (result, self.obstacle.take()) {
             (Err(Stop::Fault(fault)), _) => return Err(fault),
-            (Err(Stop::Refused(reason)), _) => Verdict::Refused(reason, op),
-            (Err(Stop::TooLarge), _) => Verdict::Refused(Reason::TooLarge, op),
-            (_, Some(obstacle)) => Verdict::Blocked(obstacle),
-            (Err(Stop::Blocked), None) => unreachable!("whatever blocks a branch is noted"),
+            (Err(Stop::Refused(reason)), _) => {
+                if self.is_stale {
+                    probe!("a condition goes before a conflict");
+                }
+                Verdict::Refused(reason, op)
+            }
             (Err(Stop::Paused), None) => {
                 self.changes.claim(locks).map_or_else(Verdict::Blocked, |()| Verdict::Paused)
             }
+            _ if self.is_stale => Verdict::Refused(Reason::Conflict, None),
+            (Err(Stop::TooLarge), _) => Verdict::Refused(Reason::TooLarge, op),
+            (_, Some(obstacle)) => Verdict::Blocked(obstacle),
+            (Err(Stop::Blocked), None) => unreachable!("whatever blocks a branch is noted"),
             (Ok(()), None) => self.conclude(locks),
         };
         if !matches!(verdict, Verdict::Valid(_) | Verdict::Paused) {

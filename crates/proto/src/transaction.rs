@@ -13,6 +13,7 @@ impl From<Transaction> for pb::CommitRequest {
             id: id.to_bytes().into(),
             ops: convert_all(ops),
             snapshot: basis.as_ref().map(|basis| basis.snapshot.0),
+            conditions_first: basis.as_ref().is_some_and(|basis| basis.conditions_first),
             reads: basis.map(|basis| convert_all(basis.reads)).unwrap_or_default(),
             timeout_ms: 0,
         }
@@ -27,7 +28,7 @@ impl TryFrom<pb::CommitRequest> for Transaction {
         Ok(Self {
             id: TxnId::from_bytes(&request.id)?,
             ops: try_all("ops", request.ops)?,
-            basis: Basis::of(request.snapshot.map(Timestamp), reads)?,
+            basis: Basis::of(request.snapshot.map(Timestamp), reads, request.conditions_first)?,
         })
     }
 }

@@ -16,8 +16,8 @@
 //! | a number, a flag or a timestamp | 8 bytes |
 //! | an optional field | a 0, or else a 1 and the field |
 //!
-//! All numbers are big-endian. A new option of a transaction goes at the end, by its name, and only if
-//! it is set, so that the digests of other transactions stay as they are.
+//! All numbers are big-endian. An option of a transaction goes at the end, by its name, and only if
+//! it is set, so that a new option changes no existing digest.
 //! `journal/content-digest.md` has the reasons and the costs.
 
 use ledgerline_model::{
@@ -35,9 +35,18 @@ pub struct ContentDigest([u8; 16]);
 
 impl ContentDigest {
     /// Every JSON text must be canonical, and every length within its limit.
-    pub(crate) fn of(id: TxnId, ops: &[Op], snapshot: Option<Timestamp>, reads: &[Read]) -> Self {
+    pub(crate) fn of(
+        id: TxnId,
+        ops: &[Op],
+        snapshot: Option<Timestamp>,
+        reads: &[Read],
+        conditions_first: bool,
+    ) -> Self {
         let mut content = Content(Sha256::new());
         content.bytes(&id.to_bytes()).add(ops).add(&snapshot).add(reads);
+        if conditions_first {
+            content.add("conditions_first");
+        }
         Self(*content.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
     }
 }

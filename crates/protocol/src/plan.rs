@@ -28,6 +28,8 @@ pub struct CommitPlan {
     pub digest: ContentDigest,
     /// An interactive transaction's snapshot.
     pub snapshot: Option<Timestamp>,
+    /// As in its [`Basis`](ledgerline_model::Basis).
+    pub conditions_first: bool,
     /// In order of shard: the global order in which it is safe to wait. Shared, since the
     /// gateway keeps the plan in case it must send it again.
     pub branches: Arc<[Branch]>,
@@ -47,6 +49,7 @@ pub struct Branch {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BranchBody<Reads = Vec<Query>, Steps = Vec<Step>> {
     pub snapshot: Option<Timestamp>,
+    pub conditions_first: bool,
     pub reads: Reads,
     pub steps: Steps,
 }
@@ -62,6 +65,7 @@ pub struct Step<A = Action> {
 impl CommitPlan {
     pub fn new(topology: &Topology, app: AppId, txn: &Transaction) -> Result<Self, Invalid> {
         let snapshot = txn.basis.as_ref().map(|basis| basis.snapshot);
+        let conditions_first = txn.basis.as_ref().is_some_and(|basis| basis.conditions_first);
         let reads = txn.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
         let limits = topology.limits();
         check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits.ops)?;
@@ -69,7 +73,12 @@ impl CommitPlan {
         let (ops, reads) = (canonical::ops(limits, &txn.ops)?, canonical::reads(limits, reads)?);
 
         let mut bodies = ByShard::new();
-        let empty = || BranchBody { snapshot, reads: Vec::new(), steps: SmallVec::<[_; 8]>::new() };
+        let empty = || BranchBody {
+            snapshot,
+            conditions_first,
+            reads: Vec::new(),
+            steps: SmallVec::<[_; 8]>::new(),
+        };
         let mut likeliest = None;
         let mut consider = |shard, risk| {
             if likeliest.is_none_or(|(_, highest)| risk > highest) {
@@ -92,10 +101,11 @@ impl CommitPlan {
         }
 
         let branches = encode_together(&bodies.0);
-        let digest = ContentDigest::of(txn.id, &ops, snapshot, &reads);
+        let digest = ContentDigest::of(txn.id, &ops, snapshot, &reads, conditions_first);
         let (first, _) = likeliest.expect("there is an operation or a read");
         let first = branches.partition_point(|branch| branch.shard < first);
-        let plan = Self { key: TxnKey { id: txn.id, app }, digest, snapshot, branches, first };
+        let key = TxnKey { id: txn.id, app };
+        let plan = Self { key, digest, snapshot, conditions_first, branches, first };
         check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)
     }

@@ -104,7 +104,7 @@ mod tests {
             Answer::Document(Some(Versioned { value: json!(b).into(), version })),
         ];
         script.read(snapshot, reads.iter().cloned().zip(answers));
-        Some(Basis { snapshot: Timestamp(snapshot), reads })
+        Some(Basis::new(Timestamp(snapshot), reads))
     }
 
     fn commit(script: &mut Script, at: u64, basis: Option<Basis>, ops: Vec<Op>) {

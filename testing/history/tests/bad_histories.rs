@@ -167,7 +167,7 @@ fn a_buyer_with_money_called_short() {
 #[test]
 fn a_false_conflict_at_the_timestamp_of_a_commit() {
     assert_breaks("true refusals", |script, _| {
-        let basis = Basis { snapshot: Timestamp(2), reads: vec![takings(10).0] };
+        let basis = Basis::new(Timestamp(2), vec![takings(10).0]);
         let conflict = Outcome::Aborted { reason: Reason::Conflict, op: None };
         script.send(Transaction { basis: Some(basis), ..checkout("2") }, conflict);
     });
@@ -176,8 +176,17 @@ fn a_false_conflict_at_the_timestamp_of_a_commit() {
 #[test]
 fn an_operation_blamed_though_the_reads_were_stale() {
     assert_breaks("true refusals", |script, _| {
-        let basis = Basis { snapshot: Timestamp(1), reads: vec![takings(0).0] };
+        let basis = Basis::new(Timestamp(1), vec![takings(0).0]);
         script.send(Transaction { basis: Some(basis), ..checkout("1") }, TAKEN);
+    });
+}
+
+#[test]
+fn a_free_seat_called_taken_by_a_stale_transaction_that_puts_conditions_first() {
+    assert_breaks("true refusals", |script, _| {
+        let basis = Basis::new(Timestamp(1), vec![takings(0).0]);
+        let basis = Some(Basis { conditions_first: true, ..basis });
+        script.send(Transaction { basis, ..checkout("2") }, TAKEN);
     });
 }
 

@@ -18,10 +18,11 @@ const OPS: (&str, usize) = ("ops", limits::OPS);
 const READS: (&str, usize) = ("reads", limits::READS);
 
 pub fn commit(body: &[u8]) -> Result<(Transaction, Duration), Invalid> {
-    let Commit { id, timeout_ms, ops, snapshot, reads } = decode::object(body)?;
+    let Commit { id, timeout_ms, ops, snapshot, reads, conditions_first } = decode::object(body)?;
     let ops = decode::list(OPS, &ops, Op::into_model)?;
     let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
-    let (id, basis) = (id.unwrap_or_else(TxnId::generate), Basis::of(snapshot, reads)?);
+    let basis = Basis::of(snapshot, reads, conditions_first.unwrap_or(false))?;
+    let id = id.unwrap_or_else(TxnId::generate);
     Ok((Transaction { id, ops, basis }, caller::timeout(timeout_ms)?))
 }
 
@@ -50,6 +51,8 @@ pub struct Commit<'a> {
     #[serde(borrow)]
     #[schema(value_type = Option<Vec<Read>>)]
     reads: Option<Vec<&'a RawValue>>,
+    /// An operation that fails may be blamed even if a read is stale too, in place of `conflict`.
+    conditions_first: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]

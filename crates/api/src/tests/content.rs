@@ -24,6 +24,8 @@ fn digests_are_as_they_have_always_been() {
       {"op": "ledger.transfer", "store": "payments", "from": "eve", "to": "gala", "amount": 1}]}"#;
     assert_eq!(digest(plan(&TOPOLOGY, payment).unwrap()), "db1f37681557554c7394ca1cc6b30e78");
     assert_eq!(digest(plan(&TOPOLOGY, EVERYTHING).unwrap()), "bbd593a338a926af02d0f6f8d02ed739");
+    let with_option = EVERYTHING.replacen('{', r#"{"conditions_first": true, "#, 1);
+    assert_eq!(digest(plan(&TOPOLOGY, &with_option).unwrap()), "93e3c32a1158dbff6d17afe0ec43cf14");
 }
 
 #[test]

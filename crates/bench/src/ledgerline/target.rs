@@ -44,6 +44,7 @@ impl Address {
 pub struct Connection {
     client: Client,
     schema: Schema,
+    conditions_first: bool,
 }
 
 impl Target for Connection {
@@ -60,7 +61,7 @@ impl Target for Connection {
         let client = address.client();
         // The client connects when first used. Better now than in the first buyer's wait.
         let _ = client.with_timeout(CONNECT_TIMEOUT).read(Vec::new()).await;
-        Ok(Self { client, schema: Schema::new(venue)? })
+        Ok(Self { client, schema: Schema::new(venue)?, conditions_first: venue.conditions_first })
     }
 
     async fn open(&self, accounts: &[(Account, i64)]) -> Result<()> {
@@ -88,7 +89,8 @@ impl Target for Connection {
     async fn look(&self, sale: &Sale) -> Result<Basis, ReadError> {
         let mut reads = self.schema.get_places(&sale.places);
         reads.push(self.schema.get_balance(sale.payer()));
-        Ok(Basis { snapshot: self.client.read(reads.clone()).await?.snapshot, reads })
+        let snapshot = self.client.read(reads.clone()).await?.snapshot;
+        Ok(Basis { snapshot, reads, conditions_first: self.conditions_first })
     }
 
     async fn checkout(

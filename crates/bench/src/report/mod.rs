@@ -39,6 +39,8 @@ pub struct Report {
     pub workload: String,
     pub seed: i64,
     pub overrides: Overrides,
+    /// The workload's option of that name, which changes what interactive buyers are told.
+    pub conditions_first: bool,
     pub system: String,
     /// One for each part of the generator.
     pub machines: Vec<Machine>,
@@ -165,6 +167,7 @@ impl Report {
             workload: bench.title.clone(),
             seed: bench.workload.seed,
             overrides: bench.overrides.clone(),
+            conditions_first: bench.workload.conditions_first,
             system,
             machines: measured.machines,
             fresh_events: "absent seats count as free",

@@ -10,6 +10,7 @@ use super::{Class, INFINITE_MS, Phase, Recovery, Report, Turn};
 const LEGEND: &str = "Summary, in ms. `bought` to `late` (the generator) are p99s; `second` is the \
                       worst one's (checkouts/reads). `lock` and `turn` (wall/CPU) are the longest. \
                       A checkout costs `cpu us` (servers+generator) and `written` bytes.";
+const CONDITIONS_FIRST: &str = "Interactive buyers used `conditions_first`, and may have heard \"taken\" in place of `conflict`.";
 
 impl Report {
     pub(super) fn summary(&self) -> Vec<String> {
@@ -17,7 +18,8 @@ impl Report {
         let table = table(&timed().map(|(index, phase)| phase.cells(index)).collect_vec());
         let interactive = interactive(&timed().map(|(_, phase)| phase).collect_vec());
         let elections = self.elections.map(|count| format!("Elections in the whole run: {count}."));
-        let notes = [interactive, self.recovery.as_ref().map(recovery), elections];
+        let option = self.conditions_first.then(|| CONDITIONS_FIRST.into());
+        let notes = [interactive, option, self.recovery.as_ref().map(recovery), elections];
         iter::once(LEGEND.into()).chain(table).chain(notes.into_iter().flatten()).collect()
     }
 }

@@ -99,7 +99,7 @@ async fn a_token_allows_what_it_names_and_nothing_else() {
     let is_forbidden = |error| matches!(error, Error::Rejected(Rejection::Forbidden(_)));
     assert!(is_forbidden(shop.read(reads.clone()).await.unwrap_err()));
     let probe =
-        Transaction { basis: Some(Basis { snapshot, reads }), ..Transaction::new(vec![pay()]) };
+        Transaction { basis: Some(Basis::new(snapshot, reads)), ..Transaction::new(vec![pay()]) };
     assert!(is_forbidden(shop.commit(probe).await.unwrap_err().into()));
     assert!(is_forbidden(shop.status().await.unwrap_err()));
     assert!(is_forbidden(shop.tokens().await.unwrap_err()));

@@ -188,3 +188,18 @@ async fn transact_under_a_saved_id_takes_effect_once_and_always_tells_that_ids_o
     assert_eq!(aborted(sell(rival, false).await.unwrap().0), ledgerline_model::Reason::Cancelled);
     assert_eq!(number(&cluster.get(seats().get("A", "sold")).await), 1);
 }
+
+#[tokio::test]
+async fn transact_with_conditions_first_reports_a_lost_seat_without_reading_again() {
+    let cluster = Cluster::small().await;
+    let buy = cluster.client.transact(async |txn| {
+        txn.put_conditions_first();
+        let seen = txn.read(vec![seats().get("p", "1")]).await?;
+        assert_eq!(text(&seen[0]), None, "the body was run again");
+        cluster.commit(vec![seats().put("p", "1", "bob").into()]).await;
+        txn.push(seats().put("p", "1", "ada").if_absent());
+        Ok::<_, Error>(())
+    });
+    let taken = Verdict::Aborted { reason: Reason::ConditionFailed, op: Some(0) };
+    assert_eq!(buy.await.unwrap().0, taken);
+}

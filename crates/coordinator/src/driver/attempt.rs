@@ -35,6 +35,7 @@ pub struct Attempt {
     progress: SmallVec<[Progress; 4]>,
     /// An interactive transaction's operation has failed. That branch counts as having voted until
     /// the others have checked their reads: if one is stale, the reason is a conflict instead.
+    /// A transaction that puts its conditions first does not wait for that.
     failure: Option<(Reason, Option<u16>)>,
     phase: Phase,
     /// When its first branch was sent.
@@ -153,7 +154,9 @@ impl Attempt {
         self.progress[at] = match reply {
             Reply::Voted(writes) => Progress::Voted(term, Some(writes)),
             Reply::Refused { reason, op }
-                if self.plan.snapshot.is_some() && !reason.is_transient() =>
+                if self.plan.snapshot.is_some()
+                    && !self.plan.conditions_first
+                    && !reason.is_transient() =>
             {
                 // A branch that is too large may have left reads unchecked, and then no operation
                 // can be blamed for what it found.

@@ -272,11 +272,20 @@ class Interactive:
         self._snapshot: str | None = None
         self._reads: list[Read[Any]] = []
         self._ops: list[Op] = []
+        self._options: dict[str, Json] = {}
         self._doomed = False
 
     def write(self, *ops: Op) -> None:
         """Nothing is sent until the commit, so this transaction's own reads do not see them."""
         self._ops += ops
+
+    def put_conditions_first(self) -> None:
+        """Lets the commit blame an operation that fails, even if a read is stale too.
+
+        A buyer whose seat has just gone then hears so at once, and the body is not run again.
+        Ask for this only if the body would write the same whatever it had read.
+        """
+        self._options["conditions_first"] = True
 
     def _read(self, reads: Sequence[Read[Any]]) -> Call[Results]:
         try:
@@ -297,7 +306,7 @@ class Interactive:
         if self._ops:
             basis = {"snapshot": self._snapshot, "reads": [read.json for read in self._reads]}
             try:
-                yield from self._cluster.commit_once(self._ops, basis, id)
+                yield from self._cluster.commit_once(self._ops, {**basis, **self._options}, id)
             except Rejected as rejection:
                 self._stop_after(rejection)
         return bool(self._ops)

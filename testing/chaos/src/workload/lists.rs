@@ -115,7 +115,7 @@ impl Visit {
             let Some(response) = self.read(reads.clone()).await else { return };
             let answers = reads.iter().zip(&response.results);
             seen.extend(answers.filter_map(|(read, it)| Some(observed(read, it)?.1)));
-            basis = Some(Basis { snapshot: response.snapshot, reads });
+            basis = Some(Basis::new(response.snapshot, reads));
         }
         let mut seen = seen.into_iter();
         let append = |at: usize| {

@@ -1,7 +1,7 @@
 //! "Taken" is never said of a seat that was free: the reason for an abort was true of committed
 //! data at some instant between the first request and the first answer. A transaction whose
 //! reads were stale all that time gets a conflict, whatever else is wrong with it, unless it is
-//! really too large.
+//! really too large or has put its conditions first.
 
 use anyhow::{Result, ensure};
 use ledgerline_model::{Outcome, Read, Reason, Timestamp, Transaction};
@@ -40,7 +40,7 @@ pub fn check(
             Reason::TooLarge => states().any(|state| may_be_too_large(model, transaction, state)),
             _ => op.is_some_and(|op| {
                 states().any(|state| model.failures(transaction, state).contains(&(op, reason)))
-                    && transaction.basis.iter().all(|basis| {
+                    && transaction.basis.iter().filter(|it| !it.conditions_first).all(|basis| {
                         basis.reads.iter().all(|read| {
                             states().any(|state| is_good(model, read, basis.snapshot, state))
                         })

@@ -205,7 +205,13 @@ impl Clients {
     fn continue_session(&mut self, sim: &mut Sim, basis: Basis) {
         match self.dice.percent(25) {
             true => self.read_in_session(sim, Some(basis.snapshot), basis.reads),
-            false => self.commit(sim, Some(basis)),
+            false => {
+                self.commit(sim, Some(basis.clone()));
+                // Beside the usual commit and not in its place, because that is checked more strictly.
+                if self.dice.percent(30) {
+                    self.commit(sim, Some(Basis { conditions_first: true, ..basis }));
+                }
+            }
         }
     }
 
@@ -265,7 +271,7 @@ impl Clients {
                     self.agenda.add(at, Step::ReadOn(next, session));
                 } else if let Some(reads) = session {
                     let at = sim.now() + self.dice.span(us(10), ms(3_000)) / self.dice.u32(1..20);
-                    self.agenda.add(at, Step::Continue(Basis { snapshot, reads }));
+                    self.agenda.add(at, Step::Continue(Basis::new(snapshot, reads)));
                 }
             }
             (Ask::Commit { id, .. }, Some(Response::Decided(Outcome::Committed(timestamp)))) => {

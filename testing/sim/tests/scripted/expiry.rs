@@ -14,15 +14,15 @@ use crate::{C0, C2, Script};
 const CONFLICT: Outcome = Outcome::Aborted { reason: Reason::Conflict, op: None };
 
 impl Script {
-    fn basis(&mut self, read: Read) -> Result<Basis> {
+    pub fn basis(&mut self, read: Read) -> Result<Basis> {
         let ask = Ask::Read(ReadRequest { snapshot: None, reads: vec![read.clone()] });
         match self.call(C0, ask, ms(1_000)) {
-            Some(Response::Read(it)) => Ok(Basis { snapshot: it.snapshot, reads: vec![read] }),
+            Some(Response::Read(it)) => Ok(Basis::new(it.snapshot, vec![read])),
             other => bail!("expected a read, not {other:?}"),
         }
     }
 
-    fn interactive(&mut self, basis: Basis, op: Op) -> Ask {
+    pub fn interactive(&mut self, basis: Basis, op: Op) -> Ask {
         let id = self.new_id(0);
         self.history.add(Transaction { id, ops: vec![op], basis: Some(basis) })
     }
@@ -61,7 +61,7 @@ fn a_commit_on_an_expired_snapshot_is_rejected_for_good() -> Result<()> {
 #[test]
 fn a_read_at_an_expired_snapshot_does_not_wait_for_a_decision() -> Result<()> {
     let mut script = Script::forgetful(4);
-    let Basis { snapshot, reads } = script.basis(ops::get("block", "1"))?;
+    let Basis { snapshot, reads, .. } = script.basis(ops::get("block", "1"))?;
     script.commit(C0, vec![ops::put("block", "2", "")])?;
     script.run_for(ms(5_000));
     script.hold(|_, message| message.contains("Finish("));

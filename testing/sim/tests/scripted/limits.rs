@@ -38,7 +38,7 @@ impl Script {
     fn expect_change_noticed(&mut self, scan: Read, first: ReadResponse, write: Op) -> Result<()> {
         let (snapshot, reads) = (first.snapshot, vec![scan]);
         let again = self.read_at(Some(snapshot), &reads)?;
-        self.expect_abort(vec![write], Some(Basis { snapshot, reads }), "conflict")?;
+        self.expect_abort(vec![write], Some(Basis::new(snapshot, reads)), "conflict")?;
         ensure!(again.stale, "the change went unnoticed");
         ensure!(again.results == first.results, "one snapshot gave two answers");
         self.finish()

@@ -6,6 +6,7 @@
 
 mod checkpoints;
 mod commit;
+mod conditions_first;
 mod deposed;
 mod disks;
 mod expiry;

@@ -91,7 +91,7 @@ fn a_commit_is_run_again_after_its_snapshot_has_expired() -> Result<()> {
     script.commit(C0, vec![ops::put("block", "2", "moves the horizon")])?;
 
     script.hold(|_, message| message.contains("Finish("));
-    let basis = Some(Basis { snapshot: read.snapshot, reads });
+    let basis = Some(Basis::new(read.snapshot, reads));
     let (id, ops) = (script.new_id(0), vec![ops::put("block", "1", "ann")]);
     let ask = script.history.add(Transaction { id, ops, basis });
     script.decide(C0, ask)?;
