@@ -38,3 +38,5 @@ pipe that nobody reads.
 
 **What is not bounded.** A message is never split, so a vote can wait for the one answer that is being
 written: up to 4 MiB. Raft's entries and heartbeats to one peer share a queue, but an entry serves as a heartbeat.
+An answer is admitted by its stored size, and JSON can spell a byte with six, so a burst of such answers overdraws the budget by
+that factor before further reads are refused.

@@ -39,3 +39,25 @@ A decision leader's thread is 85% busy, half of it in the kernel, so we had anot
 On a quiet host it was 11.9 against 13.5 ms at the median. The kernel put the second thread on the first one's core,
 and even when it could not, nothing was gained: we were wrong to take that thread for the bottleneck at this
 rate. Short time slices for the urgent threads changed nothing either, and keeping idle cores awake made it far worse.
+
+## Would TLS, encoding and compression be better elsewhere?
+
+We profiled the core threads of three coordinators, at `8bec7d2`, with one decision group, 13 shards and TLS, offered a
+quarter of the peak. It is one six-second sample on a host with three times more work than cores, where the cluster
+was shedding load, so only the rough proportions mean anything.
+
+| part | share of the core threads' time |
+|---|--:|
+| the kernel, mostly sockets and wake-ups | 34% |
+| the allocator | 9% |
+| LZ4 | 4% |
+| encoding and decoding messages | 4% |
+| the network's own code, and rustls | 3% |
+| encryption | 2% |
+| checksums | 2% |
+| the protocol, and all else | 42% |
+
+Everything that another thread could take, apart from the kernel's part, comes to about a seventh. To move it, each message would have
+to be allocated on one thread and freed on another, and the allocator already costs more than any of those parts. The
+kernel's part is what the trial above moved, for no gain. So we built nothing. That trial is worth repeating only at a rate where
+the leader's thread is the limit, on a quiet machine.

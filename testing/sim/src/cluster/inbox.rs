@@ -11,7 +11,8 @@ use ledgerline_model::{GroupId, NodeId};
 use ledgerline_node::{Done, Message};
 use ledgerline_protocol::{Request, RequestId};
 
-/// As in `crates/api/src/channel/queue.rs` and `crates/server/src/network/intake.rs`.
+/// As in `crates/server/src/network/intake.rs`. The server takes only a quarter as many requests
+/// (`crates/api/src/channel/queue.rs`), so its turns are no longer than these.
 const PER_TURN: u64 = 4_096;
 const QUEUED_REQUESTS: u64 = 32_768;
 
