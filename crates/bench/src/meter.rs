@@ -25,6 +25,8 @@ pub struct Usage {
     pub cpu_s: BTreeMap<String, f64>,
     /// By name, for the servers.
     pub process_cpu_s: BTreeMap<String, f64>,
+    /// For how long this process's cores, added up, were ready to run and their host ran something else.
+    pub stolen_s: f64,
     /// What the servers sent to the disks: logs, flushes and merges, on all replicas.
     pub written_bytes: u64,
     /// The most that the servers together had resident.
@@ -37,6 +39,7 @@ pub struct Usage {
 pub struct Meter {
     ticks_by_pid: HashMap<u32, u64>,
     written_by_pid: HashMap<u32, u64>,
+    stolen_ticks: u64,
     usage: Usage,
 }
 
@@ -55,6 +58,9 @@ impl Meter {
             *most = shared.max(*most);
             resident += bytes - shared;
         }
+        let stolen = stolen_ticks().unwrap_or(0);
+        let more = stolen.saturating_sub(std::mem::replace(&mut self.stolen_ticks, stolen));
+        self.usage.stolen_s += more as f64 / clock_ticks_per_second() as f64;
         resident += shared_by_name.values().sum::<u64>();
         self.usage.servers_peak_bytes = self.usage.servers_peak_bytes.max(resident);
         if let Some((_, bytes)) = self.charge(std::process::id(), GENERATOR) {
@@ -86,6 +92,22 @@ fn shared_bytes(pid: u32) -> Option<u64> {
     Some(pages.split(' ').nth(2)?.parse::<u64>().ok()? * page_size() as u64)
 }
 
+/// Since the machine started, from the cores that this process may use.
+fn stolen_ticks() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let mask = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed:"))?;
+    stolen_from(mask, &fs::read_to_string("/proc/stat").ok()?)
+}
+
+/// `mask` has a bit for each core, in hexadecimal.
+fn stolen_from(mask: &str, stat: &str) -> Option<u64> {
+    let digits: Vec<_> = mask.chars().rev().filter_map(|digit| digit.to_digit(16)).collect();
+    let is_ours = |core: usize| digits.get(core / 4).is_some_and(|it| it >> (core % 4) & 1 == 1);
+    let cores = stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' '));
+    let ours = cores.filter(|(core, _)| core.parse().is_ok_and(is_ours));
+    ours.map(|(_, times)| times.split(' ').nth(7)?.parse::<u64>().ok()).sum()
+}
+
 /// Since the process began. Writes to a file system in memory do not count.
 fn written_bytes(pid: u32) -> Option<u64> {
     let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
@@ -108,6 +130,7 @@ impl Usage {
     }
 
     fn add_totals(&mut self, other: &Self) {
+        self.stolen_s += other.stolen_s;
         self.written_bytes += other.written_bytes;
         let pairs =
             [(&mut self.cpu_s, &other.cpu_s), (&mut self.process_cpu_s, &other.process_cpu_s)];
@@ -151,4 +174,16 @@ pub fn bytes_under(dir: &Path) -> u64 {
         Some(if metadata.is_dir() { bytes_under(&entry.path()) } else { metadata.blocks() * 512 })
     };
     fs::read_dir(dir).into_iter().flatten().flatten().filter_map(size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_was_stolen_from_our_own_cores_counts() {
+        let stat = "cpu  9 9 9 9 9 9 9 1111 0 0\ncpu0 9 9 9 9 9 9 9 1 0 0\ncpu1 9 9 9 9 9 9 9 10 0 0\n\
+            cpu5 9 9 9 9 9 9 9 100 0 0\ncpu32 9 9 9 9 9 9 9 1000 0 0\nintr 7 7";
+        assert_eq!(stolen_from("\t1,00000022", stat), Some(1_110));
+    }
 }

@@ -35,6 +35,7 @@ pub struct Verdict {
 struct Report {
     audit: String,
     elections: u64,
+    stolen_share: f64,
     recovery: Recovery,
     /// Steady, burst and calm.
     phases: [Phase; 3],
@@ -115,7 +116,9 @@ impl Display for Verdict {
         write!(f, ". Worst p99 {steady} before the burst, {burst} in it; recovered {recovery}")?;
         let turns = report.phases.iter().flat_map(|phase| &phase.inside.longest_turn_cpu);
         let turn_ms = turns.map(|turn| turn.ms).fold(0.0, f64::max);
-        write!(f, "; {} elections; longest turn {turn_ms:.0} ms of CPU", report.elections)
+        write!(f, "; {} elections; longest turn {turn_ms:.0} ms of CPU", report.elections)?;
+        // No excuse, but the first thing to know about a failure.
+        write!(f, "; {:.0}% stolen", 100.0 * report.stolen_share)
     }
 }
 
@@ -140,8 +143,8 @@ mod tests {
         let phase = json!({"seconds": [], "inside": {}});
         let recovery = json!({"seconds_until_p99_ms": {"50": null, "250": recovery_s, "1000": 0}});
         let phases = [&phase; 3];
-        let report =
-            json!({"audit": audit, "elections": elections, "recovery": recovery, "phases": phases});
+        let report = json!({"audit": audit, "elections": elections, "stolen_share": 0.5,
+            "recovery": recovery, "phases": phases});
         Verdict::of(report.to_string().as_bytes()).unwrap().failures
     }
 

@@ -49,6 +49,8 @@ pub struct Report {
     pub load_s: f64,
     /// By role, over all phases. Servers on other machines are not counted, here or below.
     pub cpu_s: BTreeMap<String, f64>,
+    /// The share of the cores' time that a virtual machine's host gave to others, over all phases.
+    pub stolen_share: f64,
     pub servers_peak_memory_bytes: u64,
     pub generator_peak_memory_bytes: u64,
     pub disk_bytes: Option<u64>,
@@ -160,6 +162,8 @@ impl Report {
         measured.usage.iter().for_each(|phase| usage.add_later(phase));
         let recovery = Recovery::new(&bench.workload, &measured.faults, &phases);
         let fault = |(at, what): (Duration, _)| Fault { at_s: at.as_secs_f64(), what };
+        let cores = measured.machines.iter().map(|machine| machine.cores).sum::<usize>();
+        let core_s = cores as f64 * bench.workload.length().as_secs_f64().max(1e-3);
         Self {
             audit: if violations.is_empty() { Verdict::Passed } else { Verdict::Failed },
             violations,
@@ -174,6 +178,7 @@ impl Report {
             generator_late: phases.iter().any(is_late),
             load_s: measured.load.as_secs_f64(),
             cpu_s: usage.cpu_s,
+            stolen_share: usage.stolen_s / core_s,
             servers_peak_memory_bytes: usage.servers_peak_bytes,
             generator_peak_memory_bytes: usage.generator_peak_bytes,
             disk_bytes: measured.disk_bytes,

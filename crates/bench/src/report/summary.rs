@@ -19,7 +19,9 @@ impl Report {
         let interactive = interactive(&timed().map(|(_, phase)| phase).collect_vec());
         let elections = self.elections.map(|count| format!("Elections in the whole run: {count}."));
         let option = self.conditions_first.then(|| CONDITIONS_FIRST.into());
-        let notes = [interactive, option, self.recovery.as_ref().map(recovery), elections];
+        let stolen = 100.0 * self.stolen_share;
+        let stolen = (stolen >= 1.0).then(|| format!("The host took {stolen:.0}% of the cores."));
+        let notes = [interactive, option, self.recovery.as_ref().map(recovery), elections, stolen];
         iter::once(LEGEND.into()).chain(table).chain(notes.into_iter().flatten()).collect()
     }
 }
