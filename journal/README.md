@@ -49,5 +49,6 @@ One page for each key decision: the problem, the options with their numbers, and
 **Testing**
 
 - [Simulating the whole cluster](simulating-the-whole-cluster.md)
+- [Searching for collapses](searching-for-collapses.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md) and [on real processes](bugs-found-by-chaos.md)
 - [Were the corrected checks as strict?](corrected-checks.md)

@@ -1,0 +1,50 @@
+# Searching for collapses
+
+**Problem.** Ledgerline was fast on the workloads that it was tuned for, and collapsed on three that somebody else
+wrote. Each collapse had the same shape: some step grew with a backlog, a leader fell silent and was deposed, and its
+successor inherited more work. The simulator charged nothing for work, so no seed could find one, and a list of
+hand-written workloads only ever finds what its author suspects.
+
+**Decision.** `cargo xtask search` draws workloads at random and runs each on real processes: a steady load, a burst far
+beyond capacity, and the steady load again. A run fails on any election, on a failed audit, or if newcomers are not served
+within 250 ms at p99 from five seconds after the burst. [The testing page](../docs/testing.md) says what is drawn.
+
+## How it is built
+
+**A seed gives an ordinary workload file**, and the search runs `ledgerline bench` on it and reads the report. So a failure
+can be run again, edited and profiled with nothing special, and every run gets the whole audit.
+
+**Small clusters, side by side.** A collapse is a matter of load against capacity, so four cores can be overloaded as well
+as thirty-two, and eight runs then fit at once. A run takes 25 to 50 s, of which 15 are load. The price is that the
+generator and all the replicas share those cores, which is harsher than any real deployment: in a burst the generator took
+up to 1.8 of the four.
+
+**Loads are shares of the cores, not rates.** A buyer with a 60 KB order who retries twice costs many times what a plain one
+does, and a fixed range of rates would be no burst for one and no calm for the other. A rough model turns shares into rates:
+100 µs for a checkout and 0.03 for each byte of its order, 30 µs for a read and 0.5 for each seat. These are estimates, not
+measurements. The calm is sized as if every buyer came back as often as allowed, and the burst as if nobody did, so an
+error in the model has to be large before it matters. The search reports how many bursts really overloaded the cluster.
+
+**Interactive buyers are judged by how soon they hear `conflict`**, not by their whole wait. On a busy counter such a buyer
+loses every time, on a perfectly healthy cluster.
+
+## What it found
+
+Seeds 1 to 12 on the nodes of `b30e4a1`, two at a time, on a machine with a load average of 20 to 35 from other work:
+
+| seed | the sale | elections | recovered |
+|--:|---|--:|---|
+| 2 | seat maps of 1,444 seats, as many reads as buyers in the burst | 8 | never |
+| 4 | two events, 16% interactive | 1 | in 8 s |
+| 6 | blocks of 30 seats, 20% interactive, two retries | 2 | never |
+| 10 | a counter that sells out, two retries | 0 | in 8 s |
+| the other eight | | 0 | in 0 to 5 s |
+
+The burst overloaded eleven of the twelve. Most of the elections that the logs explain were leaders handing over because they were
+"short of CPU time", to followers on the same four cores.
+
+## A wrong guess
+
+That cores of its own would shield a run from the rest of the machine. They do not shield it from the machine's host. While
+other work kept all 32 virtual cores busy, the host withheld 25 to 40% of their time, a run got about two cores of its four, and 24
+runs of 24 failed. So each run now reports the time stolen from it. That is for the reader, and excuses nothing.
