@@ -5,7 +5,8 @@
 //! second while there are any.
 //!
 //! Sending a call twice is always safe, because an id has one outcome. It is not free, so a call
-//! is sent again only if its stream broke, its route changed, or it was turned away.
+//! is sent again only if its stream broke or its route changed. One that is turned away goes back
+//! to its caller, and through its `gate` again.
 
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
@@ -18,9 +19,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::dial::{Credentials, Dialler};
+use crate::gate::{Pass, Signal};
 use crate::link::Link;
 use crate::routes::{Route, Routes};
-use crate::throttle::{Class, Throttles};
 
 /// Beyond these, a new call ends at once as if the cluster were overloaded.
 const IN_FLIGHT_CALLS: usize = 1 << PLACE_BITS;
@@ -34,23 +35,12 @@ const SWEEP: Duration = Duration::from_millis(20);
 /// A call that has waited this long hints at a change of leader, and follows one.
 const SLOW: Duration = Duration::from_millis(100);
 /// The coordinator is told to finish up to this much early, so that its answer arrives in time.
-const MARGIN: Duration = Duration::from_millis(100);
-
-/// An overloaded cluster gets one resend for this many answers that it gave, or for each sweep.
-const ANSWERS_PER_RESEND: u32 = 10;
-const RESENDS_SAVED: u32 = 1_000;
-
-/// An outage leaves a *backlog*: commits that are old, or must go again. Sent all at once, they would
-/// bury a cluster that is just getting up. So they wait here, and leave as fast as answers come.
-const BACKLOG_PER_ANSWER: u32 = 2;
-const BACKLOG_PER_SWEEP: u32 = 16;
-const BACKLOG_SAVED: u32 = 1_000;
+pub const MARGIN: Duration = Duration::from_millis(100);
 
 pub struct Call {
     pub request: Encoded,
     pub route: Route,
-    /// Of a commit.
-    pub class: Option<Class>,
+    pub pass: Option<Pass>,
     pub deadline: Instant,
     pub caller: oneshot::Sender<Ending>,
 }
@@ -60,32 +50,35 @@ pub struct Ending {
     pub response: Option<Response>,
     /// How many times the call was sent.
     pub sends: u32,
+    /// The call's own, if it was turned away.
+    pub pass: Option<Pass>,
 }
 
 struct Flight {
     call: Call,
     tag: u64,
+    began: Instant,
     sends: u32,
     state: State,
 }
 
 #[derive(Clone, Copy)]
 enum State {
-    Sent { link: usize, stream: u32, at: Instant },
-    Waiting { until: Instant },
+    Sent {
+        link: usize,
+        stream: u32,
+        at: Instant,
+    },
+    /// For a stream that has room.
+    Waiting,
 }
 
 struct Driver {
     links: Vec<Link>,
-    throttles: Arc<Throttles>,
     routes: Routes,
     flights: Slab<Flight>,
     bytes: usize,
     serial: u64,
-    /// Counted in answers.
-    resend_credit: u32,
-    /// Counted in commits.
-    backlog_credit: u32,
     /// The last sweep found a slow call.
     worried: bool,
     now: Instant,
@@ -96,11 +89,10 @@ struct Driver {
 pub fn spawn(
     topology: Arc<Topology>,
     credentials: &Credentials,
-    throttles: Arc<Throttles>,
     leaders: watch::Sender<Vec<Option<NodeId>>>,
 ) -> mpsc::Sender<Call> {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
-    tokio::spawn(Driver::new(topology, credentials, throttles, leaders).run(calls));
+    tokio::spawn(Driver::new(topology, credentials, leaders).run(calls));
     sender
 }
 
@@ -108,19 +100,15 @@ impl Driver {
     fn new(
         topology: Arc<Topology>,
         credentials: &Credentials,
-        throttles: Arc<Throttles>,
         leaders: watch::Sender<Vec<Option<NodeId>>>,
     ) -> Self {
         let link = |&node| Link::new(Dialler::node(&topology, node, credentials));
         Self {
-            throttles,
             links: topology.coordinators().iter().map(link).collect(),
             routes: Routes::new(topology, leaders),
             flights: Slab::new(),
             bytes: 0,
             serial: 0,
-            resend_credit: RESENDS_SAVED * ANSWERS_PER_RESEND,
-            backlog_credit: BACKLOG_SAVED,
             worried: false,
             now: Instant::now(),
             next_sweep: Instant::now(),
@@ -140,8 +128,7 @@ impl Driver {
                 arrived.drain(..).for_each(|call| self.start(call));
             }
             if self.flights.is_empty() {
-                // With nothing in flight there are no sweeps, and nothing to hold back for.
-                self.throttles.lift();
+                // With nothing in flight there are no sweeps.
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
@@ -162,14 +149,15 @@ impl Driver {
         let bytes = call.request.encoded_len();
         if self.flights.len() == IN_FLIGHT_CALLS || self.bytes + bytes > IN_FLIGHT_BYTES {
             let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
-            let _ = call.caller.send(Ending { response: Some(overloaded), sends: 0 });
+            let _ =
+                call.caller.send(Ending { response: Some(overloaded), sends: 0, pass: call.pass });
             return;
         }
         self.bytes += bytes;
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
-        let mut flight = Flight { call, tag, sends: 0, state: State::Waiting { until: self.now } };
-        flight.send(&self.links, &self.routes, &mut self.backlog_credit, self.now);
+        let mut flight = Flight { call, tag, began: self.now, sends: 0, state: State::Waiting };
+        flight.send(&self.links, &self.routes, self.now);
         self.flights.insert(flight);
     }
 
@@ -187,37 +175,18 @@ impl Driver {
             return self.routes.set_view(from, leaders.into());
         }
         let place = (tag % (1 << PLACE_BITS)) as usize;
-        let Some(flight) = self.flights.get_mut(place).filter(|flight| flight.tag == tag) else {
+        let Some(flight) = self.flights.get(place).filter(|flight| flight.tag == tag) else {
             return;
         };
-        let Some(unavailable @ Response::Unavailable(_)) = &response else {
-            if let Some(class) = flight.call.class {
-                self.throttles.of(class).note_answer();
-            }
-            self.earn_credit(1, BACKLOG_PER_ANSWER);
-            return self.end(place, response);
-        };
-        if let Some(class) = flight.call.class.filter(|_| is_overload(unavailable)) {
-            self.throttles.of(class).note_shed();
-        }
         // If it has been sent elsewhere since, that send may yet be answered.
-        if !matches!(flight.state, State::Sent { link, .. } if link == from) {
-            return;
-        }
-        let until = self.now + back_off(flight.sends);
-        let price = if is_overload(unavailable) { ANSWERS_PER_RESEND } else { 0 };
-        if until + MARGIN < flight.call.deadline && price <= self.resend_credit {
-            self.resend_credit -= price;
-            flight.state = State::Waiting { until };
-        } else {
+        let is_latest = matches!(flight.state, State::Sent { link, .. } if link == from);
+        if is_latest || !matches!(response, Some(Response::Unavailable(_))) {
             self.end(place, response);
         }
     }
 
     fn sweep(&mut self) {
         self.next_sweep = self.now + SWEEP;
-        self.earn_credit(ANSWERS_PER_RESEND, BACKLOG_PER_SWEEP);
-        self.throttles.sweep();
         for (index, link) in self.links.iter_mut().enumerate() {
             link.sweep(self.worried);
             self.routes.set_trusted(index, link.is_trusted());
@@ -227,7 +196,7 @@ impl Driver {
         let mut overdue = Vec::new();
         for (place, flight) in &mut self.flights {
             let due = match flight.state {
-                State::Waiting { until } => until <= self.now,
+                State::Waiting => true,
                 State::Sent { link, stream, .. }
                     if let Some(why) = self.links[link].rejection_of(stream) =>
                 {
@@ -244,7 +213,7 @@ impl Driver {
             if flight.call.deadline <= self.now || due && flight.call.caller.is_closed() {
                 overdue.push((place, None));
             } else if due {
-                flight.send(&self.links, &self.routes, &mut self.backlog_credit, self.now);
+                flight.send(&self.links, &self.routes, self.now);
             }
         }
         overdue.into_iter().for_each(|(place, response)| self.end(place, response));
@@ -254,25 +223,25 @@ impl Driver {
         }
     }
 
-    fn earn_credit(&mut self, answers: u32, backlog: u32) {
-        self.backlog_credit = (self.backlog_credit + backlog).min(BACKLOG_SAVED);
-        self.resend_credit = (self.resend_credit + answers).min(RESENDS_SAVED * ANSWERS_PER_RESEND);
-    }
-
     fn end(&mut self, place: usize, response: Option<Response>) {
-        let Flight { call, sends, .. } = self.flights.remove(place);
-        self.bytes -= call.request.encoded_len();
+        let Flight { call, began, sends, .. } = self.flights.remove(place);
+        let Call { request, mut pass, caller, .. } = call;
+        self.bytes -= request.encoded_len();
+        let signal = match &response {
+            Some(response) if is_overload(response) => Signal::Overloaded,
+            Some(Response::Unavailable(_)) | None => Signal::Unanswered,
+            Some(_) => Signal::Answered(self.now - began),
+        };
+        pass.iter().for_each(|pass| pass.note(signal, self.now));
+        // Otherwise it is dropped after the caller has heard, who can then call off any repeats.
+        let kept = pass.take_if(|_| matches!(response, Some(Response::Unavailable(_))));
         // The caller may have lost interest.
-        let _ = call.caller.send(Ending { response, sends });
+        let _ = caller.send(Ending { response, sends, pass: kept });
     }
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, credit: &mut u32, now: Instant) {
-        let is_backlog = self.call.class.is_some_and(|class| class.is_old || self.sends > 0);
-        if is_backlog && *credit == 0 {
-            return;
-        }
+    fn send(&mut self, links: &[Link], routes: &Routes, now: Instant) {
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -284,10 +253,9 @@ impl Flight {
         self.state = match links[link].send(call) {
             Some(stream) => {
                 self.sends += 1;
-                *credit -= u32::from(is_backlog);
                 State::Sent { link, stream, at: now }
             }
-            None => State::Waiting { until: now },
+            None => State::Waiting,
         };
     }
 }
@@ -312,60 +280,32 @@ mod tests {
 
     /// Its streams are never polled, so nothing connects and the test plays the coordinators.
     fn driver_with(calls: u32) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
-        let throttles = Arc::new(Throttles::new(&topology()));
-        let mut driver = Driver::new(
-            topology(),
-            &Credentials::default(),
-            throttles,
-            watch::channel(Vec::new()).0,
-        );
+        let leaders = watch::channel(Vec::new()).0;
+        let mut driver = Driver::new(topology(), &Credentials::default(), leaders);
         driver.sweep();
         let endings = (0..calls).map(|_| start(&mut driver, None)).collect();
         (driver, endings)
     }
 
-    fn start(driver: &mut Driver, class: Option<Class>) -> oneshot::Receiver<Ending> {
+    fn start(driver: &mut Driver, pass: Option<Pass>) -> oneshot::Receiver<Ending> {
         let (caller, ending) = oneshot::channel();
         let (request, route) = (Encoded::Commit("".into()), Route::Leader(GroupId(1)));
-        driver.start(Call { request, route, class, deadline: driver.now + 10 * SLOW, caller });
+        driver.start(Call { request, route, pass, deadline: driver.now + 10 * SLOW, caller });
         ending
     }
 
     #[test]
-    fn a_cluster_that_turns_everything_away_gets_only_a_few_resends() {
-        let (mut driver, mut endings) = driver_with(10 * RESENDS_SAVED);
-        while !driver.flights.is_empty() {
-            let tags: Vec<_> = driver.flights.iter().map(|(_, flight)| flight.tag).collect();
-            for tag in tags {
-                let response = Some(Response::Unavailable(pb::Unavailable::Overloaded.into()));
-                driver.take_reply(0, pb::Reply { tag, response });
-            }
-            driver.now += SWEEP;
-            driver.sweep();
+    fn a_call_that_is_turned_away_keeps_its_pass_and_one_that_is_answered_does_not() {
+        let ((mut driver, _), gate) = (driver_with(0), crate::gate::Gate::new());
+        let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
+        for (response, keeps) in
+            [(overloaded, true), (Response::Outcome(Default::default()), false)]
+        {
+            let mut ending = start(&mut driver, gate.enter(1).ok());
+            let tag = driver.flights[0].tag;
+            driver.take_reply(0, pb::Reply { tag, response: Some(response) });
+            assert_eq!(ending.try_recv().unwrap().pass.is_some(), keeps);
         }
-        let resends: u32 = endings.iter_mut().map(|it| it.try_recv().unwrap().sends - 1).sum();
-        assert!((RESENDS_SAVED..RESENDS_SAVED + 50).contains(&resends), "{resends}");
-    }
-
-    #[test]
-    fn a_backlog_waits_in_the_client_and_leaves_as_answers_come() {
-        let (mut driver, _) = driver_with(0);
-        let old = Some(Class { group: GroupId(1), is_old: true });
-        let _endings: Vec<_> = (0..10 * BACKLOG_SAVED).map(|_| start(&mut driver, old)).collect();
-        let sent = |driver: &Driver| -> Vec<_> {
-            driver.flights.iter().filter(|(_, it)| it.sends > 0).map(|(_, it)| it.tag).collect()
-        };
-        driver.sweep();
-        assert_eq!(sent(&driver).len() as u32, BACKLOG_SAVED + BACKLOG_PER_SWEEP);
-
-        for tag in sent(&driver) {
-            let response = Some(Response::Outcome(Default::default()));
-            driver.take_reply(0, pb::Reply { tag, response });
-        }
-        driver.sweep();
-        assert_eq!(sent(&driver).len() as u32, BACKLOG_SAVED);
-        let _fresh = start(&mut driver, Some(Class { group: GroupId(1), is_old: false }));
-        assert_eq!(sent(&driver).len() as u32, BACKLOG_SAVED + 1, "a fresh one does not wait");
     }
 
     #[test]
@@ -378,7 +318,7 @@ mod tests {
 
         let (caller, mut next) = oneshot::channel();
         let (request, route) = (Encoded::Commit("".into()), Route::Via(NodeId(0)));
-        driver.start(Call { request, route, class: None, deadline: driver.now + SLOW, caller });
+        driver.start(Call { request, route, pass: None, deadline: driver.now + SLOW, caller });
         driver.take_reply(
             0,
             pb::Reply { tag, response: Some(Response::Outcome(Default::default())) },

@@ -21,16 +21,17 @@
 //! ```
 //!
 //! A call is encoded by its caller and handed to one task, the `driver`, which owns every call in
-//! flight and one stream to each coordinator. A call has no task, timer or lock of its own.
+//! flight and one stream to each coordinator. While the cluster has no room, calls wait at a `gate`
+//! before that. A call that need not wait has no task or timer of its own.
 
 mod admin;
 mod builders;
 mod dial;
 mod driver;
+mod gate;
 mod interactive;
 mod link;
 mod routes;
-mod throttle;
 
 use std::time::{Duration, SystemTime};
 use std::{iter, sync::Arc};
@@ -44,18 +45,23 @@ use ledgerline_proto as proto;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
 use prost::Message;
 use tokio::sync::{mpsc, mpsc::error::TrySendError, oneshot, watch};
-use tokio::{task::coop::unconstrained, time::Instant};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 pub use admin::NodeClient;
 pub use builders::{Add, Change, Documents, Kv, Ledger, Open, Scan, Transfer};
 pub use dial::Credentials;
 use dial::Dialler;
-use driver::{Call, Ending};
+use driver::{Call, Ending, back_off};
+use gate::{Gate, Pass};
 pub use interactive::Interactive;
 pub use ledgerline_model as model;
 pub use ledgerline_security::Token;
 use routes::Route;
-use throttle::{Class, Throttles};
+
+/// A call that holds a pass pauses for a third of a second at most, so that a recovery is noticed soon.
+const PAUSE_DOUBLINGS: u32 = 5;
+const OVERLOADED: &str = "too many requests are in flight";
 
 /// What became of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,7 +164,8 @@ struct Shared {
     topology: Arc<Topology>,
     credentials: Credentials,
     calls: mpsc::Sender<Call>,
-    throttles: Arc<Throttles>,
+    /// Indexed by group: for each decision group's commits, and in the catalog's place for reads.
+    gates: Vec<Gate>,
     /// So that clients do not all turn to the same decision group at once.
     phase: u64,
     leaders: watch::Receiver<Vec<Option<NodeId>>>,
@@ -173,11 +180,10 @@ impl Client {
     /// [`Self::new`], for a cluster that may be secure.
     pub fn new_as(topology: Arc<Topology>, credentials: Credentials) -> Self {
         let (leaders_sender, leaders) = watch::channel(vec![None; topology.groups().len()]);
-        let throttles = Arc::new(Throttles::new(&topology));
-        let calls =
-            driver::spawn(topology.clone(), &credentials, throttles.clone(), leaders_sender);
+        let gates = topology.coordinator_groups().iter().map(|_| Gate::new()).collect();
+        let calls = driver::spawn(topology.clone(), &credentials, leaders_sender);
         let phase = fastrand::u32(..).into();
-        let shared = Arc::new(Shared { topology, credentials, calls, throttles, phase, leaders });
+        let shared = Arc::new(Shared { topology, credentials, calls, gates, phase, leaders });
         Self { shared, timeout: limits::TIMEOUT_DEFAULT, via: None }
     }
 
@@ -236,7 +242,7 @@ impl Client {
     }
 
     /// Sends the transaction, and sends it again under the same id until it has an outcome or
-    /// the timeout has passed. An overloaded cluster may make it [`Verdict::Unknown`] sooner.
+    /// the timeout has nearly passed. While the cluster is overloaded, it may wait in the client.
     ///
     /// An error means that this call changed nothing.
     pub async fn commit(&self, transaction: impl Into<Encoded>) -> Result<Verdict, Rejection> {
@@ -245,22 +251,22 @@ impl Client {
     }
 
     /// [`Self::commit`], for a transaction with this id that is built only if it will be sent.
-    /// While a cluster is overloaded, most are not.
+    /// While a cluster is overloaded, many are not.
     pub async fn commit_with(
         &self,
         id: TxnId,
         build: impl FnOnce() -> Encoded,
     ) -> Result<Verdict, Rejection> {
         let group = self.topology().decision_group_of(id);
-        let class = Class { group, is_old: id.is_old_at(unix_ms()) };
-        if !self.shared.throttles.of(class).admits() {
+        let deadline = Instant::now() + self.timeout;
+        let Ok(pass) = self.pass_gate(group, u128::from_be_bytes(id.to_bytes())).await else {
             return Ok(Verdict::Unknown(id));
-        }
+        };
         let Encoded { id: built, bytes } = build();
         assert_eq!(built, id, "the transaction has the id that was announced");
         check_size("ops", &bytes)?;
         let request = proto::Encoded::Commit(bytes);
-        verdict(id, self.call(request, Route::Leader(group), Some(class)).await)
+        verdict(id, self.call(request, Route::Leader(group), pass, deadline).await)
     }
 
     /// Reads as of one instant, which is after every commit acknowledged so far.
@@ -286,9 +292,11 @@ impl Client {
     async fn send_read(&self, request: ReadRequest) -> Result<ReadResponse, Error> {
         let bytes = pb::ReadRequest::from(request).encode_to_vec();
         check_size("reads", &bytes)?;
+        let deadline = Instant::now() + self.timeout;
+        let pass = self.pass_gate(Topology::CATALOG, fastrand::u128(..)).await?;
         // Any coordinator would do, but one that is being sent commits is awake already.
         let route = Route::Leader(self.group_at(unix_ms()));
-        match self.call(proto::Encoded::Read(bytes.into()), route, None).await.response {
+        match self.call(proto::Encoded::Read(bytes.into()), route, pass, deadline).await.response {
             Some(Response::Read(response)) => response.try_into().map_err(Error::unavailable),
             other => Err(failure(other)),
         }
@@ -301,7 +309,9 @@ impl Client {
     ) -> Result<Option<Outcome>, Error> {
         let bytes = pb::IdRequest { id: id.to_bytes().into(), timeout_ms: 0 }.encode_to_vec();
         let route = Route::Leader(self.topology().decision_group_of(id));
-        match self.call(question(bytes.into()), route, None).await.response {
+        // It passes no gate: somebody who is in doubt must not wait behind new work.
+        let deadline = Instant::now() + self.timeout;
+        match self.call(question(bytes.into()), route, None, deadline).await.response {
             Some(Response::Outcome(outcome)) => outcome.decided().map_err(Error::unavailable),
             other => Err(failure(other)),
         }
@@ -312,13 +322,84 @@ impl Client {
         groups[((unix_ms + self.shared.phase) % groups.len() as u64) as usize].id
     }
 
-    async fn call(&self, request: proto::Encoded, route: Route, class: Option<Class>) -> Ending {
+    /// Waits for at most three quarters of the timeout, since a call with less time left than that
+    /// would probably be work wasted. A client that is tied to one coordinator needs no pass.
+    async fn pass_gate(&self, group: GroupId, key: gate::Key) -> Result<Option<Pass>, Error> {
+        if self.via.is_some() {
+            return Ok(None);
+        }
+        match self.shared.gates[usize::from(group.0)].enter(key) {
+            Ok(pass) => Ok(Some(pass)),
+            Err(turn) => {
+                // Boxed, like the other rare paths, to keep every waiting call small.
+                let pass = Box::pin(timeout(self.timeout * 3 / 4, turn)).await;
+                pass.ok()
+                    .and_then(Result::ok)
+                    .map(Some)
+                    .ok_or_else(|| Error::unavailable(OVERLOADED))
+            }
+        }
+    }
+
+    async fn call(
+        &self,
+        request: proto::Encoded,
+        route: Route,
+        pass: Option<Pass>,
+        deadline: Instant,
+    ) -> Ending {
         let route = self.via.map_or(route, Route::Via);
+        let ending = self.send(request.clone(), route, pass, deadline).await;
+        if !matches!(ending.response, Some(Response::Unavailable(_))) {
+            return ending;
+        }
+        Box::pin(self.try_again(request, route, ending, deadline)).await
+    }
+
+    /// Sends a call that was turned away until it is answered, or too little time is left.
+    ///
+    /// It keeps its pass while it pauses. So however large a backlog is, only a few of its calls
+    /// are tried in each pause while the cluster is turning them away.
+    async fn try_again(
+        &self,
+        request: proto::Encoded,
+        route: Route,
+        mut last: Ending,
+        deadline: Instant,
+    ) -> Ending {
+        let latest = deadline - driver::MARGIN;
+        for tries in 1.. {
+            let pass = last.pass.take();
+            let pause = back_off(if pass.is_some() { tries.min(PAUSE_DOUBLINGS) } else { tries });
+            let again_at = Instant::now() + pause;
+            if !matches!(last.response, Some(Response::Unavailable(_))) || again_at >= latest {
+                break;
+            }
+            sleep_until(again_at).await;
+            let pass = match pass.map(|pass| timeout_at(latest, pass.queue_again())) {
+                Some(turn) => match turn.await {
+                    Ok(Ok(pass)) => Some(pass),
+                    _ => break,
+                },
+                None => None,
+            };
+            let next = self.send(request.clone(), route, pass, deadline).await;
+            last = Ending { sends: last.sends + next.sends, ..next };
+        }
+        last
+    }
+
+    async fn send(
+        &self,
+        request: proto::Encoded,
+        route: Route,
+        pass: Option<Pass>,
+        deadline: Instant,
+    ) -> Ending {
         let (caller, ending) = oneshot::channel();
-        let call = Call { request, route, class, deadline: Instant::now() + self.timeout, caller };
+        let call = Call { request, route, pass, deadline, caller };
         // The driver is gone only if its runtime is. Then the call is dropped, and has no response.
         if let Err(TrySendError::Full(call)) = self.shared.calls.try_send(call) {
-            // Boxed, to keep every waiting call small.
             let _ = Box::pin(self.shared.calls.send(call)).await;
         }
         // Every call waits for the network, so none can hog a thread. Under Tokio's budget, a task
@@ -339,7 +420,7 @@ fn check_size(field: &str, bytes: &[u8]) -> Result<(), Rejection> {
     Ok(())
 }
 
-fn verdict(id: TxnId, Ending { response, sends }: Ending) -> Result<Verdict, Rejection> {
+fn verdict(id: TxnId, Ending { response, sends, .. }: Ending) -> Result<Verdict, Rejection> {
     let outcome = match response {
         Some(Response::Outcome(outcome)) => outcome.decided().ok().flatten(),
         // A rejection speaks only of the send that it answers: another may have committed before
@@ -356,8 +437,9 @@ fn verdict(id: TxnId, Ending { response, sends }: Ending) -> Result<Verdict, Rej
 fn failure(response: Option<Response>) -> Error {
     match response {
         Some(Response::Rejected(rejection)) => Error::Rejected(rejection.into()),
-        Some(response) if driver::is_overload(&response) => {
-            Error::unavailable("too many requests are in flight")
+        Some(response) if driver::is_overload(&response) => Error::unavailable(OVERLOADED),
+        Some(Response::Unavailable(cause)) if cause == i32::from(pb::Unavailable::Stalled) => {
+            Error::unavailable("a part of the cluster that this request needs is behind or away")
         }
         _ => Error::unavailable("no answer came before the timeout"),
     }
@@ -371,7 +453,8 @@ mod tests {
     fn a_rejection_is_an_error_only_if_no_send_can_have_committed() {
         let id = TxnId::generate();
         let after = |sends, rejection: Rejection| {
-            verdict(id, Ending { response: Some(Response::Rejected(rejection.into())), sends })
+            let response = Some(Response::Rejected(rejection.into()));
+            verdict(id, Ending { response, sends, pass: None })
         };
         let from_the_future = Invalid::new("id", "is dated too far ahead").into();
         for rejection in [Rejection::IdExpired, Rejection::SnapshotExpired, from_the_future] {

@@ -16,6 +16,7 @@ use ledgerline_storage::{Fault, Job};
 use crate::Shared;
 use crate::driver::{Context, Driver};
 use crate::outcomes::{Applied, State};
+use crate::questions::{Question, Questions};
 use crate::roll_call::{RollCall, Trust};
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
@@ -32,6 +33,7 @@ pub struct Decider {
     /// Likewise.
     roll_call: Option<RollCall>,
     trust: Trust,
+    questions: Questions,
     announcing: Every,
     stats: DecisionStats,
 }
@@ -45,6 +47,7 @@ impl Decider {
             state: State::new(topology),
             outline: None,
             driver: None,
+            questions: Questions::default(),
             announcing: Every::new(ANNOUNCE_PERIOD),
             stats: Default::default(),
         }
@@ -87,10 +90,29 @@ impl Decider {
         }
     }
 
-    pub fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry, shared: &mut Shared) {
-        if self.is_held_up(shared.clock.now) {
-            return;
+    /// Some other group has a new leader.
+    pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
+        self.driver.iter_mut().for_each(|driver| driver.handle_new_leader(group, topology));
+    }
+
+    pub fn ask(&mut self, from: NodeId, question: Question) {
+        self.questions.push(from, question);
+    }
+
+    fn answer_questions(&mut self, shared: &mut Shared) {
+        let slice = shared.budget.slice();
+        while shared.budget.allows(slice)
+            && let Some((from, question)) = self.questions.pop()
+        {
+            match question {
+                _ if self.is_held_up(shared.clock.now) => {}
+                Question::Inquiry(inquiry) => self.handle_inquiry(from, inquiry, shared),
+                Question::Fence(fence) => self.handle_fence(from, fence, shared),
+            }
         }
+    }
+
+    fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry, shared: &mut Shared) {
         let asker = inquiry.asker;
         if let Some((driver, cx)) = self.driver(shared) {
             let finishes = driver.answer_inquiry(&inquiry, &cx);
@@ -106,10 +128,7 @@ impl Decider {
     }
 
     /// Any replica that has applied the fence can answer it.
-    pub fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
-        if self.is_held_up(shared.clock.now) {
-            return;
-        }
+    fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
         if fence.leader.term <= self.state.feeds.of(fence.shard).fence {
             self.send_page(fence, shared);
         } else if let Some((driver, _)) = self.driver(shared) {
@@ -121,6 +140,7 @@ impl Decider {
 
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
+        self.answer_questions(shared);
         if let Some((driver, mut cx)) = self.driver(shared) {
             driver.turn(&mut cx)?;
         }
@@ -187,6 +207,7 @@ impl Decider {
             match event {
                 Event::Restore(state) => {
                     self.state = codec::decode(&state).expect("checksummed");
+                    self.state.feeds.rebuild_indexes();
                     self.outline = None;
                 }
                 Event::Apply(term, entry) => self.apply(term, &entry, shared),
@@ -207,7 +228,7 @@ impl Decider {
             let Some((driver, mut cx)) = self.driver(shared) else { continue };
             match applied {
                 Applied::Decided(txn, decided) => driver.handle_decided(txn, decided, &mut cx),
-                Applied::Fenced(fence) => self.send_page(fence, shared),
+                Applied::Fenced(fence) => self.ask(fence.asker, Question::Fence(fence)),
                 Applied::Dropped(shard, bytes) => driver.room.give_back(shard, bytes),
                 Applied::Nothing => {}
             }

@@ -3,12 +3,14 @@
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
 //! however long that takes. So the leader commits only what there is [`Room`] for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Branch, Commit, Fence, Place, ToShard, WritesHash};
+use ledgerline_protocol::{Branch, Commit, Fence, Place, ToShard, WritesHash, work};
 use serde::{Deserialize, Serialize};
+
+use crate::budget::cost;
 
 /// At least what a commit takes besides its body.
 const COMMIT_BYTES: usize = 96;
@@ -24,6 +26,9 @@ pub struct Feed {
     pub end: Place,
     commits: VecDeque<Kept>,
     bytes: usize,
+    /// Where each of `commits` is, by its attempt's term and sequence number.
+    #[serde(skip)]
+    index: BTreeMap<(Term, u64), Place>,
 }
 
 /// A commit, and the attempt that became it, by which a shard would ask about it.
@@ -111,6 +116,14 @@ impl Feeds {
         }
     }
 
+    /// After they have been decoded.
+    pub fn rebuild_indexes(&mut self) {
+        for feed in &mut self.0 {
+            feed.index =
+                feed.commits().map(|it| ((it.term, it.sequence), it.commit.place)).collect();
+        }
+    }
+
     pub fn commits(&self) -> usize {
         self.0.iter().map(|feed| feed.commits.len()).sum()
     }
@@ -130,6 +143,8 @@ impl Feed {
         self.bytes += size(&body);
         let commit = Commit { place: self.end, txn, at, body, writes };
         self.commits.push_back(Kept { term, sequence, commit });
+        self.index.insert((term, sequence), self.end);
+        work::charge(cost::VISIT);
     }
 
     /// Returns how much room that makes.
@@ -137,12 +152,21 @@ impl Feed {
         let before = self.bytes;
         while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
             self.bytes -= size(&kept.commit.body);
+            self.index.remove(&(kept.term, kept.sequence));
+            work::charge(cost::VISIT);
         }
         before - self.bytes
     }
 
     pub fn commits(&self) -> impl Iterator<Item = &Kept> {
         self.commits.iter()
+    }
+
+    /// The commit that the attempt became, if that is kept.
+    pub fn find(&self, term: Term, sequence: u64) -> Option<&Commit> {
+        work::charge(cost::VISIT);
+        let place = self.index.get(&(term, sequence))?;
+        Some(&self.commits[(place.0 - self.start()?.0) as usize].commit)
     }
 
     /// The place of the oldest commit that is kept.
@@ -156,6 +180,7 @@ impl Feed {
         let mut room = most_bytes;
         let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
             let fits = room > 0;
+            work::charge(cost::VISIT + commit.body.len() as u64 / 4);
             room = room.saturating_sub(size(&commit.body));
             fits.then(|| commit.clone())
         });

@@ -2,22 +2,28 @@
 //!
 //! Most go on to the leader of a group, and go again when that changes or stays silent. Reads are
 //! carried out here: one timestamp from the catalog, then one question to each shard.
+//!
+//! What the calls hold, reads' answers included, is bounded by an [`Occupancy`].
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, time::Duration};
 
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::{
-    CommitPlan, Every, Gathered, HashMap, Message, Moment, ReadFailure, ReadPlan, Readings,
-    Request, RequestId, Response, ShardRead, ToShard, Unavailable, probe,
+    CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
+    RequestId, Response, ShardRead, ToShard, Tuning, Unavailable, probe, work,
 };
 
-use crate::{Shared, stamper::Purpose};
+use crate::occupancy::{self, Occupancy};
+use crate::timers::{Timers, Walk};
+use crate::{Shared, budget::cost, stamper::Purpose};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
-/// At most this many calls go again in each round of chores. After an outage there may be a hundred
-/// times as many, and a new leader that got them all at once would be deposed for its silence.
+/// At most this many calls go again in each period. After an outage there may be a hundred times as
+/// many, and a new leader that got them all at once could only turn most of them away.
 const RESENDS_AT_ONCE: usize = 1_000;
+const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
 /// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is
 /// given only what is left of this time, or else the least. However patient its client is, it then
@@ -26,12 +32,20 @@ const RESENT_PATIENCE: Duration = Duration::from_secs(4);
 const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
 
 pub struct Gateway {
-    calls: HashMap<u64, Call>,
+    calls: BTreeMap<u64, Box<Call>>,
     next_number: u64,
+    occupancy: Occupancy,
+    /// One for each call: when to see whether it is late, or has run out of time.
+    timers: Timers,
+    /// Over the calls, after a group has changed its leader.
+    rerouting: Walk,
+    /// How many changes of leader there have been, and for each group which was its last.
+    elections: u64,
+    last_election: Vec<u64>,
     /// Calls that are due to go again. Some may have ended since.
     late: VecDeque<u64>,
     resends_left: usize,
-    chores: Every,
+    resending: Every,
     pub responses: Vec<(RequestId, Response)>,
     pub read_times: Histogram,
 }
@@ -42,6 +56,11 @@ struct Call {
     deadline: Moment,
     /// `None` while it is among the late.
     resend_at: Option<Moment>,
+    /// The gateway's count of elections when this was last sent.
+    sent_after: u64,
+    /// In the occupancy: for the request, and for as much of its answer as has come.
+    places: usize,
+    answer_places: usize,
     work: Work,
 }
 
@@ -87,13 +106,18 @@ pub fn from_the_future() -> Response {
 }
 
 impl Gateway {
-    pub fn new(first_number: u64) -> Self {
+    pub fn new(first_number: u64, topology: &Topology, tuning: &Tuning) -> Self {
         Self {
-            calls: HashMap::default(),
+            calls: BTreeMap::new(),
             next_number: first_number,
+            occupancy: Occupancy::new(tuning.requests, topology.groups().len()),
+            timers: Timers::default(),
+            rerouting: Walk::default(),
+            elections: 0,
+            last_election: vec![0; topology.groups().len()],
             late: VecDeque::new(),
             resends_left: RESENDS_AT_ONCE,
-            chores: Every::new(Duration::from_millis(20)),
+            resending: Every::new(RESEND_PERIOD),
             responses: Vec::new(),
             read_times: Histogram::default(),
         }
@@ -106,26 +130,32 @@ impl Gateway {
         timeout: Duration,
         shared: &mut Shared,
     ) {
+        work::charge(cost::STEP);
         let work = match request {
             Request::Leaders => {
                 let leaders = shared.directory.leaders().map(|leader| Some(leader?.node));
                 return self.responses.push((client, Response::Leaders(leaders.collect())));
             }
-            // Tokens stop working unless it is fetched, so load must not crowd it out.
-            Request::Registry if self.calls.len() < 2 * shared.tuning.requests => {
-                Work::Forward(request)
-            }
-            _ if self.calls.len() >= shared.tuning.requests => {
-                let overloaded = Response::Unavailable(Unavailable::Overloaded);
-                return self.responses.push((client, overloaded));
-            }
             Request::Read(plan) => Work::Stamp(plan),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
-        let now = shared.clock.now;
-        let deadline = now + timeout.min(limits::TIMEOUT);
-        self.begin(Call { client, began: now, deadline, resend_at: Some(now), work }, shared);
+        if let Err(cause) = self.check_room(&work, &shared.topology) {
+            return self.responses.push((client, Response::Unavailable(cause)));
+        }
+        let (now, places) = (shared.clock.now, occupancy::places_for(work.bytes()));
+        self.occupancy.take(places, work.groups(&shared.topology));
+        let call = Call {
+            client,
+            began: now,
+            deadline: now + timeout.min(limits::TIMEOUT),
+            resend_at: None,
+            sent_after: self.elections,
+            places,
+            answer_places: 0,
+            work,
+        };
+        self.begin(Box::new(call), shared);
     }
 
     pub fn handle_response(
@@ -146,8 +176,9 @@ impl Gateway {
             (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {
                 // Under a new number, so that no answer to the lookup is taken for its own.
                 let work = Work::Forward(Request::Commit(plan.clone()));
-                let call = self.calls.remove(&id.0).expect("it was just here");
-                return self.begin(Call { work, ..call }, shared);
+                let mut call = self.calls.remove(&id.0).expect("it was just here");
+                call.work = work;
+                return self.begin(call, shared);
             }
             // It has expired since it was taken on, perhaps after another copy had committed.
             (Work::Forward(Request::Commit(_)), Response::Rejected(Rejection::IdExpired)) => {
@@ -163,15 +194,19 @@ impl Gateway {
         let Some(call) = self.calls.get_mut(&number) else { return };
         let Work::Stamp(plan) = &call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);
-        if snapshot > fresh {
+        if call.deadline <= shared.clock.now {
+            self.time_out(number, shared);
+        } else if snapshot > fresh {
             probe!("a snapshot has not been issued");
             let invalid = Invalid::new("snapshot", "has not been issued yet");
             self.end(number, Response::Rejected(invalid.into()), shared);
         } else if plan.parts.is_empty() {
             self.end(number, Response::Gathered(Gathered::new(snapshot)), shared);
         } else {
+            self.occupancy.stop_awaiting(Topology::CATALOG, call.places);
+            plan.parts.iter().for_each(|it| self.occupancy.start_awaiting(it.shard, call.places));
             call.work = Work::Read { plan: plan.clone(), fresh, gathered: Gathered::new(snapshot) };
-            call.send(number, shared);
+            call.send(number, self.elections, shared);
         }
     }
 
@@ -182,19 +217,24 @@ impl Gateway {
         result: Result<Readings, ReadFailure>,
         shared: &Shared,
     ) {
-        let work = self.calls.get_mut(&number).map(|call| &mut call.work);
-        let Some(Work::Read { plan, gathered, .. }) = work else { return };
+        let Some(call) = self.calls.get_mut(&number) else { return };
+        let Work::Read { plan, gathered, .. } = &mut call.work else { return };
         let Some(at) = plan.parts.iter().position(|part| part.shard == shard) else { return };
         let response = match result {
             Ok(readings) => {
+                let more = occupancy::places_for(readings.answers.len()) - 1;
                 gathered.add(plan.parts.swap_remove(at).indexes, readings);
-                if !plan.parts.is_empty() {
-                    return;
+                self.occupancy.stop_awaiting(shard, call.places);
+                if plan.parts.is_empty() {
+                    Response::Gathered(mem::replace(gathered, Gathered::new(Timestamp::default())))
+                } else if self.occupancy.take_for_answer(more, call.places + call.answer_places) {
+                    return call.answer_places += more;
+                } else {
+                    Response::Unavailable(Unavailable::Overloaded)
                 }
-                Response::Gathered(gathered.clone())
             }
             Err(ReadFailure::SnapshotExpired) => Response::Rejected(Rejection::SnapshotExpired),
-            Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Overloaded),
+            Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Stalled),
             Err(ReadFailure::ExaminesTooMuch) => {
                 too_large(shared.topology.limits().examined_bytes, "examined")
             }
@@ -205,56 +245,97 @@ impl Gateway {
         self.end(number, response, shared);
     }
 
-    pub fn handle_new_leader(&mut self, group: GroupId, shared: &mut Shared) {
-        for (number, call) in &mut self.calls {
-            if call.work.groups(&shared.topology).any(|awaited| awaited == group) {
-                call.make_late(*number, &mut self.late);
-            }
-        }
-        self.resend(shared);
+    pub fn handle_new_leader(&mut self, group: GroupId) {
+        self.elections += 1;
+        self.last_election[usize::from(group.0)] = self.elections;
+        self.rerouting.request();
     }
 
     pub fn turn(&mut self, shared: &mut Shared) {
-        let now = shared.clock.now;
-        if !self.chores.is_due(now) {
-            return;
-        }
-        self.calls.retain(|number, call| {
-            if call.deadline <= now {
-                self.responses.push((call.client, Response::Unavailable(Unavailable::TimedOut)));
-            }
-            if call.deadline <= now || call.resend_at.is_some_and(|at| at <= now) {
-                call.work.groups(&shared.topology).for_each(|group| shared.directory.doubt(group));
-                call.make_late(*number, &mut self.late);
-            }
-            now < call.deadline
-        });
-        if self.late.len() > 2 * self.calls.len() {
-            self.late.retain(|number| self.calls.contains_key(number));
-        }
-        self.resends_left = RESENDS_AT_ONCE;
+        self.check_timers(shared);
+        self.reroute(shared);
         self.resend(shared);
     }
 
-    fn resend(&mut self, shared: &mut Shared) {
-        while self.resends_left > 0
-            && let Some(number) = self.late.pop_front()
+    fn check_room(&self, work: &Work, topology: &Topology) -> Result<(), Unavailable> {
+        match work {
+            // Tokens stop working unless it is fetched, so load must not crowd it out.
+            Work::Forward(Request::Registry) if !self.occupancy.is_overfull() => Ok(()),
+            Work::Stamp(plan) => {
+                let shards = plan.parts.iter().map(|part| part.shard);
+                self.occupancy.check(shards.chain([Topology::CATALOG]))
+            }
+            _ => self.occupancy.check(work.groups(topology)),
+        }
+    }
+
+    fn check_timers(&mut self, shared: &mut Shared) {
+        let (now, slice) = (shared.clock.now, shared.budget.slice());
+        while shared.budget.allows(slice)
+            && let Some(number) = self.timers.pop_due(now)
         {
-            if let Some(call) = self.calls.get_mut(&number).filter(|it| it.resend_at.is_none()) {
-                self.resends_left -= 1;
-                call.send(number, shared);
+            let Some(call) = self.calls.get_mut(&number) else { continue };
+            if call.deadline <= now || call.resend_at.is_some_and(|at| at <= now) {
+                call.work.groups(&shared.topology).for_each(|group| shared.directory.doubt(group));
+                call.make_late(number, &mut self.late);
+            }
+            if call.deadline <= now {
+                self.time_out(number, shared);
+            } else {
+                self.timers.set(call.next_timer(now), number);
             }
         }
     }
 
-    fn begin(&mut self, mut call: Call, shared: &mut Shared) {
+    fn reroute(&mut self, shared: &mut Shared) {
+        let slice = shared.budget.slice();
+        while shared.budget.allows(slice)
+            && let Some(number) = self.rerouting.next(&self.calls)
+        {
+            let call = self.calls.get_mut(&number).expect("the walk has just found it");
+            let has_changed = |it: GroupId| self.last_election[usize::from(it.0)] > call.sent_after;
+            if call.work.groups(&shared.topology).any(has_changed) {
+                call.make_late(number, &mut self.late);
+            }
+        }
+    }
+
+    fn resend(&mut self, shared: &mut Shared) {
+        let (now, slice) = (shared.clock.now, shared.budget.slice());
+        if self.resending.is_due(now) {
+            self.resends_left = RESENDS_AT_ONCE;
+        }
+        while self.resends_left > 0
+            && shared.budget.allows(slice)
+            && let Some(number) = self.late.pop_front()
+        {
+            let is_wanted = |call: &&mut Box<Call>| call.resend_at.is_none() && now < call.deadline;
+            if let Some(call) = self.calls.get_mut(&number).filter(is_wanted) {
+                self.resends_left -= 1;
+                call.send(number, self.elections, shared);
+            }
+        }
+    }
+
+    fn begin(&mut self, mut call: Box<Call>, shared: &mut Shared) {
         self.next_number += 1;
-        call.send(self.next_number, shared);
+        call.send(self.next_number, self.elections, shared);
+        self.timers.set(call.next_timer(shared.clock.now), self.next_number);
         self.calls.insert(self.next_number, call);
     }
 
+    /// This says nothing about a transaction's outcome.
+    fn time_out(&mut self, number: u64, shared: &Shared) {
+        self.end(number, Response::Unavailable(Unavailable::TimedOut), shared);
+    }
+
     fn end(&mut self, number: u64, response: Response, shared: &Shared) {
+        work::charge(cost::MESSAGE);
         let call = self.calls.remove(&number).expect("it is under way");
+        for group in call.work.groups(&shared.topology) {
+            self.occupancy.stop_awaiting(group, call.places);
+        }
+        self.occupancy.give_back(call.places + call.answer_places);
         if matches!(response, Response::Gathered(_)) {
             self.read_times.record(shared.clock.now - call.began);
         }
@@ -263,15 +344,25 @@ impl Gateway {
 }
 
 impl Work {
-    /// The groups whose leaders it is waiting for.
+    /// The groups that it is waiting for.
     fn groups<'a>(&'a self, topology: &Topology) -> impl Iterator<Item = GroupId> + use<'a> {
         let (group, parts) = match self {
             Self::Forward(request) => (group_for(request, topology), &[][..]),
             Self::Vet(plan) => (Some(topology.decision_group_of(plan.key.id)), &[][..]),
-            Self::Stamp(_) => (None, &[][..]),
+            Self::Stamp(_) => (Some(Topology::CATALOG), &[][..]),
             Self::Read { plan, .. } => (None, &plan.parts[..]),
         };
         group.into_iter().chain(parts.iter().map(|part| part.shard))
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Forward(Request::Commit(plan)) | Self::Vet(plan) => plan.bytes(),
+            Self::Stamp(plan) | Self::Read { plan, .. } => {
+                plan.parts.iter().map(|part| part.queries.len()).sum()
+            }
+            Self::Forward(_) => 0,
+        }
     }
 }
 
@@ -285,9 +376,13 @@ impl Call {
         }
     }
 
-    fn send(&mut self, number: u64, shared: &mut Shared) {
+    fn next_timer(&self, now: Moment) -> Moment {
+        self.resend_at.unwrap_or(now + RESEND_AFTER).min(self.deadline)
+    }
+
+    fn send(&mut self, number: u64, elections: u64, shared: &mut Shared) {
         let now = shared.clock.now;
-        self.resend_at = Some(now + RESEND_AFTER);
+        (self.resend_at, self.sent_after) = (Some(now + RESEND_AFTER), elections);
         match &self.work {
             Work::Forward(request) => {
                 // Some orders must not happen twice, and a second copy of a new token could come
@@ -305,7 +400,9 @@ impl Call {
                     timeout = timeout.min(left.max(LEAST_PATIENCE));
                 }
                 let message = Message::Request(RequestId(number), request.clone(), timeout);
-                shared.out.extend(to.map(|to| (to, message)));
+                if let Some(to) = to {
+                    shared.send(to, message);
+                }
             }
             Work::Vet(plan) => {
                 let group = shared.topology.decision_group_of(plan.key.id);

@@ -7,8 +7,10 @@
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group.
 //!
-//! These parts talk by messages even within a node, so there is one path whoever leads what.
+//! These parts talk by messages even within a node, so there is one path whoever leads what. They
+//! share the thread by a `budget`, so that a turn is short however much is waiting.
 
+mod budget;
 mod catalog;
 mod decider;
 mod directory;
@@ -16,22 +18,27 @@ mod driver;
 mod feeds;
 mod gateway;
 mod horizon;
+mod occupancy;
 mod outcomes;
+mod questions;
 mod roll_call;
 mod stamper;
+mod timers;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, Stamps,
-    ToCoordinator, Tuning,
+    ToCoordinator, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
 
+use self::budget::Budget;
 use self::driver::{Context, Driver};
+use self::questions::Question;
 use self::stamper::{Purpose, Stamper};
 use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
 
@@ -42,6 +49,8 @@ pub struct Coordinator {
     gateway: Gateway,
     deciders: Vec<Decider>,
     catalog: Option<Catalog>,
+    /// Timestamps that have come, and have yet to be handed to whoever asked for them.
+    stamped: VecDeque<(Purpose, Timestamp)>,
     reminding: Every,
 }
 
@@ -50,6 +59,7 @@ struct Shared {
     topology: Arc<Topology>,
     tuning: Tuning,
     clock: Clock,
+    budget: Budget,
     directory: Directory,
     stamper: Stamper,
     out: Outbox,
@@ -61,6 +71,7 @@ struct Caller(NodeId, RequestId);
 
 impl Shared {
     fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        work::charge(budget::cost::MESSAGE);
         self.out.push((to, message.into()));
     }
 
@@ -88,7 +99,9 @@ impl Coordinator {
         Self {
             deciders: deciders.into_iter().map(|it| Decider::new(it, &topology)).collect(),
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
+            gateway: Gateway::new(first_number, &topology, &tuning),
             shared: Shared {
+                budget: Budget::new(&tuning),
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
                 clock: Clock::default(),
@@ -96,12 +109,14 @@ impl Coordinator {
                 topology,
                 tuning,
             },
-            gateway: Gateway::new(first_number),
+            stamped: VecDeque::new(),
             reminding: Every::new(REMINDER_PERIOD),
         }
     }
 
+    /// Begins a turn.
     pub fn set_clock(&mut self, clock: Clock) {
+        self.shared.budget = Budget::new(&self.shared.tuning);
         self.shared.clock = clock;
         self.replicas().for_each(|replica| replica.set_clock(clock));
     }
@@ -149,11 +164,9 @@ impl Coordinator {
             decider.handle_leads(leader);
         }
         if self.shared.directory.learn(group, leader) {
-            self.gateway.handle_new_leader(group, &mut self.shared);
+            self.gateway.handle_new_leader(group);
             for decider in &mut self.deciders {
-                if let Some((driver, mut cx)) = decider.driver(&mut self.shared) {
-                    driver.handle_new_leader(group, leader, &mut cx);
-                }
+                decider.handle_new_leader(group, &self.shared.topology);
             }
         }
     }
@@ -171,12 +184,12 @@ impl Coordinator {
                 if self.speaks_for(from, inquiry.asker, inquiry.shard) =>
             {
                 if let Some(decider) = find(&mut self.deciders, inquiry.group) {
-                    decider.handle_inquiry(from, inquiry, &mut self.shared);
+                    decider.ask(from, Question::Inquiry(inquiry));
                 }
             }
             (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
                 if let Some(decider) = find(&mut self.deciders, fence.group) {
-                    decider.handle_fence(from, fence, &mut self.shared);
+                    decider.ask(from, Question::Fence(fence));
                 } else if let (Some(catalog), Topology::CATALOG) = (&mut self.catalog, fence.group)
                 {
                     catalog.handle_fence(from, fence, &mut self.shared);
@@ -213,6 +226,8 @@ impl Coordinator {
     }
 
     pub fn turn(&mut self) -> Result<(), Fault> {
+        self.shared.budget.begin_round();
+        self.hand_out_stamps();
         let shared = &mut self.shared;
         if let Some(catalog) = &mut self.catalog {
             catalog.turn(shared);
@@ -225,6 +240,11 @@ impl Coordinator {
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind_catalog();
         Ok(())
+    }
+
+    /// Whether it has left work for the next turn, which should then come at once.
+    pub fn has_more(&self) -> bool {
+        self.shared.budget.has_run_out()
     }
 
     /// Messages to send, some of them to this node, to be drained.
@@ -287,7 +307,14 @@ impl Coordinator {
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, term: Term, stamps: Option<Stamps>) {
         let Shared { stamper, topology, .. } = &mut self.shared;
-        for (purpose, timestamp) in stamper.handle_answer(topology, from, batch, term, stamps) {
+        self.stamped.extend(stamper.handle_answer(topology, from, batch, term, stamps));
+    }
+
+    fn hand_out_stamps(&mut self) {
+        let slice = self.shared.budget.slice();
+        while self.shared.budget.allows(slice)
+            && let Some((purpose, timestamp)) = self.stamped.pop_front()
+        {
             match purpose {
                 Purpose::Read(read) => self.gateway.handle_stamp(read, timestamp, &mut self.shared),
                 Purpose::Commit(attempt) => {

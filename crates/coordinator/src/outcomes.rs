@@ -8,13 +8,14 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
-use ledgerline_protocol::{ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe};
+use ledgerline_protocol::{ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work};
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::budget::cost;
 use crate::feeds::Feeds;
 use crate::horizon::{Horizon, Tick};
 
@@ -97,6 +98,7 @@ impl State {
             // A leader has applied every earlier term's entries, and proposes once for each id.
             Record::Decide { txn, decided, sequence, branches } => {
                 debug_assert!(!matches!(find(table, txn), Ok(Some(_))), "one outcome for each id");
+                work::charge(cost::STEP);
                 table.push(&key(txn), |row| codec::encode_into(&decided, row));
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {

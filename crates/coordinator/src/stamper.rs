@@ -14,6 +14,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(20);
 /// Where a round trip takes longer than this, the next batch does not wait for it.
 const BATCH_GAP: Duration = Duration::from_millis(1);
 const BATCHES: usize = 8;
+/// So that closing a batch is a short step. Eight of these cover the peak over a round trip of 0.4 s.
+const BATCH_STAMPS: usize = 4_096;
 /// By now whoever wanted the timestamp has given up or asked again.
 pub const FORGET_AFTER: Duration = Duration::from_secs(3);
 
@@ -74,7 +76,8 @@ impl Stamper {
         let is_time = self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP);
         if is_time && self.batches.len() < BATCHES && !self.waiting.is_empty() {
             self.next_batch += 1;
-            let purposes = self.waiting.drain(..).map(|(_, purpose)| purpose).collect();
+            let taken = self.waiting.drain(..self.waiting.len().min(BATCH_STAMPS));
+            let purposes = taken.map(|(_, purpose)| purpose).collect();
             let (number, answers) = (self.next_batch, Default::default());
             self.batches.push(Batch { number, purposes, closed: now, resend_at: now, answers });
         }

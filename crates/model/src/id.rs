@@ -145,11 +145,6 @@ impl TxnId {
         (self.0 >> 80) as u64
     }
 
-    /// Most likely it has been sent before. Under overload, such ids give way to fresh ones.
-    pub fn is_old_at(self, unix_ms: u64) -> bool {
-        unix_ms.saturating_sub(self.unix_ms()) > 500
-    }
-
     fn checked(uuid: Option<Uuid>) -> Result<Self, Invalid> {
         uuid.filter(|uuid| uuid.get_version_num() == 7)
             .map(|uuid| Self(uuid.as_u128()))

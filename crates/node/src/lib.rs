@@ -184,7 +184,10 @@ impl Node {
         self.watch_reach(&mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
-        let has_more = matches!(&self.role, Role::Store(shard) if shard.has_more());
+        let has_more = match &self.role {
+            Role::Coordinator(coordinator) => coordinator.has_more(),
+            Role::Store(shard) => shard.has_more(),
+        };
         let mut next_turn = if has_more { self.now } else { self.now + Duration::from_secs(1) };
         for replica in self.role.replicas() {
             let group = replica.group();

@@ -97,10 +97,12 @@ impl Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unavailable {
     TimedOut,
+    /// Something that every request here needs has no room. Send fewer.
     Overloaded,
     /// The catalog is out of reach, so nobody here knows whether the caller's token is in force.
     Unverified,
-    /// A group that the request needs is not answering, and too many are waiting for it already.
+    /// A shard or group that this request needs is behind or away, and too many wait for it already.
+    /// Requests that do not need it are served as usual.
     Stalled,
     /// Most replicas of the decision group have only their reserve of disk left.
     DiskFull,
@@ -111,7 +113,7 @@ impl fmt::Display for Unavailable {
         f.write_str(match self {
             Self::TimedOut => "no answer came before the timeout",
             Self::Overloaded => "too many requests are in flight",
-            Self::Stalled => "a part of the cluster that this request needs is not answering",
+            Self::Stalled => "a part of the cluster that this request needs is behind or away",
             Self::DiskFull => "the coordinators' disks are full, so they take no new transactions",
             Self::Unverified => "the token cannot be checked while the catalog is out of reach",
         })

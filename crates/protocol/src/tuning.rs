@@ -35,7 +35,7 @@ pub struct Tuning {
     pub waiters: usize,
     /// A counter's recent totals are kept in memory once a read has walked over this many versions.
     pub long_walk: usize,
-    /// Attempts that one decision group has out at the shards at once.
+    /// A decision group's window: how many transactions it begins beyond the latest that it has decided.
     pub attempts: usize,
     /// Transactions that it has taken on, those that wait their turn included, and their total size.
     pub transactions: usize,
@@ -43,7 +43,8 @@ pub struct Tuning {
     /// Commits that it keeps for the shards. They are in its log's entries and in its checkpoints,
     /// each of which must fit in one message. At least twice the largest transaction.
     pub feed_bytes: usize,
-    /// Requests that one coordinator may have taken and not yet answered.
+    /// Requests that one coordinator may have taken and not yet answered. Each 2 KiB of a request, or
+    /// of a read's answer so far, counts as one more.
     pub requests: usize,
     /// A turn starts no more work once it has done this much. What is left waits for the next turn.
     pub turn_work: Work,

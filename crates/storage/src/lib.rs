@@ -6,12 +6,14 @@
 pub mod directory;
 mod disk;
 mod log;
-#[cfg(test)]
+#[cfg(any(test, feature = "memory-disk"))]
 mod memory_disk;
 pub mod table;
 
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
 pub use log::{Frame, Log, Provenance, Segment, SegmentSpec};
+#[cfg(feature = "memory-disk")]
+pub use memory_disk::MemoryDisk;
 pub use table::Table;
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();

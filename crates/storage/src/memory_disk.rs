@@ -1,4 +1,4 @@
-//! A [`Disk`] for this crate's tests. It never loses a write: the simulator's disk does that.
+//! A [`Disk`] for tests and benchmarks. It never loses a write: the simulator's disk does that.
 
 use std::collections::BTreeMap;
 use std::io;

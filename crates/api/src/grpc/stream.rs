@@ -201,11 +201,9 @@ fn reply(tag: u64, response: Response) -> pb::Reply {
         Response::Leaders(leaders) => reply::Response::Leaders(leaders.into()),
         Response::Rejected(rejection) => reply::Response::Rejected(rejection.into()),
         Response::Unavailable(
-            Unavailable::TimedOut
-            | Unavailable::Unverified
-            | Unavailable::Stalled
-            | Unavailable::DiskFull,
+            Unavailable::TimedOut | Unavailable::Unverified | Unavailable::DiskFull,
         ) => unavailable(pb::Unavailable::TimedOut),
+        Response::Unavailable(Unavailable::Stalled) => unavailable(pb::Unavailable::Stalled),
         Response::Unavailable(Unavailable::Overloaded) => unavailable(pb::Unavailable::Overloaded),
         other => unreachable!("the node answered another kind of request: {other:?}"),
     };

@@ -9,14 +9,16 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, Outcome, Reason, Term, Timestamp};
+use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Decision, Finish, Leader, Moment, Reply, Stage, ToShard,
-    WritesHash, probe,
+    AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Stage, ToShard, WritesHash,
+    probe, work,
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::{Context, Driver};
+use super::admission::{self, Admission};
+use super::{Context, Driver, window::Mark};
+use crate::budget::cost;
 use crate::stamper::{self, Purpose};
 
 /// Stage requests that have no vote yet are sent again after this, then half as often.
@@ -38,13 +40,10 @@ pub struct Attempt {
     /// A transaction that puts its conditions first does not wait for that.
     failure: Option<(Reason, Option<u16>)>,
     phase: Phase,
-    /// When its first branch was sent.
-    pub began: Moment,
-    /// The same for the earliest of the attempts that were lost, one after another, with a shard's
-    /// leader. An election must not give it the same keys for as long again.
+    /// When the first branch was sent, by the earliest of the attempts that were lost one after
+    /// another with a shard's leader. An election must not give it the same keys for as long again.
     trying_since: Option<Moment>,
     phase_began: Moment,
-    resend_at: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +60,7 @@ enum Progress {
     /// Never sent, or turned away: the shard holds nothing.
     Idle,
     /// To or by the shard's leader of that term, and lost if that leader is.
-    Sent(Term),
+    Sent(Term, Mark),
     /// The hash is `None` for a branch whose `failure` counts as a vote.
     Voted(Term, Option<WritesHash>),
 }
@@ -71,14 +70,15 @@ enum Phase {
     /// Until the first reply.
     Validating,
     Voting,
-    Stamping,
+    /// With its mark in the catalog's window.
+    Stamping(Mark),
     /// Its commit record is on its way to the log. Only the log can end it now.
     Committing,
 }
 
 impl Progress {
     fn term(self) -> Option<Term> {
-        if let Self::Sent(term) | Self::Voted(term, _) = self { Some(term) } else { None }
+        if let Self::Sent(term, _) | Self::Voted(term, _) = self { Some(term) } else { None }
     }
 }
 
@@ -91,21 +91,15 @@ impl Attempt {
             progress: SmallVec::new(),
             failure: None,
             phase: Phase::Validating,
-            began: Moment::default(),
             trying_since: None,
             phase_began: Moment::default(),
-            resend_at: Moment::default(),
         })
     }
 
-    pub fn is_validating(&self) -> bool {
-        self.phase == Phase::Validating
-    }
-
-    /// Those that have been sent a branch and have not voted.
-    pub fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
+    /// The shards that have been sent a branch and have not voted.
+    fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
         let branches = self.plan.branches.iter().zip(&self.progress);
-        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(_)));
+        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(..)));
         awaited.map(|(branch, _)| branch.shard)
     }
 
@@ -138,9 +132,13 @@ impl Attempt {
 
     /// A shard whose leader has been fenced since it was sent its branch.
     fn fenced_shard(&self, fences: &[Term]) -> Option<GroupId> {
+        self.shard_behind(|shard| fences[usize::from(shard.0)])
+    }
+
+    /// A shard whose branch went to a leader of an earlier term than the one given.
+    fn shard_behind(&self, term_of: impl Fn(GroupId) -> Term) -> Option<GroupId> {
         let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
-        let fence = |shard: GroupId| fences[usize::from(shard.0)];
-        shards.find(|(shard, it)| it.term().is_some_and(|term| term < fence(*shard))).map(|it| it.0)
+        shards.find(|(shard, it)| it.term().is_some_and(|it| it < term_of(*shard))).map(|it| it.0)
     }
 
     /// Returns the reply, unless it counts as a vote.
@@ -189,27 +187,32 @@ impl Attempt {
         let times = match self.phase {
             Phase::Validating => &mut cx.stats.validate,
             Phase::Voting => &mut cx.stats.vote,
-            Phase::Stamping | Phase::Committing => &mut cx.stats.timestamp,
+            Phase::Stamping(_) | Phase::Committing => &mut cx.stats.timestamp,
         };
         times.record(cx.now - self.phase_began);
         (self.phase, self.phase_began) = (phase, cx.now);
     }
 
     /// Stages the branches whose turn it is. With `again`, also those that have not voted.
-    fn send(&mut self, id: AttemptId, floor: u64, again: bool, cx: &mut Context) {
+    fn send(
+        &mut self,
+        (id, floor): (AttemptId, u64),
+        again: bool,
+        admission: &mut Admission,
+        cx: &mut Context,
+    ) {
         let front = self.front();
-        if !self.may_hold_keys() {
-            self.began = cx.now;
-        }
         for (at, branch) in self.plan.branches.iter().enumerate() {
             let leader = cx.shared.directory.leader_of(branch.shard);
             let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
-                    *progress = Progress::Sent(leader.term);
+                    let weight = admission::weight_of(branch.body.len());
+                    let mark = admission.window(branch.shard).note_sent(weight);
+                    *progress = Progress::Sent(leader.term, mark);
                     leader.term
                 }
-                Progress::Sent(term) if again => term,
+                Progress::Sent(term, _) if again => term,
                 _ => continue,
             };
             let stage = Stage {
@@ -233,8 +236,15 @@ impl Driver {
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
         attempt.failure = None;
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
-        attempt.resend_at = cx.now + RESEND_AFTER;
-        attempt.send(self.attempt_id(sequence), self.floor(), false, cx);
+        work::charge(cost::STEP);
+        for branch in attempt.plan.branches.iter() {
+            if cx.shared.directory.leader_of(branch.shard).is_none() {
+                // Nothing can be sent there yet, but its window must fill all the same.
+                self.admission.window(branch.shard).note_sent(1);
+            }
+        }
+        self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
+        attempt.send((self.attempt_id(sequence), self.floor()), false, &mut self.admission, cx);
         self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
         self.attempts.insert(sequence, attempt);
         self.next_sequence += 1;
@@ -242,16 +252,22 @@ impl Driver {
 
     pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
         let (floor, sequence) = (self.floor(), id.sequence);
-        if id.term != self.term || reply == Reply::Queued {
+        if id.term != self.term {
             return;
         } else if reply == Reply::Freed {
             let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);
             return timed.into_iter().for_each(|(_, since)| cx.stats.undo.record(cx.now - since));
         }
-        self.admission.note_reply(shard, sequence, cx.now);
+        work::charge(cost::VISIT);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
         let Some(at) = attempt.branch_of(shard) else { return };
-        let Progress::Sent(term) = attempt.progress[at] else { return };
+        let Progress::Sent(term, mark) = attempt.progress[at] else { return };
+        self.admission.window(shard).note_answer(mark);
+        if reply == Reply::Queued {
+            // However many wait for one key, they are no load on anybody.
+            let mark = self.pending[&attempt.plan.key].mark;
+            return self.admission.window(self.group).excuse(mark);
+        }
         if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
             cx.shared.directory.doubt(shard);
@@ -269,12 +285,13 @@ impl Driver {
                 self.restart(sequence, cx);
             }
             _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(..))) => {
-                attempt.send(id, floor, false, cx);
+                attempt.send((id, floor), false, &mut self.admission, cx);
             }
             _ => match attempt.failure {
                 // Only now, so that a read at a later timestamp finds every key already held.
                 None => {
-                    attempt.enter(Phase::Stamping, cx);
+                    let mark = self.admission.window(Topology::CATALOG).note_sent(1);
+                    attempt.enter(Phase::Stamping(mark), cx);
                     cx.shared.stamper.request(Purpose::Commit(id), cx.now);
                 }
                 Some((reason, op)) => self.abort(sequence, reason, op, cx),
@@ -285,6 +302,9 @@ impl Driver {
     pub fn handle_stamp(&mut self, id: AttemptId, at: Timestamp, cx: &mut Context) {
         let attempt = self.attempts.get_mut(&id.sequence).filter(|_| id.term == self.term);
         let Some(attempt) = attempt else { return };
+        if let Phase::Stamping(mark) = attempt.phase {
+            self.admission.window(Topology::CATALOG).note_answer(mark);
+        }
         if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a vote is fenced before its commit");
             cx.shared.directory.doubt(shard);
@@ -301,35 +321,42 @@ impl Driver {
         self.propose(key, Some(digest), Outcome::Committed(at), cx);
     }
 
-    /// What the shard's last leader held has gone with it.
-    pub fn handle_new_leader(&mut self, shard: GroupId, leader: Leader, cx: &mut Context) {
-        let affected = self.attempts.iter().filter_map(|(sequence, attempt)| {
-            let at = attempt.branch_of(shard)?;
-            (attempt.phase != Phase::Committing).then_some((*sequence, attempt.progress[at]))
-        });
-        for (sequence, progress) in affected.collect::<Vec<_>>() {
-            match progress {
-                Progress::Sent(term) | Progress::Voted(term, _) if term < leader.term => {
-                    probe!("an attempt loses a claim with a shard's leader");
-                    self.restart(sequence, cx);
-                }
-                Progress::Idle => self.send(sequence, false, cx),
-                _ => {}
+    pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
+        if matches!(topology.group(group).kind, GroupKind::Shard { .. }) {
+            self.admission.window(group).reopen();
+            self.rerouting.request();
+        }
+    }
+
+    /// What a shard's last leader held has gone with it, and a shard that had none can now be sent to.
+    pub(super) fn reroute(&mut self, cx: &mut Context) {
+        let slice = cx.shared.budget.slice();
+        while cx.shared.budget.allows(slice)
+            && let Some(sequence) = self.rerouting.next(&self.attempts)
+        {
+            let (attempt, directory) = (&self.attempts[&sequence], &cx.shared.directory);
+            let term_of = |shard| directory.leader_of(shard).map_or(Term::default(), |it| it.term);
+            if attempt.phase == Phase::Committing {
+                continue;
+            } else if attempt.shard_behind(term_of).is_some() {
+                probe!("an attempt loses a claim with a shard's leader");
+                self.restart(sequence, cx);
+            } else {
+                self.send(sequence, false, cx);
             }
         }
     }
 
-    pub(super) fn check_timeouts(&mut self, cx: &mut Context) {
-        let overdue = self.attempts.iter().filter(|(_, attempt)| {
-            attempt.phase != Phase::Committing && attempt.deadline.min(attempt.resend_at) <= cx.now
-        });
-        for sequence in overdue.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
-            let attempt = self.attempts.get_mut(&sequence).expect("it was just here");
-            for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
-                if matches!(progress, Progress::Sent(_)) {
-                    cx.shared.directory.doubt(branch.shard);
-                }
-            }
+    pub(super) fn check_timers(&mut self, cx: &mut Context) {
+        let slice = cx.shared.budget.slice();
+        while cx.shared.budget.allows(slice)
+            && let Some(sequence) = self.timers.pop_due(cx.now)
+        {
+            let attempt = self.attempts.get(&sequence);
+            let Some(attempt) = attempt.filter(|it| it.phase != Phase::Committing) else {
+                continue;
+            };
+            attempt.awaited_shards().for_each(|shard| cx.shared.directory.doubt(shard));
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
             if attempt.deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
                 self.abort(sequence, Reason::Unavailable, None, cx);
@@ -337,7 +364,7 @@ impl Driver {
                 probe!("an attempt gets nowhere and gives up");
                 self.abort(sequence, Reason::Unavailable, None, cx);
             } else {
-                attempt.resend_at = cx.now + 2 * RESEND_AFTER;
+                self.timers.set(attempt.deadline.min(cx.now + 2 * RESEND_AFTER), sequence);
                 self.send(sequence, true, cx);
             }
         }
@@ -386,8 +413,9 @@ impl Driver {
     }
 
     fn send(&mut self, sequence: u64, again: bool, cx: &mut Context) {
-        let (id, floor) = (self.attempt_id(sequence), self.floor());
-        self.attempts.get_mut(&sequence).expect("it is live").send(id, floor, again, cx);
+        let header = (self.attempt_id(sequence), self.floor());
+        let attempt = self.attempts.get_mut(&sequence).expect("it is live");
+        attempt.send(header, again, &mut self.admission, cx);
     }
 
     fn attempt_id(&self, sequence: u64) -> AttemptId {

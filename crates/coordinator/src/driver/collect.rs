@@ -4,15 +4,17 @@
 use std::time::Duration;
 
 use ledgerline_model::GroupId;
-use ledgerline_protocol::{Every, Moment, Place, ToShard, codec, probe};
+use ledgerline_protocol::{Every, Moment, Place, ToShard, probe};
 
 use super::{Context, Driver};
-use crate::{Shared, horizon::Tick, outcomes::Record};
+use crate::{Shared, budget::cost, horizon::Tick, outcomes::Record};
 
 const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 const SURVEY_PERIOD: Duration = Duration::from_millis(60);
 
 pub struct Collector {
+    /// Indexed by group: how much of its feed has been proposed for dropping.
+    proposed: Vec<Place>,
     retention: Duration,
     last_step: Moment,
     surveying: Every,
@@ -21,7 +23,13 @@ pub struct Collector {
 impl Collector {
     pub fn new(shared: &Shared) -> Self {
         let retention = Duration::from_secs(shared.topology.file().retention.outcomes_s);
-        Self { retention, last_step: shared.clock.now, surveying: Every::new(SURVEY_PERIOD) }
+        let proposed = vec![Place::default(); shared.topology.groups().len()];
+        Self {
+            proposed,
+            retention,
+            last_step: shared.clock.now,
+            surveying: Every::new(SURVEY_PERIOD),
+        }
     }
 }
 
@@ -29,14 +37,14 @@ impl Driver {
     pub(super) fn move_horizon(&mut self, cx: &mut Context) {
         let Collector { retention, last_step, .. } = &mut self.collector;
         let (elapsed, clock_ms) = (cx.now - *last_step, cx.shared.clock.unix_ms);
-        let is_urgent = cx.state.horizon.needs_setting(clock_ms) && self.batch.is_empty();
+        let is_urgent = cx.state.horizon.needs_setting(clock_ms) && self.proposals.is_empty();
         if elapsed < LONGEST_PERIOD.min(*retention / 8) && !is_urgent {
             return;
         }
         *last_step = cx.now;
         let [elapsed_ms, retention_ms] = [elapsed, *retention].map(|it| it.as_millis() as u64);
         let tick = Tick { clock_ms, elapsed_ms, retention_ms };
-        codec::encode_into(&Record::Expire(tick), &mut self.batch);
+        self.proposals.push(&Record::Expire(tick), cost::VISIT);
     }
 
     pub(super) fn survey(&mut self, cx: &mut Context) {
@@ -50,9 +58,16 @@ impl Driver {
     }
 
     pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, cx: &Context) {
-        if cx.state.feeds.of(shard).start().is_some_and(|start| start <= logged) {
-            probe!("a shard has logged part of its feed");
-            codec::encode_into(&Record::Logged(shard, logged), &mut self.batch);
+        let feed = cx.state.feeds.of(shard);
+        let Some(start) = feed.start().filter(|&start| start <= logged) else { return };
+        probe!("a shard has logged part of its feed");
+        let proposed = &mut self.collector.proposed[usize::from(shard.0)];
+        *proposed = start.previous().max(*proposed);
+        while let count @ 1.. = logged.min(feed.end).0.saturating_sub(proposed.0) {
+            // A long feed is dropped over several entries, so that no turn is long.
+            let count = count.min(cx.shared.tuning.turn_work.div_ceil(cost::VISIT));
+            proposed.0 += count;
+            self.proposals.push(&Record::Logged(shard, *proposed), count * cost::VISIT);
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
-//! `admission` says when it may, and `collect` lets old records go.
+//! `admission` says when it may, `proposals` has what waits for the log, and `collect` lets old
+//! records go.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -9,23 +10,28 @@
 mod admission;
 mod attempt;
 mod collect;
+mod proposals;
+mod window;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{mem, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
-use ledgerline_model::{GroupId, Outcome, Reason, Rejection, Term};
+use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
-    Moment, Request, Response, TxnKey, Unavailable, codec, probe,
+    Moment, Request, Response, TxnKey, Unavailable, probe, work,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
-use self::attempt::Attempt;
-use crate::feeds::{self, Kept, Room};
+use self::admission::{Admission, Applicant, Verdict};
+use self::{attempt::Attempt, proposals::Proposals, window::Mark};
+use crate::budget::cost;
+use crate::feeds::{self, Room};
 use crate::outcomes::{self, Decided, Record, State};
+use crate::timers::{Timers, Walk};
 use crate::{Caller, Shared, gateway};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
@@ -40,16 +46,19 @@ pub struct Driver {
     /// Every attempt that may still commit, by sequence number.
     attempts: BTreeMap<u64, Box<Attempt>>,
     next_sequence: u64,
+    /// One for each attempt: when to resend its branches, or give up.
+    timers: Timers,
+    /// Over the attempts, after a shard has changed its leader.
+    rerouting: Walk,
     /// Indexed by group: the latest fence that is in the log, or on its way there.
     fences: Vec<Term>,
     pub room: Room,
-    /// Encoded records for the next entry.
-    batch: Vec<u8>,
+    proposals: Proposals,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, TxnKey)>,
     /// The abort that is being timed, and since when.
     timed_undo: Option<(u64, Moment)>,
-    admission: admission::Admission,
+    admission: Admission,
     collector: collect::Collector,
     chores: Every,
 }
@@ -75,18 +84,20 @@ struct Pending {
     askers: SmallVec<[Asker; 1]>,
     bytes: usize,
     arrived: Moment,
-    was_old: bool,
-    /// Its latest attempt.
+    /// In the decision group's window, once it has been admitted.
+    mark: Mark,
+    /// Its latest attempt, or zero before the first.
     sequence: u64,
     /// A shard has said that its snapshot is gone.
     is_outdated: bool,
-    /// When its outcome was put in the batch. From then on nothing can change it.
+    /// When its outcome was put among the proposals. From then on nothing can change it.
     proposed: Option<Moment>,
 }
 
 impl Driver {
     pub fn new(group: GroupId, term: Term, state: &State, shared: &Shared) -> Self {
         let groups = shared.topology.groups().iter();
+        let is_shard = groups.clone().map(|it| matches!(it.kind, GroupKind::Shard { .. }));
         Self {
             group,
             term,
@@ -94,12 +105,14 @@ impl Driver {
             pending_bytes: 0,
             attempts: BTreeMap::new(),
             next_sequence: 1,
+            timers: Timers::default(),
+            rerouting: Walk::default(),
             fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
             room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
-            batch: Vec::new(),
+            proposals: Proposals::new(shared.tuning.turn_work),
             lookups: VecDeque::new(),
             timed_undo: None,
-            admission: admission::Admission::new(term, shared),
+            admission: Admission::new(group, is_shard, shared.tuning.attempts),
             collector: collect::Collector::new(shared),
             chores: Every::new(Duration::from_millis(20)),
         }
@@ -116,6 +129,7 @@ impl Driver {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Fault> {
+        work::charge(cost::STEP);
         let (txn, digest) = match &request {
             Request::Commit(plan) => (plan.key, Some(plan.digest)),
             Request::Lookup(txn) | Request::Resolve(txn) => (*txn, None),
@@ -141,7 +155,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.note_decided(pending.was_old, cx.now, cx.shared.tuning.attempts);
+        self.admission.window(self.group).note_answer(pending.mark);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),
@@ -164,7 +178,7 @@ impl Driver {
             }
             None => {}
         }
-        cx.stats.decide.record(cx.now - pending.proposed.expect("it came from the batch"));
+        cx.stats.decide.record(cx.now - pending.proposed.expect("it was proposed"));
         cx.stats.total.record(cx.now - pending.arrived);
     }
 
@@ -172,7 +186,7 @@ impl Driver {
         let latest = &mut self.fences[usize::from(fence.shard.0)];
         if *latest < fence.leader.term {
             *latest = fence.leader.term;
-            codec::encode_into(&Record::Fence(fence), &mut self.batch);
+            self.proposals.push(&Record::Fence(fence), cost::VISIT);
         }
     }
 
@@ -190,36 +204,50 @@ impl Driver {
                 attempt.term == self.term && self.attempts.contains_key(&attempt.sequence);
             attempt.group == self.group && attempt.term <= self.term && !is_live
         };
-        let mut over: BTreeSet<_> = inquiry.attempts.iter().copied().filter(is_over).collect();
-        let mut decisions = Vec::new();
-        for &Kept { term, sequence, ref commit } in feed.commits() {
-            if let Some(attempt) = over.take(&AttemptId { group: self.group, term, sequence }) {
-                probe!("an inquiry finds a commit");
-                decisions.push((attempt, Decision::Commit { at: commit.at, place: commit.place }));
-            }
-        }
-        decisions.extend(over.into_iter().map(|attempt| (attempt, Decision::Abort)));
-        let finish = |(attempt, decision)| Finish { attempt, floor: 0, decision, timed: false };
-        decisions.into_iter().map(finish).collect()
+        let finish = |attempt: AttemptId| {
+            let decision =
+                feed.find(attempt.term, attempt.sequence).map_or(Decision::Abort, |it| {
+                    probe!("an inquiry finds a commit");
+                    Decision::Commit { at: it.at, place: it.place }
+                });
+            Finish { attempt, floor: 0, decision, timed: false }
+        };
+        work::charge(inquiry.attempts.len() as u64 * cost::VISIT);
+        let over = inquiry.attempts.iter().copied().filter(is_over);
+        let mut finishes = Vec::from_iter(over.map(finish));
+        // A shard takes a feed's commits in order.
+        finishes.sort_by_key(|finish| match finish.decision {
+            Decision::Commit { place, .. } => Ok(place),
+            Decision::Abort => Err(()),
+        });
+        finishes
     }
 
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         if self.chores.is_due(cx.now) {
-            self.check_timeouts(cx);
-            self.count_parked(cx.now);
-            self.notice_outage(cx.now);
             self.move_horizon(cx);
             self.survey(cx);
         }
-        self.admit_queued(cx);
-        let confirmed = cx.replica.confirmed();
-        while let Some((_, caller, txn)) = self.lookups.pop_front_if(|next| next.0 <= confirmed) {
+        self.reroute(cx);
+        self.check_timers(cx);
+        self.answer_lookups(cx)?;
+        self.admit(cx);
+        if cx.replica.can_propose()
+            && let Some(entry) = self.proposals.pop()
+        {
+            work::charge(entry.len() as u64);
+            cx.replica.propose(entry);
+        }
+        Ok(())
+    }
+
+    fn answer_lookups(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        let (confirmed, slice) = (cx.replica.confirmed(), cx.shared.budget.slice());
+        while cx.shared.budget.allows(slice)
+            && let Some((_, caller, txn)) = self.lookups.pop_front_if(|next| next.0 <= confirmed)
+        {
             let response = known(txn, None, cx)?.unwrap_or(Response::Undecided);
             cx.shared.respond(caller, response);
-        }
-        if !self.batch.is_empty() && cx.replica.can_propose() {
-            let next = Vec::with_capacity(self.batch.len() * 2);
-            cx.replica.propose(mem::replace(&mut self.batch, next));
         }
         Ok(())
     }
@@ -232,18 +260,75 @@ impl Driver {
         cx: &mut Context,
     ) -> Result<(), Response> {
         let asker = Asker { caller, digest: Some(plan.digest) };
-        if self.take_on(plan.key, asker, plan.bytes(), cx)? {
-            // Leave time to log an abort, which is a better answer than "unknown".
-            self.admit(Attempt::first(plan, cx.now + timeout * 4 / 5), cx);
+        if self.join(plan.key, asker) {
+            return Ok(());
         }
+        if cx.replica.refusal() == Some(Reason::DiskFull) {
+            return Err(Response::Unavailable(Unavailable::DiskFull));
+        }
+        // Transactions that are stuck must leave room for `resolve`, which needs no store.
+        let tuning = &cx.shared.tuning;
+        if self.pending.len() + tuning.transactions.div_ceil(8) >= tuning.transactions
+            || self.pending_bytes >= tuning.transaction_bytes
+            || cx.replica.is_short_of_log()
+        {
+            return Err(shed(Unavailable::Overloaded, cx));
+        }
+        let (txn, bytes, is_crowded) = (plan.key, plan.bytes(), self.is_crowded(cx));
+        // Leave time to log an abort, which is a better answer than "unknown".
+        let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };
+        self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;
+        self.take_on(txn, asker, bytes, cx.now);
         Ok(())
     }
 
-    fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
-        if gateway::is_from_the_future(txn.id, cx.shared) && !self.pending.contains_key(&txn) {
-            return Err(gateway::from_the_future());
+    fn admit(&mut self, cx: &mut Context) {
+        let slice = cx.shared.budget.slice();
+        while cx.shared.budget.allows(slice)
+            && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)
+        {
+            let (Applicant { plan, deadline, .. }, refusal) = match verdict {
+                Verdict::Admitted(applicant) => (applicant, None),
+                Verdict::TurnedAway(applicant, cause) => (applicant, Some(cause)),
+                Verdict::Moved => continue,
+            };
+            let is_waiting = |it: &&mut Pending| it.sequence == 0 && it.proposed.is_none();
+            let Some(pending) = self.pending.get_mut(&plan.key).filter(is_waiting) else {
+                probe!("a transaction is cancelled before it is admitted");
+                continue;
+            };
+            if let Some(cause) = refusal {
+                // No shard has heard of it, so it can be forgotten without an outcome.
+                let Pending { askers, bytes, .. } = self.pending.remove(&plan.key).expect("here");
+                self.pending_bytes -= bytes;
+                let response = shed(cause, cx);
+                askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
+            } else {
+                let weight = admission::weight_of(pending.bytes);
+                pending.mark = self.admission.window(self.group).note_sent(weight);
+                self.begin(Attempt::first(plan, deadline), cx);
+            }
         }
-        self.take_on(txn, Asker { caller, digest: None }, 0, cx)?;
+    }
+
+    /// Whether half of the driver's room is taken, so that the rest should be kept for
+    /// transactions that need not wait.
+    fn is_crowded(&self, cx: &Context) -> bool {
+        let tuning = &cx.shared.tuning;
+        self.pending.len() > tuning.transactions / 2
+            || self.pending_bytes > tuning.transaction_bytes / 2
+    }
+
+    fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
+        let asker = Asker { caller, digest: None };
+        if !self.join(txn, asker) {
+            if gateway::is_from_the_future(txn.id, cx.shared) {
+                return Err(gateway::from_the_future());
+            } else if self.pending.len() >= cx.shared.tuning.transactions {
+                return Err(shed(Unavailable::Overloaded, cx));
+            }
+            self.take_on(txn, asker, 0, cx.now);
+        }
         let pending = &self.pending[&txn];
         if pending.proposed.is_none() {
             self.end_attempt(pending.sequence, None, cx);
@@ -252,50 +337,28 @@ impl Driver {
         Ok(())
     }
 
-    /// Has the asker wait for the id's outcome. Returns whether the id is new.
-    fn take_on(
-        &mut self,
-        txn: TxnKey,
-        asker: Asker,
-        bytes: usize,
-        cx: &mut Context,
-    ) -> Result<bool, Response> {
-        if let Some(Pending { askers, .. }) = self.pending.get_mut(&txn) {
-            if !askers.contains(&asker) {
-                askers.drain(..askers.len().saturating_sub(ASKERS - 1));
-                askers.push(asker);
-            }
-            return Ok(false);
+    /// Has the asker wait for the id's outcome, and returns true, if the id has been taken on.
+    fn join(&mut self, txn: TxnKey, asker: Asker) -> bool {
+        let Some(Pending { askers, .. }) = self.pending.get_mut(&txn) else { return false };
+        if !askers.contains(&asker) {
+            askers.drain(..askers.len().saturating_sub(ASKERS - 1));
+            askers.push(asker);
         }
-        // Transactions that are stuck must leave room for `resolve`, which needs no store.
-        let (tuning, is_commit) = (&cx.shared.tuning, asker.digest.is_some());
-        if is_commit && cx.replica.refusal() == Some(Reason::DiskFull) {
-            return Err(Response::Unavailable(Unavailable::DiskFull));
-        }
-        let reserved = if is_commit { tuning.transactions.div_ceil(8) } else { 0 };
-        let is_full = self.pending.len() + reserved >= tuning.transactions
-            || is_commit && self.pending_bytes >= tuning.transaction_bytes
-            || is_commit && cx.replica.is_short_of_log();
-        let was_old = is_commit && txn.id.is_old_at(cx.shared.clock.unix_ms);
-        let is_taken =
-            if is_commit { self.admission.takes(was_old, is_full, cx.now) } else { !is_full };
-        if !is_taken {
-            probe!("a decision group sheds a request");
-            cx.stats.shed += 1;
-            return Err(OVERLOADED);
-        }
+        true
+    }
+
+    fn take_on(&mut self, txn: TxnKey, asker: Asker, bytes: usize, now: Moment) {
         self.pending_bytes += bytes;
         let pending = Pending {
             askers: [asker].into(),
             bytes,
-            arrived: cx.now,
-            was_old,
+            arrived: now,
+            mark: Mark::default(),
             sequence: 0,
             is_outdated: false,
             proposed: None,
         };
         self.pending.insert(txn, pending);
-        Ok(true)
     }
 
     fn propose(
@@ -311,12 +374,22 @@ impl Driver {
         let Pending { sequence, is_outdated, .. } = *pending;
         let branches = self.attempts.get(&sequence).into_iter().flat_map(|it| it.voted_branches());
         let branches = branches.map(|(it, writes)| (it.shard, it.body[..].into(), writes));
-        let (decided, branches) = (Decided { outcome, digest, is_outdated }, branches.collect());
-        codec::encode_into(&Record::Decide { txn, decided, sequence, branches }, &mut self.batch);
+        let branches: SmallVec<_> = branches.collect();
+        // To apply it, the leader also tells each shard and the client.
+        let to_apply = cost::STEP + (1 + branches.len() as u64) * cost::MESSAGE;
+        let decided = Decided { outcome, digest, is_outdated };
+        self.proposals.push(&Record::Decide { txn, decided, sequence, branches }, to_apply);
+        work::charge(cost::STEP);
     }
 }
 
 const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
+
+fn shed(cause: Unavailable, cx: &mut Context) -> Response {
+    probe!("a decision group sheds a request");
+    cx.stats.shed += 1;
+    Response::Unavailable(cause)
+}
 
 /// The answer, if the applied log has one. It can never change, so any replica could give it.
 fn known(

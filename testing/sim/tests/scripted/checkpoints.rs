@@ -54,6 +54,28 @@ fn a_checkpoint_that_can_wait_no_longer_keeps_what_a_shard_has_not_logged() -> R
     script.finish()
 }
 
+#[test]
+fn an_inquiry_finds_a_commit_that_came_back_from_a_checkpoint() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.checkpoint_log_bytes = 64 << 10;
+    let mut script = Script::with(setup);
+    script.hold(|(_, to), message| to == SEATS[0] && message.contains("Finish("));
+    script.commit_unlogged(C0, sale())?;
+    let wanted = script.decision_checkpoints()? + 2;
+    for account in 0.. {
+        if script.decision_checkpoints()? >= wanted {
+            break;
+        }
+        ensure!(account < 200, "the checkpoint waits for ever");
+        script.commit_unlogged(C0, vec![ops::open(&account.to_string(), false)])?;
+    }
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.crash(node));
+    script.lose_held();
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.until(script.now() + ms(5_000), "the sale is logged", |it| it.kept() == Some(0))?;
+    script.finish()
+}
+
 /// Otherwise it would stand back for other work, and on busy cores never catch up.
 #[test]
 fn a_checkpoint_is_urgent_only_while_checkpoints_have_fallen_behind() -> Result<()> {

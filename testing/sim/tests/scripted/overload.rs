@@ -1,12 +1,13 @@
 //! Who is served, and who is turned away.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Outcome, Transaction};
+use ledgerline_history::Ask;
+use ledgerline_model::{Op, Outcome, Transaction};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C2, SEATS, Script};
+use crate::{C2, LOST_TRACK, PAYMENTS, SEATS, Script};
 
 fn narrow() -> Script {
     let mut setup = Setup::steady(Shape::default());
@@ -32,21 +33,21 @@ fn offer(script: &mut Script, old: usize, fresh: usize) -> [usize; 2] {
 }
 
 #[test]
-fn a_burst_waits_its_turn_but_after_an_overload_old_ids_give_way_for_a_time() -> Result<()> {
+fn a_burst_waits_its_turn_and_an_overload_is_not_held_against_old_ids() -> Result<()> {
     let mut script = narrow();
     let burst = offer(&mut script, 10, 10);
     ensure!(burst == [10, 10], "of a burst, {burst:?} committed");
     let flood = offer(&mut script, 0, 200);
     ensure!((1..100).contains(&flood[1]), "of a flood, {flood:?} committed");
     let aftermath = offer(&mut script, 20, 1);
-    ensure!(aftermath == [1, 1], "just after it, {aftermath:?} committed");
+    ensure!(aftermath == [20, 1], "just after it, {aftermath:?} committed");
     script.run_for(ms(10_000));
     let later = offer(&mut script, 10, 10);
     ensure!(later == [10, 10], "of a later burst, {later:?} committed");
     script.finish()
 }
 
-/// More come back than the queue holds. After an overload, the next lot would get one place.
+/// More come back than the queue holds, which must not count against the next lot.
 fn old_ids_get_the_spare_room(mut script: Script) -> Result<()> {
     let crowd = offer(&mut script, 200, 0);
     ensure!((1..100).contains(&crowd[0]), "of the crowd, {crowd:?} committed");
@@ -73,4 +74,70 @@ fn nor_are_those_who_waited_for_a_shard() -> Result<()> {
     SEATS.iter().for_each(|&node| script.cluster.resume(node, ms(0)));
     script.run_for(ms(2_000));
     old_ids_get_the_spare_room(script)
+}
+
+/// Sends so many transactions, one in each millisecond, and does not wait for them.
+fn trickle(script: &mut Script, count: usize, ops: impl Fn(usize) -> Vec<Op>) {
+    for number in 0..count {
+        let ask = script.transaction(ops(number));
+        script.send(C2, ask, ms(5_000));
+        script.run_for(ms(1));
+    }
+}
+
+/// In less time than it would take to get through a closed window as its probe.
+fn commits_promptly(script: &mut Script, ops: Vec<Op>) -> Result<()> {
+    let ask = script.transaction(ops);
+    let response = script.call(C2, ask, ms(40));
+    let is_commit = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
+    ensure!(is_commit, "it was told {response:?}");
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_is_away_delays_nobody_who_does_not_use_it() -> Result<()> {
+    let mut script = narrow();
+    SEATS.iter().for_each(|&node| script.cluster.pause(node));
+    trickle(&mut script, 200, |seat| vec![ops::put("block", &seat.to_string(), "")]);
+    commits_promptly(&mut script, vec![ops::open("ann", false)])?;
+    SEATS.iter().for_each(|&node| script.cluster.resume(node, ms(0)));
+    script.finish()
+}
+
+#[test]
+fn nor_does_a_crowd_that_waits_for_one_key() -> Result<()> {
+    let mut script = narrow();
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    script.begin(C2, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
+    trickle(&mut script, 50, |buyer| vec![ops::take("block", "1", &buyer.to_string())]);
+    commits_promptly(&mut script, vec![ops::take("block", "2", "bob")])?;
+    script.release();
+    script.finish()
+}
+
+#[test]
+fn a_window_opens_again_though_every_answer_was_lost() -> Result<()> {
+    let mut script = narrow();
+    script.hold(|(from, _), message| from == SEATS[0] && message.contains("Reply("));
+    trickle(&mut script, 10, |seat| vec![ops::put("block", &seat.to_string(), "")]);
+    script.run_for(ms(5_000));
+    script.lose_held();
+    commits_promptly(&mut script, vec![ops::put("block", "last", "")])?;
+    script.finish()
+}
+
+#[test]
+fn a_transaction_that_runs_out_of_time_in_a_lane_is_dropped_without_an_outcome() -> Result<()> {
+    let mut script = narrow();
+    script.hold(|(from, _), message| from == SEATS[0] && message.contains("Reply("));
+    trickle(&mut script, 2, |seat| vec![ops::put("block", &seat.to_string(), "")]);
+    let ask = script.transaction(vec![ops::put("block", "late", "")]);
+    let id = ask.id().expect("it is a commit");
+    let response = script.call(C2, ask, ms(20));
+    ensure!(matches!(response, Some(Response::Unavailable(_))), "{LOST_TRACK}: {response:?}");
+    script.release();
+    script.run_for(ms(500));
+    let response = script.call(C2, Ask::Lookup(id), ms(100));
+    ensure!(matches!(response, Some(Response::Undecided)), "it came to {response:?}");
+    script.finish()
 }

@@ -1,0 +1,180 @@
+//! Where calls wait while the cluster has no room for them.
+//!
+//! Turning a commit away costs a coordinator half as much as taking it, so a crowd that keeps asking
+//! can use up a whole cluster. Here it costs nothing: a call that waits has not even been encoded.
+//!
+//! A *newcomer* goes straight through if there is room. Otherwise, or if the cluster turns it away,
+//! it joins the *backlog*, which leaves oldest first at the [`Pace`] that the cluster can bear.
+//! Age is counted from when the gate first saw the id, so an id's own date plays no part.
+//!
+//! An id has one call out at a time. An application that asks again and again keeps its place in
+//! the backlog, and adds nothing to the load.
+
+mod pace;
+
+use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::{sync::oneshot, time::Instant};
+
+pub use self::pace::Signal;
+use self::pace::{Lane, Pace};
+
+/// A transaction's id, or a random number for a read.
+pub type Key = u128;
+
+#[derive(Clone)]
+pub struct Gate(Arc<Mutex<State>>);
+
+struct State {
+    pace: Pace,
+    /// Every key that has a pass, or is in the backlog.
+    entries: HashMap<Key, Entry>,
+    /// By serial number.
+    backlog: BTreeMap<u64, Key>,
+    next_serial: u64,
+}
+
+struct Entry {
+    serial: u64,
+    /// Some may have lost interest.
+    waiters: VecDeque<oneshot::Sender<Pass>>,
+}
+
+/// Leave to have one call out. Dropping it makes room for another.
+pub struct Pass {
+    gate: Gate,
+    key: Key,
+    lane: Lane,
+}
+
+impl Gate {
+    pub fn new() -> Self {
+        let (entries, backlog) = Default::default();
+        Self(Arc::new(Mutex::new(State { pace: Pace::new(), entries, backlog, next_serial: 0 })))
+    }
+
+    /// A pass at once, or else where one will come.
+    pub fn enter(&self, key: Key) -> Result<Pass, oneshot::Receiver<Pass>> {
+        let mut guard = self.lock();
+        let State { pace, entries, backlog, next_serial } = &mut *guard;
+        let entry = match entries.entry(key) {
+            hash_map::Entry::Occupied(entry) => entry.into_mut(),
+            hash_map::Entry::Vacant(vacancy) => {
+                *next_serial += 1;
+                let entry =
+                    vacancy.insert(Entry { serial: *next_serial, waiters: VecDeque::new() });
+                if pace.has_room(Lane::Newcomers) {
+                    pace.take(Lane::Newcomers);
+                    return Ok(Pass { gate: self.clone(), key, lane: Lane::Newcomers });
+                }
+                backlog.insert(entry.serial, key);
+                entry
+            }
+        };
+        let (waiter, turn) = oneshot::channel();
+        entry.waiters.retain(|waiter| !waiter.is_closed());
+        entry.waiters.push_back(waiter);
+        self.let_backlog_through(guard);
+        Err(turn)
+    }
+
+    fn let_backlog_through(&self, mut state: MutexGuard<State>) {
+        let mut chosen = Vec::new();
+        while state.pace.has_room(Lane::Backlog)
+            && let Some((_, key)) = state.backlog.pop_first()
+        {
+            let waiters = &mut state.entries.get_mut(&key).expect("it was in the backlog").waiters;
+            waiters.retain(|waiter| !waiter.is_closed());
+            if let Some(waiter) = waiters.pop_front() {
+                state.pace.take(Lane::Backlog);
+                chosen.push((waiter, Pass { gate: self.clone(), key, lane: Lane::Backlog }));
+            } else {
+                state.entries.remove(&key);
+            }
+        }
+        // A pass that cannot be delivered is dropped, which takes the lock.
+        drop(state);
+        chosen.into_iter().for_each(|(waiter, pass)| drop(waiter.send(pass)));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a gate does not panic")
+    }
+}
+
+impl Pass {
+    pub fn note(&self, signal: Signal, now: Instant) {
+        self.gate.lock().pace.note(self.lane, signal, now);
+    }
+
+    /// Waits for another pass, in the place that its key had.
+    pub fn queue_again(self) -> oneshot::Receiver<Pass> {
+        self.gate.enter(self.key).err().expect("a key has one pass at a time")
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let mut guard = self.gate.lock();
+        let State { pace, entries, backlog, .. } = &mut *guard;
+        pace.give_back(self.lane);
+        if let hash_map::Entry::Occupied(entry) = entries.entry(self.key) {
+            if entry.get().waiters.is_empty() {
+                entry.remove();
+            } else {
+                backlog.insert(entry.get().serial, self.key);
+            }
+        }
+        self.gate.let_backlog_through(guard);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the passes that fill both lanes. Keys from a million on are used.
+    fn fill(gate: &Gate) -> Vec<Pass> {
+        let enter = |key| gate.enter(key).or_else(|mut turn| turn.try_recv()).ok();
+        (1_000_000..).map_while(enter).collect()
+    }
+
+    #[test]
+    fn an_id_has_one_call_out_at_a_time() {
+        let gate = Gate::new();
+        let (Ok(first), Err(mut second)) = (gate.enter(1), gate.enter(1)) else { panic!() };
+        assert!(second.try_recv().is_err());
+        drop(first);
+        assert!(second.try_recv().is_ok());
+        assert!(gate.lock().entries.is_empty());
+    }
+
+    #[test]
+    fn the_backlog_leaves_oldest_first_and_asking_again_keeps_an_ids_place() {
+        let gate = Gate::new();
+        let mut passes = fill(&gate);
+        let [gone, impatient, mut last] = [1, 2, 3].map(|key| gate.enter(key).err().unwrap());
+        drop((gone, impatient));
+        let mut again = gate.enter(2).err().unwrap();
+
+        passes.pop();
+        let turned_away = again.try_recv().unwrap();
+        let served = turned_away.queue_again().try_recv().unwrap();
+        assert!(last.try_recv().is_err());
+        drop(served);
+        assert!(last.try_recv().is_ok());
+
+        drop(passes);
+        assert!(gate.lock().entries.is_empty() && gate.lock().backlog.is_empty());
+    }
+
+    #[test]
+    fn a_newcomer_does_not_wait_for_the_backlog() {
+        let gate = Gate::new();
+        let mut passes = fill(&gate);
+        let _waiting = gate.enter(1);
+        passes.swap_remove(0);
+        assert!(gate.enter(2).is_ok());
+    }
+}

@@ -1,0 +1,245 @@
+//! Three real coordinator nodes on disks in memory, with a clock that moves only when told to.
+//!
+//! There are no store nodes. The rig sends what their leaders would, so that it can build up a
+//! backlog of an exact size, and it measures every turn of the coordinators.
+
+use std::collections::VecDeque;
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Topology};
+use ledgerline_node::{Done, Message, Node, Output};
+use ledgerline_protocol::{
+    self as protocol, Admin, Clock, Moment, Place, Reply, Request, RequestId, Response, Stage,
+    ToCoordinator, ToShard, Tuning, WritesHash, work,
+};
+use ledgerline_storage::MemoryDisk;
+use rustix::time::{ClockId, clock_gettime};
+
+pub const DECISIONS: GroupId = GroupId(1);
+/// The one shard of the store `calm`, which votes for everything at once, and that of `hot`.
+pub const CALM: GroupId = GroupId(2);
+pub const HOT: GroupId = GroupId(3);
+/// It leads the decision group at first, and takes every request.
+pub const LEADER: NodeId = NodeId(0);
+
+/// A server too hands a node only so much in one turn.
+const INPUTS_PER_TURN: usize = 256;
+const START_MS: u64 = 1_800_000_000_000;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Rig {
+    pub topology: Arc<Topology>,
+    /// What the hot shard says to each branch.
+    pub hot_reply: Option<Reply>,
+    /// Whether the shards say that they have logged everything.
+    pub is_logging: bool,
+    /// A coordinator that gets no turns. What is sent to it waits.
+    pub paused: Option<NodeId>,
+    pub responses: Vec<Response>,
+    pub last_stage: Option<Stage>,
+    /// Indexed by group: the last place that the shard has been told to commit.
+    feed_ends: [Place; 4],
+    hosts: Vec<Host>,
+    now: Moment,
+    requests: u64,
+}
+
+struct Host {
+    node: Node,
+    inputs: VecDeque<Input>,
+    due: Moment,
+    cost: Cost,
+}
+
+enum Input {
+    Message(NodeId, Message),
+    Request(RequestId, Request),
+    Done(GroupId, Done),
+}
+
+/// Of some turns of one node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub cpu: Duration,
+    pub longest_turn: Duration,
+    pub work: work::Work,
+    pub most_work_in_a_turn: work::Work,
+    /// Messages and responses.
+    pub most_output_in_a_turn: usize,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let (topology, clock) = (topology(), clock_at(Moment(0)));
+        let host = |&me: &NodeId| {
+            let disk = |_: &_| Arc::new(MemoryDisk::default()) as _;
+            let node =
+                Node::open(topology.clone(), me, Tuning::default(), me.0.into(), clock, disk);
+            let bootstrap = [Topology::CATALOG, DECISIONS].map(|group| {
+                Input::Request(RequestId(0), Request::Admin(me, Admin::Bootstrap(group)))
+            });
+            let (due, cost) = Default::default();
+            Host { node: node.expect("its disks are new"), inputs: bootstrap.into(), due, cost }
+        };
+        let mut rig = Self {
+            hosts: topology.coordinators().iter().map(host).collect(),
+            topology,
+            hot_reply: None,
+            is_logging: true,
+            paused: None,
+            responses: Vec::new(),
+            last_stage: None,
+            feed_ends: Default::default(),
+            now: Moment(0),
+            requests: 0,
+        };
+        [CALM, HOT].into_iter().for_each(|shard| rig.announce(shard, Term(1)));
+        rig.run(2_000);
+        rig.responses.clear();
+        rig
+    }
+
+    pub fn unix_ms(&self) -> u64 {
+        clock_at(self.now).unix_ms
+    }
+
+    pub fn request(&mut self, request: Request) {
+        self.requests += 1;
+        let input = Input::Request(RequestId(self.requests), request);
+        self.host(LEADER).inputs.push_back(input);
+    }
+
+    pub fn announce(&mut self, shard: GroupId, term: Term) {
+        for to in self.topology.clone().coordinators() {
+            self.tell(shard, *to, protocol::Message::Leads(shard, term));
+        }
+    }
+
+    pub fn leader_of(&self, shard: GroupId) -> NodeId {
+        self.topology.group(shard).members[0]
+    }
+
+    /// Sends a message from the shard's leader.
+    pub fn tell(&mut self, shard: GroupId, to: NodeId, message: impl Into<protocol::Message>) {
+        let input = Input::Message(self.leader_of(shard), Message::Protocol(message.into()));
+        self.host(to).inputs.push_back(input);
+    }
+
+    /// In each millisecond, the nodes take turns until they have nothing left to do.
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now = self.now + Duration::from_millis(1);
+            while (0..3).map(NodeId).filter(|&node| self.turn(node)).count() > 0 {}
+        }
+    }
+
+    /// What the node's turns have cost since this was last asked.
+    pub fn take_cost(&mut self, node: NodeId) -> Cost {
+        std::mem::take(&mut self.host(node).cost)
+    }
+
+    fn host(&mut self, node: NodeId) -> &mut Host {
+        &mut self.hosts[usize::from(node.0)]
+    }
+
+    /// Returns whether the node had a turn.
+    fn turn(&mut self, me: NodeId) -> bool {
+        let (now, is_paused) = (self.now, self.paused == Some(me));
+        let host = self.host(me);
+        if is_paused || host.inputs.is_empty() && host.due > now {
+            return false;
+        }
+        let Output { messages, responses, jobs } = host.turn(now);
+        host.inputs.extend(jobs.into_iter().map(|(group, job)| Input::Done(group, job.run())));
+        self.responses.extend(responses.into_iter().map(|(_, response)| response));
+        for (to, message) in messages {
+            match message {
+                _ if self.topology.is_coordinator(to) => {
+                    self.host(to).inputs.push_back(Input::Message(me, message));
+                }
+                Message::Protocol(protocol::Message::Shard(it)) => self.play_shard(me, to, it),
+                _ => {}
+            }
+        }
+        true
+    }
+
+    fn play_shard(&mut self, from: NodeId, to: NodeId, message: ToShard) {
+        let Some(shard) = [CALM, HOT].into_iter().find(|&it| self.leader_of(it) == to) else {
+            return;
+        };
+        let end = &mut self.feed_ends[usize::from(shard.0)];
+        match message {
+            ToShard::Stage(stage) => {
+                let vote = Reply::Voted(WritesHash([0; 8]));
+                if let Some(reply) = if shard == HOT { self.hot_reply } else { Some(vote) } {
+                    self.tell(shard, from, ToCoordinator::Reply(stage.attempt, reply));
+                }
+                self.last_stage = Some(stage);
+            }
+            ToShard::Finish(finish) => {
+                if let protocol::Decision::Commit { place, .. } = finish.decision {
+                    *end = place.max(*end);
+                }
+            }
+            ToShard::Survey(group) => {
+                let logged = if self.is_logging { *end } else { Place(0) };
+                self.tell(shard, from, ToCoordinator::Surveyed { group, logged });
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Host {
+    fn turn(&mut self, now: Moment) -> Output {
+        let mut output = Output::default();
+        let (cpu, work) = (cpu_time(), work::spent());
+        self.node.set_clock(clock_at(now));
+        for input in self.inputs.drain(..self.inputs.len().min(INPUTS_PER_TURN)) {
+            let handled = match input {
+                Input::Message(from, message) => self.node.handle_message(from, message),
+                Input::Request(id, request) => self.node.handle_request(id, request, TIMEOUT),
+                Input::Done(group, done) => self.node.handle_done(group, done),
+            };
+            handled.expect("a disk in memory has no faults");
+        }
+        self.due = self.node.turn(&mut output).expect("a disk in memory has no faults");
+        let (cpu, work, cost) = (cpu_time() - cpu, work::spent() - work, &mut self.cost);
+        (cost.cpu, cost.longest_turn) = (cost.cpu + cpu, cost.longest_turn.max(cpu));
+        (cost.work, cost.most_work_in_a_turn) =
+            (cost.work + work, cost.most_work_in_a_turn.max(work));
+        let sent = output.messages.len() + output.responses.len();
+        cost.most_output_in_a_turn = cost.most_output_in_a_turn.max(sent);
+        output
+    }
+}
+
+fn topology() -> Arc<Topology> {
+    let three = |prefix: &str| Vec::from(["0", "1", "2"].map(|seat| format!("{prefix}{seat}")));
+    let store = |name: &str| StoreEntry {
+        name: name.into(),
+        kind: StoreKind::Kv,
+        shards: vec![three(name)],
+    };
+    let node = |name| NodeEntry { name, peer: String::new(), api: String::new() };
+    let file = ClusterFile {
+        id: "steps".into(),
+        security: None,
+        retention: Default::default(),
+        catalog: three("c"),
+        decision_groups: vec![three("c")],
+        stores: ["calm", "hot"].map(store).into(),
+        nodes: ["c", "calm", "hot"].into_iter().flat_map(three).map(node).collect(),
+    };
+    Arc::new(Topology::new(file).expect("it is a valid cluster"))
+}
+
+fn clock_at(now: Moment) -> Clock {
+    Clock { now, unix_ms: START_MS + now.0 / 1_000, worked: Duration::ZERO }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}

@@ -1,0 +1,181 @@
+//! Decides when a transaction may begin, and turns away those that would wait too long.
+//!
+//! A transaction needs several groups: its shards, the catalog, and the decision group's own log.
+//! Each has a [`Window`], and the transaction begins once all of its windows are open. Until then
+//! it waits, holding nothing, in the *lane* of one that is closed. So a shard that is overloaded or
+//! away delays only the transactions that use it, and the others pass by.
+//!
+//! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst, but once it
+//! has a standing queue it is kept short, because a longer one would add delay and no throughput.
+//! A crowd that is larger than that waits in the clients, where it costs the cluster nothing.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_model::{GroupId, Topology};
+use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
+
+use super::window::Window;
+
+/// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
+/// See `journal/admission.md` for the sizes.
+const SHARD_PART: usize = 4;
+/// A message counts once more for each of these, so that a window also bounds bytes.
+const WEIGHT_BYTES: usize = 4 << 10;
+/// A lane holds this many times the decision group's window in a burst...
+const BURST_WINDOWS: usize = 4;
+/// ...which is over once somebody has waited there this long. From then until the lane is empty, it
+/// holds half of its own window.
+const STANDING_AFTER: Duration = Duration::from_millis(100);
+/// Long enough for an election. After that the client had better hear that it is not being served.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Admission {
+    /// The decision group. Transactions whose windows are all open wait for the thread in its lane.
+    own: GroupId,
+    /// Indexed by group.
+    lanes: Vec<Lane>,
+    /// The groups whose lanes are not empty, in the order in which they are served.
+    occupied: VecDeque<GroupId>,
+    burst_weight: usize,
+}
+
+struct Lane {
+    window: Window,
+    waiting: VecDeque<Applicant>,
+    weight: usize,
+    is_standing: bool,
+    /// What those who are turned away here are told. Everybody needs the coordinators' groups, so
+    /// clients slow down for those. They do not for a shard, which others may not need.
+    cause: Unavailable,
+}
+
+pub struct Applicant {
+    pub plan: CommitPlan,
+    pub arrived: Moment,
+    pub deadline: Moment,
+}
+
+pub enum Verdict {
+    Admitted(Applicant),
+    TurnedAway(Applicant, Unavailable),
+    /// One has gone from its lane to another. Ask again.
+    Moved,
+}
+
+/// What a branch or a transaction of this size takes of a window or a lane.
+pub fn weight_of(bytes: usize) -> usize {
+    1 + bytes / WEIGHT_BYTES
+}
+
+impl Applicant {
+    fn has_stood(&self, now: Moment) -> bool {
+        now - self.arrived >= STANDING_AFTER
+    }
+
+    fn has_waited_enough(&self, now: Moment) -> bool {
+        now >= self.deadline.min(self.arrived + LONGEST_WAIT)
+    }
+
+    fn weight(&self) -> usize {
+        weight_of(self.plan.bytes())
+    }
+}
+
+impl Admission {
+    /// `is_shard` has an element for each group, and `attempts` is the decision group's window.
+    pub fn new(own: GroupId, is_shard: impl Iterator<Item = bool>, attempts: usize) -> Self {
+        let lane = |is_shard| {
+            let (size, cause) = match is_shard {
+                true => (attempts.div_ceil(SHARD_PART), Unavailable::Stalled),
+                false => (attempts, Unavailable::Overloaded),
+            };
+            let (window, waiting) = (Window::new(size), VecDeque::new());
+            Lane { window, waiting, weight: 0, is_standing: false, cause }
+        };
+        let (lanes, burst_weight) = (is_shard.map(lane).collect(), BURST_WINDOWS * attempts);
+        Self { own, lanes, occupied: VecDeque::new(), burst_weight }
+    }
+
+    /// The driver notes there what it sends to the group, and what is answered.
+    pub fn window(&mut self, group: GroupId) -> &mut Window {
+        &mut self.lanes[usize::from(group.0)].window
+    }
+
+    /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the driver
+    /// `is_crowded`, no lane absorbs a burst.
+    pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {
+        let now = applicant.arrived;
+        let holds_up = |lane: &Lane| !lane.waiting.is_empty() || !lane.window.is_open(now);
+        let group = self.find_lane(&applicant.plan, holds_up).unwrap_or(self.own);
+        self.check_room(group, is_crowded, now)?;
+        self.push(group, applicant);
+        Ok(())
+    }
+
+    /// The next transaction whose wait in a lane is over. Lanes take turns.
+    pub fn poll(&mut self, is_crowded: bool, now: Moment) -> Option<Verdict> {
+        let (from, applicant) = self.pop_ready(now)?;
+        if applicant.has_waited_enough(now) {
+            return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));
+        }
+        let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.window.is_open(now)) else {
+            needs(self.own, &applicant.plan).for_each(|it| self.window(it).note_admission(now));
+            return Some(Verdict::Admitted(applicant));
+        };
+        if let Err(cause) = self.check_room(closed, is_crowded, now) {
+            return Some(Verdict::TurnedAway(applicant, cause));
+        }
+        self.push(closed, applicant);
+        Some(Verdict::Moved)
+    }
+
+    fn lane(&self, group: GroupId) -> &Lane {
+        &self.lanes[usize::from(group.0)]
+    }
+
+    fn find_lane(&self, plan: &CommitPlan, picks: impl Fn(&Lane) -> bool) -> Option<GroupId> {
+        needs(self.own, plan).find(|&group| picks(self.lane(group)))
+    }
+
+    fn check_room(&self, group: GroupId, is_crowded: bool, now: Moment) -> Result<(), Unavailable> {
+        let Lane { window, waiting, weight, is_standing, cause } = self.lane(group);
+        let is_standing = *is_standing || waiting.front().is_some_and(|it| it.has_stood(now));
+        let room =
+            if is_standing || is_crowded { window.size().div_ceil(2) } else { self.burst_weight };
+        if *weight < room { Ok(()) } else { Err(*cause) }
+    }
+
+    fn push(&mut self, group: GroupId, applicant: Applicant) {
+        let lane = &mut self.lanes[usize::from(group.0)];
+        if lane.waiting.is_empty() {
+            self.occupied.push_back(group);
+        }
+        lane.weight += applicant.weight();
+        lane.waiting.push_back(applicant);
+    }
+
+    fn pop_ready(&mut self, now: Moment) -> Option<(GroupId, Applicant)> {
+        let at = self.occupied.iter().position(|&group| {
+            let Lane { window, waiting, .. } = self.lane(group);
+            window.is_open(now) || waiting[0].has_waited_enough(now)
+        })?;
+        let group = self.occupied.remove(at)?;
+        let lane = &mut self.lanes[usize::from(group.0)];
+        let applicant = lane.waiting.pop_front()?;
+        lane.weight -= applicant.weight();
+        lane.is_standing =
+            !lane.waiting.is_empty() && (lane.is_standing || applicant.has_stood(now));
+        if !lane.waiting.is_empty() {
+            self.occupied.push_back(group);
+        }
+        Some((group, applicant))
+    }
+}
+
+/// The shards come first, so that those who wait for one do not fill the lanes that all share.
+fn needs(own: GroupId, plan: &CommitPlan) -> impl Iterator<Item = GroupId> {
+    plan.branches.iter().map(|branch| branch.shard).chain([Topology::CATALOG, own])
+}
+
+#[cfg(test)]
+mod tests;

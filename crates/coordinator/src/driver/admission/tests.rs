@@ -1,0 +1,156 @@
+use ledgerline_model::{AppId, TxnId};
+use ledgerline_protocol::{Branch, TxnKey, codec};
+
+use super::super::window::Mark;
+use super::*;
+
+const OWN: GroupId = GroupId(1);
+const SHARDS: [GroupId; 2] = [GroupId(2), GroupId(3)];
+const ATTEMPTS: usize = 8_192;
+
+/// Admission before shards that each answer so many branches in a millisecond, after a round trip.
+struct Model {
+    admission: Admission,
+    now: Moment,
+    capacity: [usize; 2],
+    round_trip: Duration,
+    /// For each shard: when the transaction arrived, when it may be answered, and its two marks.
+    out: [VecDeque<(Moment, Moment, Mark, Mark)>; 2],
+    tallies: [Tally; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    served: usize,
+    turned_away: usize,
+    longest_wait: Duration,
+}
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
+    let plan = CommitPlan {
+        key: TxnKey { id: TxnId::generate(), app: AppId(0) },
+        digest: codec::decode(&[0; 16]).expect("any sixteen bytes are a digest"),
+        snapshot: None,
+        conditions_first: false,
+        branches: [Branch { shard, body: Default::default() }].into(),
+        first: 0,
+    };
+    Applicant { plan, arrived, deadline: arrived + timeout }
+}
+
+impl Model {
+    fn new(capacity: [usize; 2], round_trip: Duration) -> Self {
+        let admission = Admission::new(OWN, [false, false, true, true].into_iter(), ATTEMPTS);
+        let (now, out, tallies) = Default::default();
+        Self { admission, now, capacity, round_trip, out, tallies }
+    }
+
+    /// Offers each shard so many transactions in every millisecond.
+    fn run(&mut self, offered: [usize; 2], millis: usize) -> [Tally; 2] {
+        for _ in 0..millis {
+            self.now = self.now + ms(1);
+            for (at, shard) in SHARDS.into_iter().enumerate() {
+                self.answer(at);
+                for _ in 0..offered[at] {
+                    let taken = self.admission.offer(applicant(shard, self.now, ms(4_000)), false);
+                    self.tallies[at].turned_away += usize::from(taken.is_err());
+                }
+            }
+            self.admit();
+        }
+        std::mem::take(&mut self.tallies)
+    }
+
+    fn answer(&mut self, at: usize) {
+        for _ in 0..self.capacity[at] {
+            let next = self.out[at].pop_front_if(|(_, due, ..)| *due <= self.now);
+            let Some((arrived, _, of_shard, of_own)) = next else { break };
+            self.admission.window(SHARDS[at]).note_answer(of_shard);
+            self.admission.window(OWN).note_answer(of_own);
+            let tally = &mut self.tallies[at];
+            tally.served += 1;
+            tally.longest_wait = tally.longest_wait.max(self.now - arrived);
+        }
+    }
+
+    fn admit(&mut self) {
+        let at_of = |it: &Applicant| usize::from(it.plan.branches[0].shard == SHARDS[1]);
+        while let Some(verdict) = self.admission.poll(false, self.now) {
+            match verdict {
+                Verdict::Admitted(it) => {
+                    let [of_shard, of_own] =
+                        [SHARDS[at_of(&it)], OWN].map(|it| self.admission.window(it).note_sent(1));
+                    let due = self.now + self.round_trip;
+                    self.out[at_of(&it)].push_back((it.arrived, due, of_shard, of_own));
+                }
+                Verdict::TurnedAway(it, _) => self.tallies[at_of(&it)].turned_away += 1,
+                Verdict::Moved => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_is_away_or_overloaded_delays_only_its_own_users() {
+    for capacity in [0, 5] {
+        let mut model = Model::new([capacity, 50], ms(2));
+        let [slow, healthy] = model.run([50, 10], 3_000);
+        assert!(slow.turned_away > 100_000, "{slow:?}");
+        assert_eq!((healthy.turned_away, healthy.longest_wait), (0, ms(2)));
+        assert!(model.out[0].len() < ATTEMPTS / SHARD_PART + 50, "few hold keys meanwhile");
+    }
+}
+
+#[test]
+fn an_overloaded_shard_works_at_its_full_rate_behind_a_short_queue() {
+    let mut model = Model::new([20, 20], ms(2));
+    model.run([60, 0], 1_000);
+    let [overloaded, _] = model.run([60, 0], 2_000);
+    assert_eq!(overloaded.served, 20 * 2_000);
+    assert!(overloaded.longest_wait < ms(400), "{overloaded:?}");
+
+    model.run([5, 0], 500);
+    let [after, _] = model.run([5, 0], 100);
+    assert_eq!((after.turned_away, after.longest_wait), (0, ms(2)));
+}
+
+/// One decision group's share of the peak, all of it to one shard.
+#[test]
+fn a_round_trip_that_grows_long_is_not_taken_for_a_lack_of_capacity() {
+    let mut model = Model::new([50, 50], ms(1));
+    model.run([21, 0], 1_000);
+    model.round_trip = ms(90);
+    let [far, _] = model.run([21, 0], 3_000);
+    assert_eq!((far.turned_away, far.longest_wait), (0, ms(90)));
+}
+
+#[test]
+fn a_burst_waits_its_turn_and_drains_at_the_shards_full_rate() {
+    let mut model = Model::new([40, 40], ms(2));
+    assert_eq!(model.run([20_000, 0], 1)[0].turned_away, 0);
+    assert_eq!(model.run([0, 0], 2 + 20_000 / 40)[0].served, 20_000);
+}
+
+#[test]
+fn a_transaction_whose_deadline_has_passed_is_not_begun() {
+    let mut model = Model::new([0, 0], ms(2));
+    model.admission.offer(applicant(SHARDS[0], model.now, ms(5)), false).unwrap();
+    let verdict = model.admission.poll(false, model.now + ms(5));
+    assert!(matches!(verdict, Some(Verdict::TurnedAway(..))));
+}
+
+#[test]
+fn clients_are_told_to_slow_down_only_for_a_group_that_everybody_needs() {
+    for (group, cause) in
+        [(SHARDS[0], Unavailable::Stalled), (Topology::CATALOG, Unavailable::Overloaded)]
+    {
+        let Model { mut admission, now, .. } = Model::new([0, 0], ms(2));
+        admission.window(group).note_sent(ATTEMPTS);
+        let mut offers = (0..).map(|_| admission.offer(applicant(SHARDS[0], now, ms(9)), true));
+        assert_eq!(offers.find_map(Result::err), Some(cause));
+    }
+}

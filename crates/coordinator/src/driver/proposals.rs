@@ -1,0 +1,70 @@
+//! The records that are waiting to go into the log, in entries that one turn can apply.
+//!
+//! An entry grows for as long as the log is busy, which is what batches the syncs. But every replica
+//! applies an entry in one go, so after a stall the records are split over several.
+
+use std::collections::VecDeque;
+
+use ledgerline_protocol::codec;
+use ledgerline_protocol::work::Work;
+
+use crate::outcomes::Record;
+
+/// An entry may take this many turns' worth of work to apply, which is about 1,200 checkouts. Three
+/// may be under way, so that carries a decision group's share of the peak over a round trip of 150 ms.
+const ENTRY_TURNS: Work = 2;
+
+pub struct Proposals {
+    entry_work: Work,
+    /// Each entry, and the work of applying it. Only the last may still grow.
+    entries: VecDeque<(Vec<u8>, Work)>,
+    /// The next entry is likely to be much like the last.
+    last_bytes: usize,
+}
+
+impl Proposals {
+    pub fn new(turn_work: Work) -> Self {
+        Self { entry_work: ENTRY_TURNS * turn_work, entries: VecDeque::new(), last_bytes: 0 }
+    }
+
+    /// `work` is what applying the record takes, besides unpacking its bytes.
+    pub fn push(&mut self, record: &Record, work: Work) {
+        if self.entries.back().is_none_or(|(_, work)| *work >= self.entry_work) {
+            self.entries.push_back((Vec::with_capacity(2 * self.last_bytes), 0));
+        }
+        let (entry, total) = self.entries.back_mut().expect("there is one by now");
+        let before = entry.len();
+        codec::encode_into(record, entry);
+        *total += work + (entry.len() - before) as Work;
+    }
+
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
+        let (entry, _) = self.entries.pop_front()?;
+        self.last_bytes = entry.len();
+        Some(entry)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::GroupId;
+    use ledgerline_protocol::Place;
+
+    use super::*;
+
+    #[test]
+    fn records_keep_their_order_and_no_entry_is_more_than_a_turn_can_apply() {
+        let mut proposals = Proposals::new(5_000);
+        (0..25).for_each(|n| proposals.push(&Record::Logged(GroupId(2), Place(n)), 1_000));
+        let places = |entry: Vec<u8>| {
+            let place = |record| if let Ok(Record::Logged(_, it)) = record { it.0 } else { 99 };
+            Vec::from_iter(codec::decode_each(&entry).map(place))
+        };
+        let entries = Vec::from_iter(std::iter::from_fn(|| proposals.pop()).map(places));
+        assert_eq!(entries, [0..10, 10..20, 20..25].map(Vec::from_iter));
+    }
+}

@@ -1,0 +1,81 @@
+//! Two ways to come back to the entries of a large map without looking at all of them in one turn.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::RangeInclusive;
+
+use ledgerline_protocol::Moment;
+
+/// The numbers of calls or attempts, by when each is next to be looked at. A timer is never
+/// cancelled: its owner ignores one whose number has gone.
+#[derive(Default)]
+pub struct Timers(BinaryHeap<Reverse<(Moment, u64)>>);
+
+impl Timers {
+    pub fn set(&mut self, at: Moment, number: u64) {
+        self.0.push(Reverse((at, number)));
+    }
+
+    pub fn pop_due(&mut self, now: Moment) -> Option<u64> {
+        let &Reverse((at, number)) = self.0.peek()?;
+        (at <= now).then(|| self.0.pop()).map(|_| number)
+    }
+}
+
+/// A walk over a map that can be left and resumed while the map changes.
+///
+/// Every entry that is in the map when a walk is requested is visited afterwards, unless it is
+/// removed first. Requests during a walk share the next one, so many elections cost two walks.
+#[derive(Default)]
+pub struct Walk {
+    rest: Option<RangeInclusive<u64>>,
+    is_requested: bool,
+}
+
+impl Walk {
+    pub fn request(&mut self) {
+        self.is_requested = true;
+    }
+
+    pub fn next<T>(&mut self, map: &BTreeMap<u64, T>) -> Option<u64> {
+        loop {
+            if let Some(rest) = self.rest.take().filter(|rest| !rest.is_empty())
+                && let Some((&key, _)) = map.range(rest.clone()).next()
+            {
+                self.rest = Some(key + 1..=*rest.end());
+                return Some(key);
+            } else if !std::mem::take(&mut self.is_requested) {
+                return None;
+            }
+            self.rest = Some(0..=*map.last_key_value()?.0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+
+    #[test]
+    fn timers_come_due_in_order_and_never_early() {
+        let mut timers = Timers::default();
+        [(30, 1), (10, 2), (20, 3)].into_iter().for_each(|(at, it)| timers.set(Moment(at), it));
+        assert!(iter::from_fn(|| timers.pop_due(Moment(20))).eq([2, 3]));
+        assert_eq!(timers.pop_due(Moment(30)), Some(1));
+    }
+
+    #[test]
+    fn a_walk_ends_though_the_map_grows_and_later_requests_share_one_more() {
+        let mut map = BTreeMap::from_iter((1..=3).map(|key| (key, ())));
+        let mut walk = Walk::default();
+        assert_eq!(walk.next(&map), None);
+        walk.request();
+        assert_eq!(walk.next(&map), Some(1));
+        map.remove(&2);
+        map.insert(4, ());
+        (0..3).for_each(|_| walk.request());
+        assert!(iter::from_fn(|| walk.next(&map)).eq([3, 1, 3, 4]));
+    }
+}
