@@ -35,7 +35,7 @@ pub struct Tuning {
     pub waiters: usize,
     /// A counter's recent totals are kept in memory once a read has walked over this many versions.
     pub long_walk: usize,
-    /// A decision group's window: how many transactions it begins beyond the latest that it has decided.
+    /// The most transactions that a decision group begins beyond the latest that it has decided.
     pub attempts: usize,
     /// Transactions that it has taken on, those that wait their turn included, and their total size.
     pub transactions: usize,
@@ -71,7 +71,7 @@ impl Default for Tuning {
             backlog_bytes: 16 << 20,
             waiters: 20_000,
             long_walk: 32,
-            attempts: 8_192,
+            attempts: 16_384,
             transactions: 60_000,
             transaction_bytes: 128 << 20,
             feed_bytes: 48 << 20,

@@ -1,7 +1,7 @@
 //! How many calls a gate has out at once, of its newcomers and of its backlog.
 //!
-//! Newcomers are limited only by the cluster's own word that it is overloaded, so a long round trip
-//! never holds them back. The backlog takes the capacity that they leave. It grows for as long as
+//! Newcomers are limited only when the cluster says that it is overloaded, or takes most of a second
+//! over every call, so a long round trip never holds them back. The backlog takes the capacity that they leave. It grows for as long as
 //! answers come about as promptly as usual, much as LEDBAT (RFC 6817) fills a link without delaying
 //! anyone. `journal/admission.md` has the measurements behind the constants.
 
@@ -10,11 +10,14 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Newcomers that may be out before any is answered. It bounds what an outage leaves to be resent.
-const FIRST_WINDOW: f32 = 4_096.0;
+const FIRST_WINDOW: f32 = 1_024.0;
 /// Either kind may always have this many out. That is how a recovery gets noticed.
 const LEAST_WINDOW: f32 = 16.0;
 /// Under overload, one call in about this many is sent in vain.
 const ANSWERS_PER_SHED: f32 = 16.0;
+/// If even the latest call to be answered has taken this long, calls are queueing somewhere before
+/// the coordinator's admission. A commit takes four round trips, which may be 150 ms each within it.
+const TOO_SLOW: Duration = Duration::from_millis(600);
 /// An overload is over once nothing has been shed for this long.
 const CALM: Duration = Duration::from_secs(1);
 /// However slow the cluster is, the backlog may have this much out for each newcomer that is.
@@ -46,6 +49,8 @@ pub struct Pace {
     newcomers: Window,
     backlog: Window,
     last_shed: Option<Instant>,
+    /// When the latest call that has been answered was sent.
+    latest: Option<Instant>,
     usual: UsualTime,
 }
 
@@ -67,7 +72,7 @@ impl Pace {
     pub fn new() -> Self {
         let [newcomers, backlog] =
             [FIRST_WINDOW, LEAST_WINDOW].map(|size| Window { size, out: 0.0 });
-        Self { newcomers, backlog, last_shed: None, usual: UsualTime::default() }
+        Self { newcomers, backlog, last_shed: None, latest: None, usual: UsualTime::default() }
     }
 
     pub fn has_room(&self, lane: Lane) -> bool {
@@ -91,9 +96,13 @@ impl Pace {
     pub fn note(&mut self, lane: Lane, signal: Signal, now: Instant) {
         match (signal, lane) {
             (Signal::Answered(took), _) => {
-                let is_calm = self.last_shed.is_none_or(|at| now - at >= CALM);
-                let gain = if is_calm { 1.0 } else { 1.0 / ANSWERS_PER_SHED };
-                self.newcomers.grow(gain, FIRST_WINDOW);
+                let is_latest = self.latest <= Some(now - took);
+                self.latest = self.latest.max(Some(now - took));
+                if took < TOO_SLOW {
+                    self.widen_for_newcomers(now);
+                } else if is_latest {
+                    self.narrow_for_newcomers(now);
+                }
 
                 self.usual.note(took, now);
                 let is_prompt = self.usual.get().is_none_or(|usual| took <= 2 * usual + SLACK);
@@ -103,13 +112,20 @@ impl Pace {
                     self.backlog.shrink(BACKLOG_STEP);
                 }
             }
-            (Signal::Overloaded, Lane::Newcomers) => {
-                self.last_shed = Some(now);
-                self.newcomers.shrink(1.0);
-            }
+            (Signal::Overloaded, Lane::Newcomers) => self.narrow_for_newcomers(now),
             (Signal::Unanswered, Lane::Newcomers) => {}
             (_, Lane::Backlog) => self.backlog.shrink(BACKLOG_STEP * ANSWERS_PER_SHED),
         }
+    }
+
+    fn widen_for_newcomers(&mut self, now: Instant) {
+        let is_calm = self.last_shed.is_none_or(|at| now - at >= CALM);
+        self.newcomers.grow(if is_calm { 1.0 } else { 1.0 / ANSWERS_PER_SHED }, FIRST_WINDOW);
+    }
+
+    fn narrow_for_newcomers(&mut self, now: Instant) {
+        self.last_shed = Some(now);
+        self.newcomers.shrink(1.0);
     }
 
     fn window(&mut self, lane: Lane) -> &mut Window {
@@ -257,7 +273,7 @@ mod tests {
     fn a_round_trip_that_grows_long_does_not_hold_newcomers_back() {
         let mut model = Model::new();
         model.round_trip = 360 * MS;
-        model.run(20, 1_000);
+        model.run(20, 3_000);
         let far = model.run(20, 2_000);
         assert_eq!(far.held_back, 0);
         assert_eq!(model.backlog, 0, "those that met the first window have been sent too");
@@ -268,6 +284,6 @@ mod tests {
         let mut model = Model::new();
         model.round_trip = 9_000 * MS;
         model.run(20, 5_000);
-        assert!(model.out.len() < 6_000, "{}", model.out.len());
+        assert!(model.out.len() < 2_000, "{}", model.out.len());
     }
 }

@@ -208,7 +208,7 @@ impl Attempt {
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
                     let weight = admission::weight_of(branch.body.len());
-                    let mark = admission.window(branch.shard).note_sent(weight);
+                    let mark = admission.window(branch.shard).note_sent(weight, cx.now);
                     *progress = Progress::Sent(leader.term, mark);
                     leader.term
                 }
@@ -240,7 +240,7 @@ impl Driver {
         for branch in attempt.plan.branches.iter() {
             if cx.shared.directory.leader_of(branch.shard).is_none() {
                 // Nothing can be sent there yet, but its window must fill all the same.
-                self.admission.window(branch.shard).note_sent(1);
+                self.admission.window(branch.shard).note_sent(1, cx.now);
             }
         }
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
@@ -262,11 +262,11 @@ impl Driver {
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
         let Some(at) = attempt.branch_of(shard) else { return };
         let Progress::Sent(term, mark) = attempt.progress[at] else { return };
-        self.admission.window(shard).note_answer(mark);
+        self.admission.window(shard).note_answer(mark, cx.now);
         if reply == Reply::Queued {
             // However many wait for one key, they are no load on anybody.
             let mark = self.pending[&attempt.plan.key].mark;
-            return self.admission.window(self.group).excuse(mark);
+            return self.admission.window(self.group).excuse(mark, cx.now);
         }
         if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
@@ -290,7 +290,7 @@ impl Driver {
             _ => match attempt.failure {
                 // Only now, so that a read at a later timestamp finds every key already held.
                 None => {
-                    let mark = self.admission.window(Topology::CATALOG).note_sent(1);
+                    let mark = self.admission.window(Topology::CATALOG).note_sent(1, cx.now);
                     attempt.enter(Phase::Stamping(mark), cx);
                     cx.shared.stamper.request(Purpose::Commit(id), cx.now);
                 }
@@ -303,7 +303,7 @@ impl Driver {
         let attempt = self.attempts.get_mut(&id.sequence).filter(|_| id.term == self.term);
         let Some(attempt) = attempt else { return };
         if let Phase::Stamping(mark) = attempt.phase {
-            self.admission.window(Topology::CATALOG).note_answer(mark);
+            self.admission.window(Topology::CATALOG).note_answer(mark, cx.now);
         }
         if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a vote is fenced before its commit");

@@ -155,7 +155,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.window(self.group).note_answer(pending.mark);
+        self.admission.window(self.group).note_answer(pending.mark, cx.now);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),
@@ -305,7 +305,7 @@ impl Driver {
                 askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
             } else {
                 let weight = admission::weight_of(pending.bytes);
-                pending.mark = self.admission.window(self.group).note_sent(weight);
+                pending.mark = self.admission.window(self.group).note_sent(weight, cx.now);
                 self.begin(Attempt::first(plan, deadline), cx);
             }
         }

@@ -19,13 +19,19 @@ use super::window::Window;
 /// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
 /// See `journal/admission.md` for the sizes.
 const SHARD_PART: usize = 4;
+/// An answer is timely if it comes within this, for each round trip that it takes: one to a shard or
+/// the catalog, and from one refusal to its logged abort, two. It is more than twice the round trip
+/// of the slowest link that we test, and well short of the time after which a branch is resent.
+const TIMELY: Duration = Duration::from_millis(250);
 /// A message counts once more for each of these, so that a window also bounds bytes.
 const WEIGHT_BYTES: usize = 4 << 10;
-/// A lane holds this many times the decision group's window in a burst...
+/// A lane holds this many times the largest window in a burst...
 const BURST_WINDOWS: usize = 4;
-/// ...which is over once somebody has waited there this long. From then until the lane is empty, it
-/// holds half of its own window.
+/// ...which is over once somebody leaves it after this long. From then until the lane is empty, it
+/// holds half of its own window. A lane that is held up by an election is still in its burst.
 const STANDING_AFTER: Duration = Duration::from_millis(100);
+/// The part of that burst which a lane holds while the driver is short of room.
+const CROWDED_PART: usize = 32;
 /// Long enough for an election. After that the client had better hear that it is not being served.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -68,10 +74,6 @@ pub fn weight_of(bytes: usize) -> usize {
 }
 
 impl Applicant {
-    fn has_stood(&self, now: Moment) -> bool {
-        now - self.arrived >= STANDING_AFTER
-    }
-
     fn has_waited_enough(&self, now: Moment) -> bool {
         now >= self.deadline.min(self.arrived + LONGEST_WAIT)
     }
@@ -82,17 +84,19 @@ impl Applicant {
 }
 
 impl Admission {
-    /// `is_shard` has an element for each group, and `attempts` is the decision group's window.
+    /// `is_shard` has an element for each group, and `attempts` is the largest window.
     pub fn new(own: GroupId, is_shard: impl Iterator<Item = bool>, attempts: usize) -> Self {
-        let lane = |is_shard| {
+        let lane = |(group, is_shard)| {
             let (size, cause) = match is_shard {
                 true => (attempts.div_ceil(SHARD_PART), Unavailable::Stalled),
                 false => (attempts, Unavailable::Overloaded),
             };
-            let (window, waiting) = (Window::new(size), VecDeque::new());
+            let timely = if group == own.0 { 2 * TIMELY } else { TIMELY };
+            let (window, waiting) = (Window::new(size, timely), VecDeque::new());
             Lane { window, waiting, weight: 0, is_standing: false, cause }
         };
-        let (lanes, burst_weight) = (is_shard.map(lane).collect(), BURST_WINDOWS * attempts);
+        let (lanes, burst_weight) =
+            ((0..).zip(is_shard).map(lane).collect(), BURST_WINDOWS * attempts);
         Self { own, lanes, occupied: VecDeque::new(), burst_weight }
     }
 
@@ -102,12 +106,12 @@ impl Admission {
     }
 
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the driver
-    /// `is_crowded`, no lane absorbs a burst.
+    /// `is_crowded`, lanes absorb only small bursts.
     pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {
         let now = applicant.arrived;
         let holds_up = |lane: &Lane| !lane.waiting.is_empty() || !lane.window.is_open(now);
         let group = self.find_lane(&applicant.plan, holds_up).unwrap_or(self.own);
-        self.check_room(group, is_crowded, now)?;
+        self.check_room(group, is_crowded)?;
         self.push(group, applicant);
         Ok(())
     }
@@ -122,7 +126,7 @@ impl Admission {
             needs(self.own, &applicant.plan).for_each(|it| self.window(it).note_admission(now));
             return Some(Verdict::Admitted(applicant));
         };
-        if let Err(cause) = self.check_room(closed, is_crowded, now) {
+        if let Err(cause) = self.check_room(closed, is_crowded) {
             return Some(Verdict::TurnedAway(applicant, cause));
         }
         self.push(closed, applicant);
@@ -137,11 +141,13 @@ impl Admission {
         needs(self.own, plan).find(|&group| picks(self.lane(group)))
     }
 
-    fn check_room(&self, group: GroupId, is_crowded: bool, now: Moment) -> Result<(), Unavailable> {
-        let Lane { window, waiting, weight, is_standing, cause } = self.lane(group);
-        let is_standing = *is_standing || waiting.front().is_some_and(|it| it.has_stood(now));
-        let room =
-            if is_standing || is_crowded { window.size().div_ceil(2) } else { self.burst_weight };
+    fn check_room(&self, group: GroupId, is_crowded: bool) -> Result<(), Unavailable> {
+        let Lane { window, weight, is_standing, cause, .. } = self.lane(group);
+        let room = match (is_standing, is_crowded) {
+            (true, _) => window.size().div_ceil(2),
+            (false, true) => self.burst_weight.div_ceil(CROWDED_PART),
+            (false, false) => self.burst_weight,
+        };
         if *weight < room { Ok(()) } else { Err(*cause) }
     }
 
@@ -163,8 +169,9 @@ impl Admission {
         let lane = &mut self.lanes[usize::from(group.0)];
         let applicant = lane.waiting.pop_front()?;
         lane.weight -= applicant.weight();
-        lane.is_standing =
-            !lane.waiting.is_empty() && (lane.is_standing || applicant.has_stood(now));
+        let has_stood = applicant.has_waited_enough(now)
+            || lane.window.has_room() && now - applicant.arrived >= STANDING_AFTER;
+        lane.is_standing = !lane.waiting.is_empty() && (lane.is_standing || has_stood);
         if !lane.waiting.is_empty() {
             self.occupied.push_back(group);
         }

@@ -6,7 +6,7 @@ use super::*;
 
 const OWN: GroupId = GroupId(1);
 const SHARDS: [GroupId; 2] = [GroupId(2), GroupId(3)];
-const ATTEMPTS: usize = 8_192;
+const ATTEMPTS: usize = 16_384;
 
 /// Admission before shards that each answer so many branches in a millisecond, after a round trip.
 struct Model {
@@ -69,8 +69,8 @@ impl Model {
         for _ in 0..self.capacity[at] {
             let next = self.out[at].pop_front_if(|(_, due, ..)| *due <= self.now);
             let Some((arrived, _, of_shard, of_own)) = next else { break };
-            self.admission.window(SHARDS[at]).note_answer(of_shard);
-            self.admission.window(OWN).note_answer(of_own);
+            self.admission.window(SHARDS[at]).note_answer(of_shard, self.now);
+            self.admission.window(OWN).note_answer(of_own, self.now);
             let tally = &mut self.tallies[at];
             tally.served += 1;
             tally.longest_wait = tally.longest_wait.max(self.now - arrived);
@@ -82,8 +82,8 @@ impl Model {
         while let Some(verdict) = self.admission.poll(false, self.now) {
             match verdict {
                 Verdict::Admitted(it) => {
-                    let [of_shard, of_own] =
-                        [SHARDS[at_of(&it)], OWN].map(|it| self.admission.window(it).note_sent(1));
+                    let [of_shard, of_own] = [SHARDS[at_of(&it)], OWN]
+                        .map(|it| self.admission.window(it).note_sent(1, self.now));
                     let due = self.now + self.round_trip;
                     self.out[at_of(&it)].push_back((it.arrived, due, of_shard, of_own));
                 }
@@ -118,12 +118,21 @@ fn an_overloaded_shard_works_at_its_full_rate_behind_a_short_queue() {
     assert_eq!((after.turned_away, after.longest_wait), (0, ms(2)));
 }
 
+#[test]
+fn a_very_slow_shard_is_sent_no_more_than_it_can_answer_in_time() {
+    let mut model = Model::new([1, 1], ms(2));
+    model.run([20, 0], 3_000);
+    let [slow, _] = model.run([20, 0], 3_000);
+    assert!(slow.served == 3_000 && slow.longest_wait < ms(1_000), "{slow:?}");
+}
+
 /// One decision group's share of the peak, all of it to one shard.
 #[test]
 fn a_round_trip_that_grows_long_is_not_taken_for_a_lack_of_capacity() {
     let mut model = Model::new([50, 50], ms(1));
     model.run([21, 0], 1_000);
     model.round_trip = ms(90);
+    model.run([21, 0], 1_000);
     let [far, _] = model.run([21, 0], 3_000);
     assert_eq!((far.turned_away, far.longest_wait), (0, ms(90)));
 }
@@ -132,7 +141,7 @@ fn a_round_trip_that_grows_long_is_not_taken_for_a_lack_of_capacity() {
 fn a_burst_waits_its_turn_and_drains_at_the_shards_full_rate() {
     let mut model = Model::new([40, 40], ms(2));
     assert_eq!(model.run([20_000, 0], 1)[0].turned_away, 0);
-    assert_eq!(model.run([0, 0], 2 + 20_000 / 40)[0].served, 20_000);
+    assert_eq!(model.run([0, 0], 5 + 20_000 / 40)[0].served, 20_000);
 }
 
 #[test]
@@ -149,7 +158,7 @@ fn clients_are_told_to_slow_down_only_for_a_group_that_everybody_needs() {
         [(SHARDS[0], Unavailable::Stalled), (Topology::CATALOG, Unavailable::Overloaded)]
     {
         let Model { mut admission, now, .. } = Model::new([0, 0], ms(2));
-        admission.window(group).note_sent(ATTEMPTS);
+        admission.window(group).note_sent(ATTEMPTS, now);
         let mut offers = (0..).map(|_| admission.offer(applicant(SHARDS[0], now, ms(9)), true));
         assert_eq!(offers.find_map(Result::err), Some(cause));
     }
