@@ -22,6 +22,8 @@ pub mod cost {
 pub struct Budget {
     turn_work: Work,
     slice_work: Work,
+    /// What handling the turn's messages took.
+    intake: Work,
     /// The meter's reading when the turn began.
     began: Work,
     /// `None` until the turn's first round. A node that has messages for itself has further rounds.
@@ -34,24 +36,36 @@ impl Budget {
     /// For one turn.
     pub fn new(&Tuning { turn_work, slice_work, .. }: &Tuning) -> Self {
         let (began, allowance) = (work::spent(), None);
-        Self { turn_work, slice_work, began, allowance, is_first_round: true, has_run_out: false }
+        Self {
+            turn_work,
+            slice_work,
+            intake: 0,
+            began,
+            allowance,
+            is_first_round: true,
+            has_run_out: false,
+        }
     }
 
     pub fn begin_round(&mut self) {
         self.is_first_round = self.allowance.is_none();
         if self.is_first_round {
             self.allowance = Some(Allowance::of(self.turn_work));
-            // Messages are what fills the queues. If a flood of them could outpace a fixed slice,
-            // the node would do nothing but take requests in, and answer none.
-            self.slice_work = self.slice_work.max((work::spent() - self.began) / 2);
+            self.intake = work::spent() - self.began;
         }
+    }
+
+    /// What handling this turn's messages took. They are what fills the queues, so whatever empties
+    /// those must keep pace. Otherwise a flood would have the node take requests in and answer none.
+    pub fn intake(&self) -> Work {
+        self.intake
     }
 
     /// What is left of the turn. Once in each turn, every queue gets a little however much the
     /// queues before it have taken, so none starves.
     pub fn slice(&self) -> Allowance {
         let rest = self.allowance.expect("a round has begun");
-        if self.is_first_round { rest.at_least(self.slice_work) } else { rest }
+        if self.is_first_round { rest.at_least(self.slice_work.max(self.intake / 2)) } else { rest }
     }
 
     /// Whether one more entry of a queue may be taken. That look is charged for.

@@ -233,7 +233,7 @@ impl Driver {
         self.answer_lookups(cx)?;
         self.admit(cx);
         if cx.replica.can_propose()
-            && let Some(entry) = self.proposals.pop()
+            && let Some(entry) = self.proposals.pop(cx.shared.budget.intake())
         {
             work::charge(entry.len() as u64);
             cx.replica.propose(entry);

@@ -38,8 +38,13 @@ impl Proposals {
         *total += work + (entry.len() - before) as Work;
     }
 
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
-        let (entry, _) = self.entries.pop_front()?;
+    /// The next entry. It takes in those after it if that much more work has just arrived.
+    pub fn pop(&mut self, intake: Work) -> Option<Vec<u8>> {
+        let (mut entry, mut total) = self.entries.pop_front()?;
+        while let Some((next, work)) = self.entries.pop_front_if(|_| total < intake) {
+            entry.extend(next);
+            total += work;
+        }
         self.last_bytes = entry.len();
         Some(entry)
     }
@@ -57,14 +62,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_keep_their_order_and_no_entry_is_more_than_a_turn_can_apply() {
+    fn records_keep_their_order_in_entries_that_are_small_unless_more_has_just_arrived() {
         let mut proposals = Proposals::new(5_000);
-        (0..25).for_each(|n| proposals.push(&Record::Logged(GroupId(2), Place(n)), 1_000));
+        (0..35).for_each(|n| proposals.push(&Record::Logged(GroupId(2), Place(n)), 1_000));
         let places = |entry: Vec<u8>| {
             let place = |record| if let Ok(Record::Logged(_, it)) = record { it.0 } else { 99 };
             Vec::from_iter(codec::decode_each(&entry).map(place))
         };
-        let entries = Vec::from_iter(std::iter::from_fn(|| proposals.pop()).map(places));
-        assert_eq!(entries, [0..10, 10..20, 20..25].map(Vec::from_iter));
+        let mut intakes = [0, 15_000, 0].into_iter();
+        let entries =
+            Vec::from_iter(std::iter::from_fn(|| proposals.pop(intakes.next()?)).map(places));
+        assert_eq!(entries, [0..10, 10..30, 30..35].map(Vec::from_iter));
     }
 }
