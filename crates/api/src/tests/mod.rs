@@ -8,9 +8,10 @@ use std::sync::{Arc, LazyLock};
 
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, header::CONTENT_TYPE};
+use http_body_util::BodyExt;
 use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
 use ledgerline_model::{NodeId, StoreKind, Topology, Transaction, TxnId, limits};
-use ledgerline_proto::{Call, Encoded, pb};
+use ledgerline_proto::{BATCH_CALLS, Call, Encoded, pb};
 use ledgerline_protocol as protocol;
 use proptest::{collection::vec, prelude::*, sample::Index};
 use prost::Message;
@@ -149,6 +150,37 @@ async fn overload_is_unknown() {
     (0..100_000).for_each(|tag| node.submit(&Mailbox::default(), [letter(tag)]));
     let (status, _, told) = post_to(node, "/v1/transactions", EVERYTHING).await;
     assert_eq!((status, &told["outcome"]), (503, &json!("unknown")));
+}
+
+/// Only decoding could tell that the last call is malformed.
+#[tokio::test]
+async fn a_stream_that_is_over_its_share_is_turned_away_without_being_decoded() {
+    let call = |tag, commit: &[u8]| Call {
+        tag,
+        timeout_ms: 0,
+        request: Some(Encoded::Commit(commit.to_vec().into())),
+    };
+    let message = |calls: Vec<Call>| {
+        let calls = pb::Calls { calls }.encode_to_vec();
+        [&[0][..], &(calls.len() as u32).to_be_bytes(), &calls].concat()
+    };
+    let (node, commit) = (channel(|| ()).0, pb::CommitRequest::from(everything()).encode_to_vec());
+    let batches = node.room_for(&Mailbox::default()) / BATCH_CALLS;
+    let flood = message(vec![call(0, &commit); BATCH_CALLS]).repeat(batches);
+    let router = router(Api::new(TOPOLOGY.clone(), NodeId(0), node));
+    let first_reply = async |before: &[u8]| {
+        let body = Body::from([before, &message(vec![call(1, b"?")])].concat());
+        let request = Request::post("/ledgerline.v1.Ledgerline/Stream");
+        let request = request.header(CONTENT_TYPE, "application/grpc").body(body).unwrap();
+        let mut replies = router.clone().oneshot(request).await.unwrap().into_body();
+        let frame = replies.frame().await.unwrap().unwrap().into_data().unwrap();
+        let reply = pb::Replies::decode(&frame[5..]).unwrap().replies.remove(0);
+        assert_eq!(reply.tag, 1, "the node takes no turn, so the others are still waiting");
+        reply.response.unwrap()
+    };
+    assert!(matches!(first_reply(&[]).await, pb::reply::Response::Rejected(_)));
+    let overloaded = pb::reply::Response::Unavailable(pb::Unavailable::Overloaded.into());
+    assert_eq!(first_reply(&flood).await, overloaded);
 }
 
 #[tokio::test(start_paused = true)]
