@@ -4,6 +4,8 @@
 //! take one slice, and claim their keys only if they turn out valid. A longer one claims what it has
 //! touched each time it is paused, which keeps its earlier operations true until it goes on.
 
+use std::collections::BTreeMap;
+
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{codec, probe};
 
@@ -21,9 +23,8 @@ const TOUCH_BYTES: usize = 48;
 pub struct Changes {
     owner: Owner,
     touched: FewKeys<Touch>,
-    /// The starts of the checked ranges, of which the first `claimed_ranges` are claimed.
-    ranges: Vec<Key>,
-    claimed_ranges: usize,
+    /// The starts of the checked ranges, and whether each is claimed.
+    ranges: BTreeMap<Key, bool>,
     /// Encoded effects.
     appends: Vec<u8>,
 }
@@ -77,7 +78,7 @@ impl Touch {
 impl Changes {
     pub fn new(owner: Owner) -> Self {
         let (touched, ranges, appends) = Default::default();
-        Self { owner, touched, ranges, claimed_ranges: 0, appends }
+        Self { owner, touched, ranges, appends }
     }
 
     pub fn owner(&self) -> Owner {
@@ -108,7 +109,7 @@ impl Changes {
 
     /// Checks the key and all the later ones of its partition.
     pub fn check_from(&mut self, start: Key) {
-        self.ranges.push(start);
+        self.ranges.entry(start).or_default();
     }
 
     /// The key must have been [reopened](Self::reopen) in this slice.
@@ -127,7 +128,7 @@ impl Changes {
     /// Claims all that has been touched in this slice, or else nothing. Even a key that is free
     /// belongs first to those who were waiting for it.
     pub fn claim(&mut self, locks: &mut Locks) -> Result<(), Obstacle> {
-        work::charge(TOUCH_WORK * self.touched.len() as Work);
+        work::charge(TOUCH_WORK * (self.touched.len() + self.ranges.len()) as Work);
         let is_reserved = |(key, touch): &&(Key, Touch)| {
             !touch.is_claimed && locks.queues.is_reserved(key, self.owner.ticket)
         };
@@ -140,10 +141,11 @@ impl Changes {
             touch.claims().for_each(|claim| locks.claim(self.owner, key, claim, counter));
             touch.is_claimed = true;
         }
-        for start in &self.ranges[self.claimed_ranges..] {
-            locks.claim(self.owner, start, Claim::CheckFrom, Counter::default());
+        for (start, is_claimed) in &mut self.ranges {
+            if !std::mem::replace(is_claimed, true) {
+                locks.claim(self.owner, start, Claim::CheckFrom, Counter::default());
+            }
         }
-        self.claimed_ranges = self.ranges.len();
         Ok(())
     }
 
@@ -154,8 +156,10 @@ impl Changes {
                 touch.claims().for_each(|claim| locks.withdraw(self.owner, key, claim));
             }
         }
-        for start in &self.ranges[..std::mem::take(&mut self.claimed_ranges)] {
-            locks.withdraw(self.owner, start, Claim::CheckFrom);
+        for (start, is_claimed) in &mut self.ranges {
+            if std::mem::take(is_claimed) {
+                locks.withdraw(self.owner, start, Claim::CheckFrom);
+            }
         }
     }
 
@@ -163,7 +167,7 @@ impl Changes {
     pub fn take_effects(&mut self) -> Vec<u8> {
         let mut effects = std::mem::take(&mut self.appends);
         effects.reserve(self.bytes());
-        for start in &self.ranges {
+        for start in self.ranges.keys() {
             push(&mut effects, start, Kind::CheckFrom);
         }
         for (key, touch) in self.touched.iter() {

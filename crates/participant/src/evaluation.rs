@@ -123,7 +123,8 @@ impl Evaluation {
         Ok(verdict)
     }
 
-    /// Gives up whatever it has claimed.
+    /// Gives up whatever it has claimed. That includes the claims of a [`Verdict::Valid`], whose
+    /// intent must then be dropped.
     pub fn abandon(&mut self, locks: &mut Locks) {
         self.changes.withdraw(locks);
     }

@@ -10,7 +10,7 @@ use ledgerline_model::{Answer, Query, Timestamp};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Work};
 
-use crate::version::{AsOf, Found};
+use crate::version::{AsOf, Found, Version};
 use crate::view::{self, Tally, View};
 use crate::{Key, PageSelection, Selection, Stop, Store, key};
 
@@ -107,9 +107,13 @@ impl Reading {
     }
 
     fn get(&mut self, key: &Key, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
-        let Some(newest) = view.newest(key, |version| version.into_owned())? else { return Ok(()) };
-        let is_visible = newest.latest <= self.snapshot;
-        let found = if is_visible { newest.found() } else { self.search_older(key, view)? };
+        let if_visible =
+            |it: Version| (it.latest <= self.snapshot).then(|| it.into_owned().found());
+        let found = match view.newest(key, if_visible)? {
+            None => None,
+            Some(Some(found)) => found,
+            Some(None) => self.search_older(key, view)?,
+        };
         if let Some(found) = found {
             self.returned_bytes = tally.examine(key, &found.value)?;
             view.setup.store.collect(&mut self.answer, key::split(key).1, found);

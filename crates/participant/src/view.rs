@@ -19,12 +19,19 @@ pub struct View<'a> {
     pub table: &'a Table,
     totals: &'a mut RecentTotals,
     slice: Allowance,
+    is_extended: bool,
 }
 
 impl<'a> View<'a> {
     /// Begins a slice.
     pub fn new(setup: &'a Setup, table: &'a Table, totals: &'a mut RecentTotals) -> Self {
-        Self { setup, table, totals, slice: Allowance::of(setup.tuning.slice_work) }
+        Self {
+            setup,
+            table,
+            totals,
+            slice: Allowance::of(setup.tuning.slice_work),
+            is_extended: false,
+        }
     }
 
     /// Call this only after making some progress, or else the request might never make any.
@@ -32,9 +39,11 @@ impl<'a> View<'a> {
         if self.slice.is_spent() { Err(Stop::Paused) } else { Ok(()) }
     }
 
-    /// Makes sure that the slice lasts for this much more work.
+    /// Makes sure that the slice lasts for this much more work. Only the first call counts.
     pub fn extend_slice(&mut self, work: Work) {
-        self.slice = self.slice.at_least(work);
+        if !std::mem::replace(&mut self.is_extended, true) {
+            self.slice = self.slice.at_least(work);
+        }
     }
 
     /// What `inspect` makes of the key's newest version, if it has any.

@@ -31,13 +31,12 @@ impl Batches {
         Self { progress, closed: VecDeque::new(), open_bytes: 0, open_work: 0, open_since: None }
     }
 
-    /// The log is so far behind, in bytes or in the work of a replay, that the shard should take no
-    /// more branches.
-    pub fn is_backlog_full(&self, cx: &Context) -> bool {
-        let (logged, tuning) = (&cx.state.progress, &cx.setup.tuning);
+    /// The commits that are not in the log yet: their bytes, and the work of replaying them.
+    pub fn backlog(&self, cx: &Context) -> (usize, Work) {
+        let logged = &cx.state.progress;
         let commits = self.progress.commits().saturating_sub(logged.commits());
         let bytes = cx.replica.table().ahead().len() + commits as usize * COMMIT_BYTES;
-        bytes > tuning.backlog_bytes || self.progress.work - logged.work > tuning.replay_work
+        (bytes, self.progress.work - logged.work)
     }
 
     /// Puts a commit's versions in the table, where they are read from now on.
@@ -60,8 +59,8 @@ impl Batches {
         self.advance(group, place, at, cx.now);
         // A batch closes well before the backlog is full, so that the log sets the pace.
         let tuning = &cx.setup.tuning;
-        if self.open_bytes >= BATCH_BYTES.min(tuning.backlog_bytes / 4)
-            || self.open_work >= tuning.replay_work / 4
+        if self.open_bytes >= BATCH_BYTES.min(tuning.backlog_bytes / 8)
+            || self.open_work >= tuning.replay_work / 8
         {
             self.close(cx);
         }

@@ -6,6 +6,7 @@ use ledgerline_model::{GroupId, NodeId, Term, TxnId};
 use ledgerline_protocol::{AttemptId, BranchBody, Moment, Place};
 
 use super::fairness::{Flow, Share};
+use super::room::Weight;
 use crate::evaluation::Evaluation;
 use crate::locks::{Obstacle, Ticket};
 
@@ -22,7 +23,10 @@ pub struct Branch {
     pub body_bytes: usize,
     pub since: Moment,
     pub share: Share,
-    /// If it has been paused, and so is in the run queue.
+    pub weight: Weight,
+    /// It is in the run queue, or waits for the [long branches'](super::long_branches) slot.
+    pub is_scheduled: bool,
+    /// If it has been paused, which only the branch that has that slot can be.
     pub evaluation: Option<Box<Evaluation>>,
     /// The wait queue that it is in. It keeps its place there while it is evaluated again.
     pub obstacle: Option<Obstacle>,
@@ -61,6 +65,10 @@ impl Branches {
         let branch = self.by_ticket.remove(&ticket)?;
         self.by_attempt.remove(&branch.attempt);
         Some(*branch)
+    }
+
+    pub fn contains(&self, ticket: Ticket) -> bool {
+        self.by_ticket.contains_key(&ticket)
     }
 
     pub fn ticket_of(&self, attempt: AttemptId) -> Option<Ticket> {

@@ -20,11 +20,16 @@ const QUANTUM: Work = 10 * MICROSECOND;
 /// does not have to count it off in hundreds of empty rounds.
 const MOST_DEBT: Work = 64 * QUANTUM;
 
-/// The branches, or else the reads, that begin with one partition.
+/// Requests that queue together. Most flows are named by the partition that a request begins with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Flow {
     Branches(u64),
     Reads(u64),
+    /// Reads that need more than one slice. They are done one after the other, so that a crowd of
+    /// them does not reach its deadline half done, and short reads do not wait for them.
+    LongReads(u64),
+    /// The one [long branch](super::long_branches) that is being evaluated.
+    LongBranch,
 }
 
 impl Flow {
@@ -34,6 +39,14 @@ impl Flow {
 
     pub fn of_reads(partition: &str) -> Self {
         Self::Reads(partition_hash(partition))
+    }
+
+    /// Where a request of this flow goes on once it has been paused.
+    pub fn long(self) -> Self {
+        match self {
+            Self::Reads(partition) | Self::LongReads(partition) => Self::LongReads(partition),
+            Self::Branches(_) | Self::LongBranch => Self::LongBranch,
+        }
     }
 }
 
@@ -56,12 +69,17 @@ impl RunQueue {
         self.flows.contains_key(&flow)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.round.is_empty()
+    }
+
     pub fn push(&mut self, flow: Flow, ticket: Ticket) {
-        let backlog = self.flows.entry(flow).or_insert_with(|| {
-            self.round.push_back(flow);
-            Backlog::default()
-        });
-        backlog.tickets.push_back(ticket);
+        self.tickets_of(flow).push_back(ticket);
+    }
+
+    /// For a request that keeps its place at the head of its flow.
+    pub fn push_front(&mut self, flow: Flow, ticket: Ticket) {
+        self.tickets_of(flow).push_front(ticket);
     }
 
     /// The request whose turn it is. Call [`charge`](Self::charge) once it has had its slice.
@@ -81,11 +99,19 @@ impl RunQueue {
     pub fn charge(&mut self, work: Work) {
         let flow = *self.round.front().expect("a request was popped");
         let backlog = self.flows.get_mut(&flow).expect("it is in the round");
-        backlog.debt = (backlog.debt + work).min(MOST_DEBT);
+        backlog.debt = backlog.debt.saturating_add(work).min(MOST_DEBT);
         if backlog.tickets.is_empty() {
             self.flows.remove(&flow);
             self.round.pop_front();
         }
+    }
+
+    fn tickets_of(&mut self, flow: Flow) -> &mut VecDeque<Ticket> {
+        let begin = || {
+            self.round.push_back(flow);
+            Backlog::default()
+        };
+        &mut self.flows.entry(flow).or_insert_with(begin).tickets
     }
 }
 

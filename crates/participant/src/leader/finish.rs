@@ -26,7 +26,7 @@ impl Leader {
             }
         } else if let Some(ticket) = self.branches.ticket_of(attempt) {
             probe!("a waiter is aborted");
-            self.drop_branch(ticket);
+            self.drop_branch(ticket, cx.now);
         }
     }
 
@@ -62,6 +62,6 @@ impl Leader {
             Decision::Abort => cx.stats.undone += 1,
         }
         holder.intent.release(&mut self.keys.locks);
-        self.unblock_reads(holder.intent.owner.ticket);
+        self.unblock_reads(holder.intent.owner.ticket, cx.now);
     }
 }

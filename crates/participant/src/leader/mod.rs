@@ -11,11 +11,14 @@ mod fairness;
 mod finish;
 mod holders;
 mod inquiry;
+mod long_branches;
 mod observe;
 mod reads;
+mod room;
 mod session;
 mod stage;
 mod takeover;
+mod waiting;
 
 use std::time::Duration;
 
@@ -56,6 +59,7 @@ pub struct Leader {
     next_ticket: Ticket,
     deferred_wakes: Every,
     run_queue: RunQueue,
+    long_branches: long_branches::LongBranches,
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
@@ -107,6 +111,7 @@ impl Leader {
             next_ticket: 0,
             deferred_wakes: Every::new(DEFERRED_WAKES_EVERY),
             run_queue: RunQueue::default(),
+            long_branches: <_>::default(),
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(state.progress.clone()),
             inquirer: inquiry::Inquirer::new(),
@@ -180,7 +185,7 @@ impl Leader {
         has_worked |= self.slice(cx, |it, cx| Ok(it.inquire(cx)))?;
         self.wake_waiters(cx);
         has_worked |= self.slice(cx, Self::retry_waiter)?;
-        has_worked |= self.slice(cx, Self::run_next)?;
+        has_worked |= self.slice(cx, |it, cx| Ok(it.begin_long_branch(cx) | it.run_next(cx)?))?;
         Ok(has_worked)
     }
 

@@ -13,7 +13,7 @@ use super::{Context, Leader};
 use crate::read::{Progress, SnapshotRead};
 use crate::{locks::Ticket, view::BYTE_WORK};
 
-/// A read that has waited this long for its first slice is shed. Its partition has more reads than
+/// A read that has waited this long for the thread is shed. Its partition has more reads than
 /// it can serve, and a longer queue would only make all of them late.
 const LONGEST_QUEUEING: Duration = Duration::from_millis(250);
 /// The estimated cost of taking a read in, and of moving it from one state to the next.
@@ -23,7 +23,6 @@ pub struct Read {
     ticket: Ticket,
     /// The gateway, and its number for the read.
     sender: (NodeId, u64),
-    since: Moment,
     deadline: Moment,
     queries_bytes: usize,
     share: Share,
@@ -33,9 +32,12 @@ pub struct Read {
 
 #[derive(Clone, Copy)]
 enum State {
-    New,
-    /// In the run queue, for a further slice.
-    Begun,
+    /// In the run queue since then, and shed if that lasts too long.
+    Queued(Moment),
+    /// It has been paused, and has been behind its partition's other long reads since then.
+    QueuedAsLong(Moment),
+    /// At the head of its partition's long reads, where it stays until it is done.
+    Running,
     /// Until the branch with this ticket has released its keys.
     Blocked(Ticket),
 }
@@ -71,12 +73,12 @@ impl Reads {
     }
 
     /// One of the reads that were waiting for this branch.
-    fn unblock(&mut self, blocker: Ticket) -> Option<(Flow, Ticket)> {
+    fn unblock(&mut self, blocker: Ticket, now: Moment) -> Option<(Flow, Ticket)> {
         let &(_, ticket) = self.blocked.range((blocker, 0)..=(blocker, Ticket::MAX)).next()?;
         work::charge(READ_WORK);
         self.blocked.remove(&(blocker, ticket));
         let read = self.by_ticket.get_mut(&ticket).expect("it is indexed");
-        read.state = State::Begun;
+        read.state = State::Queued(now);
         Some((read.share.flow(), ticket))
     }
 
@@ -115,32 +117,35 @@ impl Leader {
         let read = Read {
             ticket: self.take_ticket(),
             sender: (from, number),
-            since: cx.now,
             deadline: cx.now + patience,
             queries_bytes: encoded.len(),
             share: Share::empty(flow),
-            state: State::New,
+            state: State::Queued(cx.now),
             inner: SnapshotRead::new(queries, snapshot, now, cx.setup.topology.limits()),
         };
         if self.can_run_at_once(flow, cx) {
             return self.run_read(read, cx);
         }
-        self.keep_read(read, State::New, cx);
+        self.keep_read(read, State::Queued(cx.now), cx);
         Ok(())
     }
 
     /// Gives the read a slice of the thread, and acts on what comes of it.
     pub(super) fn run_read(&mut self, mut read: Read, cx: &mut Context) -> Result<(), Fault> {
         work::charge(READ_WORK);
-        let queued_for = self.time_served(read.since, cx.now);
-        let progress = if matches!(read.state, State::New) && queued_for > LONGEST_QUEUEING {
+        let is_late = matches!(read.state, State::Queued(since) | State::QueuedAsLong(since)
+            if self.time_served(since, cx.now) > LONGEST_QUEUEING);
+        let progress = if is_late {
             Progress::Done(Err(ReadFailure::Overloaded))
         } else {
             self.keys.read(&mut read.inner, cx)?
         };
         match progress {
             Progress::Done(result) => self.answer_read(read, result, cx),
-            Progress::Paused => self.keep_read(read, State::Begun, cx),
+            Progress::Paused if matches!(read.state, State::Queued(_)) => {
+                self.keep_read(read, State::QueuedAsLong(cx.now), cx);
+            }
+            Progress::Paused => self.keep_read(read, State::Running, cx),
             Progress::WaitsFor(blocker) => {
                 probe!("a read waits for a decision");
                 self.keep_read(read, State::Blocked(blocker), cx);
@@ -150,8 +155,8 @@ impl Leader {
     }
 
     /// The branch with this ticket has released its keys.
-    pub(super) fn unblock_reads(&mut self, blocker: Ticket) {
-        while let Some((flow, ticket)) = self.reads.unblock(blocker) {
+    pub(super) fn unblock_reads(&mut self, blocker: Ticket, now: Moment) {
+        while let Some((flow, ticket)) = self.reads.unblock(blocker, now) {
             self.make_ready(flow, ticket);
         }
     }
@@ -171,8 +176,12 @@ impl Leader {
             probe!("a shard has too many reads");
             return self.answer_read(read, Err(ReadFailure::Overloaded), cx);
         }
-        if !matches!(state, State::Blocked(_)) {
-            self.make_ready(read.share.flow(), read.ticket);
+        let flow = read.share.flow();
+        match state {
+            State::Queued(_) => self.make_ready(flow, read.ticket),
+            State::QueuedAsLong(_) => self.run_queue.push(flow.long(), read.ticket),
+            State::Running => self.run_queue.push_front(flow.long(), read.ticket),
+            State::Blocked(_) => {}
         }
         self.reads.insert(Read { state, ..read });
     }

@@ -29,7 +29,8 @@ pub enum Lane {
     Decrease,
     Increase,
     /// To confirm that an interactive transaction's read still holds. Nobody gives way to this
-    /// lane. If whoever overtakes it commits, the answer is a conflict in any case.
+    /// lane, because whoever overtakes it usually changes what it read, and then the answer is a
+    /// conflict in any case.
     Confirm,
 }
 
@@ -127,6 +128,11 @@ impl WaitQueues {
     pub fn join(&mut self, obstacle: &Obstacle, ticket: Ticket) {
         let queue = self.queues.entry(obstacle.key.clone()).or_default();
         queue.lanes[obstacle.lane as usize].insert(ticket);
+        // An old branch that comes from another key must not prolong the turn, or a few that keep
+        // changing keys could keep it open for ever.
+        if let Some((_, last)) = queue.open.as_mut().filter(|(lane, _)| *lane == obstacle.lane) {
+            *last = ticket.saturating_sub(1).min(*last);
+        }
         self.waiters += 1;
     }
 

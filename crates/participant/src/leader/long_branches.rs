@@ -1,0 +1,74 @@
+//! Branches that need more than one slice are evaluated one at a time.
+//!
+//! Such a branch claims keys while it is paused. If two did so at once, each could keep blocking
+//! the other, and neither would finish. And if hundreds shared the thread, all would reach their
+//! deadlines half done. So a branch that is paused while another has the *slot* gives up its first
+//! slice, holds nothing, and waits. Partitions take turns at the slot.
+
+use ledgerline_protocol::Moment;
+use ledgerline_protocol::work::Work;
+
+use super::fairness::{Flow, RunQueue};
+use crate::locks::Ticket;
+
+#[derive(Default)]
+pub struct LongBranches {
+    /// Who has the slot, and since when.
+    slot: Option<(Ticket, Moment)>,
+    waiting: RunQueue,
+}
+
+impl LongBranches {
+    pub fn slot(&self) -> Option<(Ticket, Moment)> {
+        self.slot
+    }
+
+    /// Returns whether the branch has the slot. If not, it now waits for it.
+    pub fn request(&mut self, flow: Flow, ticket: Ticket, now: Moment) -> bool {
+        match self.slot {
+            Some((holder, _)) if holder == ticket => return true,
+            None if self.waiting.is_empty() => self.slot = Some((ticket, now)),
+            _ => self.waiting.push(flow, ticket),
+        }
+        self.slot.is_some_and(|(holder, _)| holder == ticket)
+    }
+
+    /// Frees the slot, if this branch has it.
+    pub fn release(&mut self, ticket: Ticket) {
+        self.slot.take_if(|(holder, _)| *holder == ticket);
+    }
+
+    /// If the slot is free, gives it to the next branch. That one may have ended meanwhile, and
+    /// the slot must then be released for it.
+    pub fn grant(&mut self, now: Moment) -> Option<Ticket> {
+        if self.slot.is_some() {
+            return None;
+        }
+        let (_, ticket) = self.waiting.pop()?;
+        // What it will cost is not known yet, so each counts as the most that any request can.
+        self.waiting.charge(Work::MAX);
+        self.slot = Some((ticket, now));
+        Some(ticket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_branch_has_the_slot_and_partitions_take_turns() {
+        let (mut long, now) = (LongBranches::default(), Moment::default());
+        let [import, other] = [1, 2].map(Flow::Branches);
+        let requests = [(import, 1), (import, 2), (import, 3), (other, 4), (import, 1)];
+        let granted = requests.map(|(flow, ticket)| long.request(flow, ticket, now));
+        assert_eq!(granted, [true, false, false, false, true]);
+        assert_eq!(long.grant(now), None);
+
+        let next = |&ticket: &Ticket| {
+            long.release(ticket);
+            long.grant(now)
+        };
+        assert_eq!(Vec::from_iter(std::iter::successors(Some(1), next)), [1, 2, 4, 3]);
+    }
+}

@@ -1,0 +1,71 @@
+//! Bounds what a successor would have to replay: the commits that are not in the log yet, and the
+//! branches that have been voted for and might commit.
+//!
+//! A branch that finds no room queues for it as if for a key. Each decision group has its own share
+//! for undecided branches, so that one whose attempts are in doubt leaves room for the others. And
+//! heavy branches may fill only a part of the room, so that an import leaves room for checkouts.
+
+use ledgerline_model::GroupId;
+use ledgerline_protocol::work::Work;
+
+use super::branches::Branch;
+use super::{Context, Leader};
+use crate::Key;
+use crate::locks::{Lane, Obstacle, Urgency};
+
+/// Heavy branches wait while more than one part in this many is taken. The rest must also hold the
+/// last one that was let in, which at the limits is about half of a group's share.
+const HEAVY_PARTS: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Weight {
+    /// Or not evaluated yet.
+    Light,
+    /// Its evaluation takes a good part of a slice, or more.
+    Heavy,
+}
+
+impl Weight {
+    fn parts(self) -> u64 {
+        if self == Self::Heavy { HEAVY_PARTS } else { 1 }
+    }
+}
+
+impl Leader {
+    /// Where the branch must wait, if there is no room for it or others were waiting first.
+    pub(super) fn lack_of_room(&self, branch: &Branch, cx: &Context) -> Option<Obstacle> {
+        let (group, queues) = (branch.attempt.group, &self.keys.locks.queues);
+        let key = || room_key(group, branch.weight);
+        let is_reserved = queues.waiters() > 0 && queues.is_reserved(&key(), branch.ticket);
+        let must_wait = is_reserved || !self.has_room(group, branch.weight, cx);
+        must_wait.then(|| Obstacle { key: key(), lane: Lane::Exclusive })
+    }
+
+    pub(super) fn wake_for_room(&mut self, cx: &Context) {
+        for group in cx.setup.topology.decision_groups() {
+            for weight in [Weight::Light, Weight::Heavy] {
+                if self.has_room(group.id, weight, cx) {
+                    self.keys.locks.queues.wake(&room_key(group.id, weight), Urgency::Now);
+                }
+            }
+        }
+    }
+
+    fn has_room(&self, group: GroupId, weight: Weight, cx: &Context) -> bool {
+        let (tuning, groups) = (&cx.setup.tuning, cx.setup.topology.decision_groups().len());
+        let (bytes, work) = self.batches.backlog(cx);
+        let parts = weight.parts();
+        self.holders.work_of(group) * parts <= tuning.replay_work / groups as Work
+            && work * parts <= tuning.replay_work
+            && bytes * parts as usize <= tuning.backlog_bytes
+    }
+}
+
+pub fn is_room(obstacle: &Obstacle) -> bool {
+    obstacle.key.starts_with(&Key::new("", [0xff]))
+}
+
+/// Nobody holds this key, and no store can name it.
+fn room_key(group: GroupId, weight: Weight) -> Key {
+    Key::new("", [0xff, weight as u8]).then(&group.0.to_be_bytes())
+}

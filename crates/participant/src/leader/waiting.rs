@@ -1,0 +1,153 @@
+//! A branch that cannot be voted on at once waits for the thread, or for a key, but not for long.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{Reply, probe};
+use ledgerline_storage::Fault;
+
+use super::branches::Branch;
+use super::fairness::Flow;
+use super::session::AttemptState;
+use super::{Context, Leader, reply, room};
+use crate::locks::{Lane, Obstacle};
+
+/// A branch is refused as busy once it has waited for this long, or has had the long branches' slot
+/// for this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// One key's queue may grow to this many times the places that are still free in all queues.
+const QUEUE_SHARE: usize = 4;
+
+impl Leader {
+    /// Has a branch that is new, or has just been paused, wait for the thread.
+    pub(super) fn set_aside(&mut self, mut branch: Branch, cx: &mut Context) {
+        let (flow, ticket) = (branch.share.flow(), branch.ticket);
+        match &mut branch.evaluation {
+            None => self.make_ready(flow, ticket),
+            Some(_) if self.long_branches.request(flow, ticket, cx.now) => {
+                self.make_ready(Flow::LongBranch, ticket);
+            }
+            Some(first_slice) => {
+                probe!("a long branch waits for another");
+                first_slice.abandon(&mut self.keys.locks);
+                branch.evaluation = None;
+            }
+        }
+        let bytes = branch.bytes();
+        if !self.memory.resize(&mut branch.share, bytes) {
+            probe!("a shard has no memory for a branch");
+            return self.refuse_as_busy(branch, cx);
+        }
+        branch.is_scheduled = true;
+        self.let_others_pass(&branch);
+        self.branches.insert(branch);
+    }
+
+    /// Lets the next long branch begin, if it can. Returns false if not.
+    pub(super) fn begin_long_branch(&mut self, cx: &Context) -> bool {
+        let Some(ticket) = self.long_branches.grant(cx.now) else { return false };
+        if self.branches.contains(ticket) {
+            self.make_ready(Flow::LongBranch, ticket);
+        } else {
+            self.long_branches.release(ticket);
+        }
+        true
+    }
+
+    /// Has the branch wait for a key. It holds nothing meanwhile.
+    pub(super) fn make_wait(
+        &mut self,
+        mut branch: Branch,
+        mut obstacle: Obstacle,
+        cx: &mut Context,
+    ) {
+        self.long_branches.release(branch.ticket);
+        let queues = &mut self.keys.locks.queues;
+        if let Some(earlier) = &branch.obstacle {
+            if obstacle.lane == Lane::Confirm && earlier.key == obstacle.key {
+                // The key has changed hands and the read still holds, so being overtaken would not
+                // end in a conflict. It would only starve.
+                obstacle.lane = Lane::Exclusive;
+            }
+            if *earlier == obstacle {
+                queues.stay(&obstacle, branch.ticket);
+                return self.branches.insert(branch);
+            }
+        }
+        match branch.obstacle.take() {
+            Some(earlier) => queues.leave(&earlier, branch.ticket),
+            None => cx.stats.queued += 1,
+        }
+        let free = cx.setup.tuning.waiters.saturating_sub(queues.waiters());
+        let bytes = branch.bytes();
+        if queues.waiters_for(&obstacle.key) >= QUEUE_SHARE * free
+            || !self.memory.resize(&mut branch.share, bytes)
+        {
+            probe!("a shard's wait queue is full");
+            return self.refuse_as_busy(branch, cx);
+        }
+        if !room::is_room(&obstacle) && !branch.is_reported {
+            branch.is_reported = true;
+            reply(cx.out, branch.coordinator, branch.attempt, Reply::Queued);
+        }
+        queues.join(&obstacle, branch.ticket);
+        branch.obstacle = Some(obstacle);
+        self.branches.insert(branch);
+    }
+
+    /// Wakes the waiters whom no finish will wake.
+    pub(super) fn wake_waiters(&mut self, cx: &Context) {
+        if self.keys.locks.queues.waiters() > 0 {
+            if self.deferred_wakes.is_due(cx.now) {
+                self.keys.locks.queues.wake_deferred();
+            }
+            self.wake_for_room(cx);
+        }
+    }
+
+    /// Evaluates one waiter again whose key has changed hands. Returns false if there is none.
+    ///
+    /// After a sale, a whole queue is refused in this way. After an abort, the first waiter that
+    /// fits takes over, and the rest stay where they are.
+    pub(super) fn retry_waiter(&mut self, cx: &mut Context) -> Result<bool, Fault> {
+        let Some(ticket) = self.keys.locks.queues.next_to_try() else { return Ok(false) };
+        let branch = self.branches.remove(ticket).expect("it is waiting");
+        if branch.is_scheduled {
+            // It is a long branch, and is still trying.
+            self.let_others_pass(&branch);
+            self.branches.insert(branch);
+        } else {
+            self.run_branch(branch, cx)?;
+        }
+        Ok(true)
+    }
+
+    /// Gets rid of one branch that has taken too long, or that nobody waits for any more. Returns
+    /// false if there is none.
+    pub(super) fn expire_branch(&mut self, cx: &mut Context) -> bool {
+        let running = self.long_branches.slot();
+        let others = self.branches.iter().map(|branch| (branch.ticket, branch.since));
+        let oldest = others.filter(|(it, _)| running.is_none_or(|(slot, _)| slot != *it)).take(1);
+        let is_late = |(_, since): &_| self.time_served(*since, cx.now) > LONGEST_WAIT;
+        let late = oldest.chain(running).find(is_late);
+        if let Some((ticket, _)) = late {
+            probe!("a waiter gives up");
+            let branch = self.branches.remove(ticket).expect("it has not ended");
+            self.refuse_as_busy(branch, cx);
+            return true;
+        }
+        let groups = cx.setup.topology.decision_groups().iter();
+        let mut firsts = groups.filter_map(|group| self.branches.first_of(group.id));
+        let over = firsts.find(|(it, _)| self.sessions.state_of(*it) == AttemptState::Over);
+        let Some((_, ticket)) = over else { return false };
+        probe!("a waiter's coordinator has moved on, or is deposed");
+        self.drop_branch(ticket, cx.now);
+        true
+    }
+
+    /// A key's queue waits while its first waiter is evaluated, unless that only confirms a read.
+    fn let_others_pass(&mut self, branch: &Branch) {
+        if let Some(obstacle) = branch.obstacle.as_ref().filter(|it| it.lane == Lane::Confirm) {
+            self.keys.locks.queues.stay(obstacle, branch.ticket);
+        }
+    }
+}
