@@ -10,7 +10,7 @@ use crate::effect::Intent;
 use crate::locks::{Lane, Locks, Obstacle, Owner};
 use crate::query::Comparison;
 use crate::view::{Tally, View};
-use crate::{Draft, Span, Stop};
+use crate::{Draft, Key, Span, Stop};
 
 /// The estimated cost of an operation, apart from its lookups, its locks and its bytes.
 const STEP_WORK: Work = 400;
@@ -166,7 +166,7 @@ impl Evaluation {
             Box::new(Confirming { comparison: Comparison::new(store, query, snapshot), is_checked })
         };
         if self.confirming.is_none() {
-            self.confirming = Some(begin(self.check(store.span(query), locks).is_ok()));
+            self.confirming = Some(begin(self.check(store.span(query), None, locks).is_ok()));
         }
         // A comparison that has to begin again must not count twice.
         let mut repeated = Tally::UNLIMITED;
@@ -181,26 +181,33 @@ impl Evaluation {
             if *is_checked {
                 break;
             }
-            if let Err(obstacle) = self.check(store.span(query), locks) {
+            let last_key = comparison.last_key().cloned();
+            if let Err(obstacle) = self.check(store.span(query), last_key, locks) {
                 self.obstacle.get_or_insert(obstacle);
                 break;
             }
-            probe!("a read's keys come free while it is being confirmed");
+            probe!("a read is compared again, now that its keys are checked");
             self.confirming = Some(begin(true));
         }
         self.confirming = None;
         Ok(())
     }
 
-    /// Keeps the span from changing, unless someone else may change it or has waited to.
-    fn check(&mut self, span: Span, locks: &Locks) -> Result<(), Obstacle> {
+    /// Keeps the span from changing, unless someone else may change it or has waited to. Whoever
+    /// holds or wants a key of a range beyond `last_key` cannot affect the read, and is ignored.
+    fn check(&mut self, span: Span, last_key: Option<Key>, locks: &Locks) -> Result<(), Obstacle> {
         let ticket = self.changes.owner().ticket;
         let in_the_way = match &span {
-            Span::Only(key) => (locks.changer(key).is_some()
-                || locks.queues.is_reserved(key, ticket))
-            .then_some(key),
-            Span::From(start) => (locks.changers_from(start).next().map(|(key, _)| key))
-                .or_else(|| locks.queues.first_reserved(start, ticket)),
+            Span::Only(key) => {
+                let is_free =
+                    locks.changer(key).is_none() && !locks.queues.is_reserved(key, ticket);
+                (!is_free).then_some(key)
+            }
+            Span::From(start) => {
+                let matters = |key: &&Key| last_key.as_ref().is_none_or(|last| *key <= last);
+                let held = locks.changers_from(start).next().map(|(key, _)| key).filter(matters);
+                held.or_else(|| locks.queues.first_reserved(start, ticket).filter(matters))
+            }
         };
         if let Some(key) = in_the_way {
             return Err(Obstacle { key: key.clone(), lane: Lane::Confirm });

@@ -52,6 +52,11 @@ impl Comparison {
         Ok(later.answer != self.earlier.answer)
     }
 
+    /// If the answer is a page that ended before its partition did, the last key that it depends on.
+    pub fn last_key(&self) -> Option<&Key> {
+        self.earlier.ended_at.as_ref()
+    }
+
     /// What the rows in the answer count as.
     pub fn returned_bytes(&self) -> usize {
         self.earlier.returned_bytes
@@ -76,6 +81,8 @@ struct Reading {
     /// The rows examined for a page, and the last of them that the next page need not look at.
     page_bytes: usize,
     cursor: Option<Key>,
+    /// The row before which a page ended.
+    ended_at: Option<Key>,
     returned_bytes: usize,
 }
 
@@ -92,6 +99,7 @@ impl Reading {
             search: None,
             page_bytes: 0,
             cursor: None,
+            ended_at: None,
             returned_bytes: 0,
         }
     }
@@ -150,6 +158,7 @@ impl Reading {
                 if let Some(cursor) = &self.cursor {
                     view.setup.store.continue_after(&mut self.answer, key::split(cursor).1);
                 }
+                self.ended_at = Some(key);
                 break;
             }
             rows.skip(&key)?;
