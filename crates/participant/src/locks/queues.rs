@@ -35,8 +35,8 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub fn of_addition(_delta: i128) -> Self {
-        Self::Exclusive
+    pub fn of_addition(delta: i128) -> Self {
+        if delta < 0 { Self::Decrease } else { Self::Increase }
     }
 }
 
