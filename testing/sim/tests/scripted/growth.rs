@@ -28,7 +28,7 @@ fn footprints(duration: Duration) -> [[i64; 2]; 4] {
     script.cluster.crash(C1);
     script.cluster.crash(SEATS[2]);
     let mut disks = [0; 4];
-    while script.now() < duration {
+    let mut step = |script: &mut Script| {
         let key = dice.u32(..20).to_string();
         let ask = match dice.u32(..8) {
             0 => Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", &key)] }),
@@ -42,17 +42,39 @@ fn footprints(duration: Duration) -> [[i64; 2]; 4] {
             let drive = script.cluster.host(node).drive.state();
             *peak = drive.directories.values().map(|it| it.bytes()).sum::<usize>().max(*peak);
         }
+    };
+    while script.now() < duration {
+        step(&mut script);
     }
+    // A shard's memory rises tenfold from one checkpoint to the next, so it is measured at the same
+    // point of that cycle in every run: just after one, when a leak has the least to hide behind.
+    let mut await_checkpoint = |script: &mut Script, node| {
+        let (seats, by) = (script.group_of(node), script.now() + ms(10_000));
+        let taken = |it: &mut Script| Some(it.cluster.replica(node, seats)?.storage.checkpoints);
+        let before = taken(script);
+        while taken(script) == before {
+            assert!(script.now() < by, "{node} takes no checkpoints");
+            step(script);
+        }
+        // Its record is synced, and what it replaces is freed.
+        (0..100).for_each(|_| step(script));
+    };
     // What a node held is what its death frees.
-    std::array::from_fn(|at| {
-        let freed = allocation_counter::measure(|| script.cluster.crash(WATCHED[at]));
-        [disks[at] as i64, -freed.bytes_current]
-    })
+    let held_by = |script: &mut Script, node| {
+        -allocation_counter::measure(|| script.cluster.crash(node)).bytes_current
+    };
+    await_checkpoint(&mut script, SEATS[1]);
+    let follower = held_by(&mut script, SEATS[1]);
+    script.cluster.start(SEATS[1]);
+    await_checkpoint(&mut script, SEATS[0]);
+    let [gateway, decider, leader] = [C0, C2, SEATS[0]].map(|node| held_by(&mut script, node));
+    let memories = [gateway, decider, leader, follower];
+    std::array::from_fn(|at| [disks[at] as i64, memories[at]])
 }
 
 #[test]
 fn nothing_grows_under_steady_load_with_a_replica_away() -> Result<()> {
-    let (short, long) = (footprints(ms(18_000)), footprints(ms(144_000)));
+    let (short, long) = (footprints(ms(18_000)), footprints(ms(152_000)));
     for (short, long) in short.as_flattened().iter().zip(long.as_flattened()) {
         ensure!(*long <= short * 2, "from {short} bytes to {long} in a run eight times as long");
     }
