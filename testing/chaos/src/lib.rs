@@ -4,7 +4,7 @@
 //! with keys and a history of its own, so that a long run needs no more memory than a short one.
 //! An era is a series of *rounds*, and the load never pauses between them:
 //!
-//! 1. the `nemesis` strikes, one to three times;
+//! 1. the `nemesis` strikes, one to three times, perhaps while a leader's link is slow or lossy;
 //! 2. a majority of each group is healed, and `recovery` demands the five-second bound;
 //! 3. everything is healed, the bound is demanded again, and every replica must become sound.
 //!
@@ -51,7 +51,10 @@ pub struct Plan {
 /// A run that fails keeps its directory, and the error says where.
 pub fn run(plan: &Plan) -> Result<()> {
     let Plan { shape, seed, duration, .. } = plan;
-    let title = format!("--seed {seed} --seconds {} --shape {shape}", duration.as_secs());
+    let (seconds, replicas) = (duration.as_secs(), shape.layout().coordinator_replicas);
+    let title = format!(
+        "--seed {seed} --seconds {seconds} --shape {shape} --coordinator-replicas {replicas}"
+    );
     let dir = TempDir::with_prefix("ledgerline-chaos-")?.keep();
     say!("chaos {title}, in {}", dir.display());
     let result = Run::start(plan, &dir).and_then(|run| run.live(*duration));
@@ -167,6 +170,7 @@ impl Run {
     }
 
     fn round(&mut self, workload: &Workload) -> Result<()> {
+        self.nemesis.perhaps_limp(&mut self.machines, &workload.recorder.leaders());
         for _ in 0..self.rng.u32(1..=3) {
             let leaders = workload.recorder.leaders();
             let fault =

@@ -1,4 +1,4 @@
-//! The network between the nodes, which can be cut without root.
+//! The network between the nodes, which can be cut or slowed without root.
 //!
 //! Each node's address in the cluster file is a proxy's. The proxy learns from the hello who has
 //! dialled, and from then on obeys the cuts between those two, each direction on its own.
@@ -11,11 +11,40 @@ use ledgerline_protocol::codec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::{runtime::Runtime, sync::watch, task::JoinHandle};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+use tokio::{runtime::Runtime, task::JoinHandle};
 
 /// From the first node to the second.
 pub type Link = (NodeId, NodeId);
-type Cuts = HashMap<Link, Cut>;
+
+#[derive(Default)]
+struct Faults {
+    cuts: HashMap<Link, Cut>,
+    limp: Option<(NodeId, Limp)>,
+}
+
+/// Reads that may be on their way over one link. Beyond them the sender has to wait.
+const READS_IN_TRANSIT: usize = 256;
+
+/// What becomes of all that one node sends, when its link is poor and not cut.
+#[derive(Clone, Copy, Debug)]
+pub enum Limp {
+    /// It takes 60 to 90 ms longer.
+    Slow,
+    /// One write in twenty is sent again after 200 ms, as by TCP, and those behind it wait.
+    Lossy,
+}
+
+impl Limp {
+    fn delay(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Slow => fastrand::u64(60..=90),
+            Self::Lossy if fastrand::u32(..20) == 0 => 200,
+            Self::Lossy => 0,
+        })
+    }
+}
 
 /// What becomes of the bytes that meet a cut.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +60,7 @@ pub enum Cut {
 pub struct Links {
     runtime: Runtime,
     topology: Arc<Topology>,
-    cuts: watch::Sender<Cuts>,
+    cuts: watch::Sender<Faults>,
     listeners: HashMap<NodeId, JoinHandle<()>>,
 }
 
@@ -64,7 +93,11 @@ impl Links {
 
     /// Exactly these are cut from now on.
     pub fn set_cuts(&self, cuts: impl Iterator<Item = (Link, Cut)>) {
-        self.cuts.send_replace(cuts.collect());
+        self.cuts.send_modify(|faults| faults.cuts = cuts.collect());
+    }
+
+    pub fn set_limp(&self, limp: Option<(NodeId, Limp)>) {
+        self.cuts.send_modify(|faults| faults.limp = limp);
     }
 }
 
@@ -72,7 +105,7 @@ async fn relay(
     mut caller: TcpStream,
     to: NodeId,
     topology: Arc<Topology>,
-    mut cuts: watch::Receiver<Cuts>,
+    mut cuts: watch::Receiver<Faults>,
 ) -> io::Result<()> {
     let (hello, name) = read_hello(&mut caller).await?;
     let from = topology.node_named(&name).ok_or(io::ErrorKind::InvalidData)?;
@@ -104,25 +137,40 @@ async fn pump(
     mut source: ReadHalf<'_>,
     mut sink: WriteHalf<'_>,
     link: Link,
-    mut cuts: watch::Receiver<Cuts>,
+    mut cuts: watch::Receiver<Faults>,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
-    loop {
-        let read = source.read(&mut buffer).await;
-        // The end of the stream waits here too: nobody hears of a death behind a cut.
-        pass(link, &mut cuts).await?;
-        match read? {
-            0 => return Ok(()),
-            count => sink.write_all(&buffer[..count]).await?,
+    let (sender, mut in_transit) = mpsc::channel::<(Option<Instant>, Vec<u8>)>(READS_IN_TRANSIT);
+    let faults = cuts.clone();
+    let take = async move {
+        let mut buffer = vec![0; 64 << 10];
+        // An error ends the stream too, once what came before it has been delivered.
+        while let Ok(count @ 1..) = source.read(&mut buffer).await {
+            let limp = faults.borrow().limp.filter(|(node, _)| *node == link.0);
+            let due = limp.map(|(_, limp)| Instant::now() + limp.delay());
+            sender.send((due, buffer[..count].to_vec())).await.map_err(io::Error::other)?;
         }
-    }
+        Ok(())
+    };
+    let deliver = async move {
+        loop {
+            let read = in_transit.recv().await;
+            if let Some((Some(due), _)) = read.as_ref().filter(|it| it.0 > Some(Instant::now())) {
+                sleep_until(*due).await;
+            }
+            // The end of the stream waits here too: nobody hears of a death behind a cut.
+            pass(link, &mut cuts).await?;
+            let Some((_, bytes)) = read else { return io::Result::Ok(()) };
+            sink.write_all(&bytes).await?;
+        }
+    };
+    tokio::try_join!(take, deliver).map(drop)
 }
 
 /// Waits until the link is whole. An error means that the connection must close.
-async fn pass(link: Link, cuts: &mut watch::Receiver<Cuts>) -> io::Result<()> {
-    let Some(cut) = cuts.borrow().get(&link).copied() else { return Ok(()) };
+async fn pass(link: Link, cuts: &mut watch::Receiver<Faults>) -> io::Result<()> {
+    let Some(cut) = cuts.borrow().cuts.get(&link).copied() else { return Ok(()) };
     if !matches!(cut, Cut::Reset) {
-        cuts.wait_for(|cuts| !cuts.contains_key(&link)).await.map_err(io::Error::other)?;
+        cuts.wait_for(|faults| !faults.cuts.contains_key(&link)).await.map_err(io::Error::other)?;
     }
     match cut {
         Cut::Hold => Ok(()),

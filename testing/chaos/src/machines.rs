@@ -11,7 +11,7 @@ use ledgerline_server::witness_directory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
-use crate::links::{Cut, Link, Links};
+use crate::links::{Cut, Limp, Link, Links};
 use crate::{Plan, disks, say};
 
 pub struct Machines {
@@ -162,7 +162,13 @@ impl Machines {
         self.apply_cuts();
     }
 
+    /// It lasts until everything is healed. A node that limps is within reach, and counts as well.
+    pub fn limp(&mut self, node: NodeId, limp: Limp) {
+        self.links.set_limp(Some((node, limp)));
+    }
+
     pub fn heal_all(&mut self) -> Result<()> {
+        self.links.set_limp(None);
         self.heal_all_but(&[])
     }
 

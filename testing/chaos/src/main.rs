@@ -23,17 +23,20 @@ struct Args {
     /// small, medium, brambleway, or like groups=6,seats=4,orders=2
     #[arg(long, default_value_t)]
     shape: Shape,
+    /// Of the catalog and of each decision group: 3 or 5
+    #[arg(long, default_value_t = 3)]
+    coordinator_replicas: usize,
     /// The `ledgerline` command to test [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
 }
 
 fn main() -> Result<()> {
-    let Args { seed, seconds, shape, binary } = Args::parse();
+    let Args { seed, seconds, shape, coordinator_replicas, binary } = Args::parse();
     ledgerline_chaos::run(&Plan {
         binary: binary.unwrap_or(env::current_exe()?.with_file_name("ledgerline")),
         seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
         duration: Duration::from_secs(seconds),
-        shape,
+        shape: shape.with_coordinator_replicas(coordinator_replicas),
     })
 }

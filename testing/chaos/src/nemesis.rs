@@ -9,9 +9,9 @@ use std::{thread, time::Duration};
 
 use anyhow::Result;
 use fastrand::Rng;
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::{Group, GroupId, NodeId};
 
-use crate::links::{Cut, Link};
+use crate::links::{Cut, Limp, Link};
 use crate::machines::{Machines, Partition};
 use crate::say;
 
@@ -63,11 +63,25 @@ const DECK: [Fault; 19] = {
 pub struct Nemesis {
     rng: Rng,
     deck: Vec<Fault>,
+    /// Apart, so that a seed deals the same other faults as it would without these.
+    limps: Rng,
 }
 
 impl Nemesis {
     pub fn new(rng: Rng) -> Self {
-        Self { rng, deck: Vec::new() }
+        Self { limps: rng.clone().fork(), rng, deck: Vec::new() }
+    }
+
+    /// In one round of three, a leader's link is slow or lossy from a little before the first strike.
+    pub fn perhaps_limp(&mut self, machines: &mut Machines, leaders: &[Option<NodeId>]) {
+        let leader = self.limps.choice(leaders).copied().flatten();
+        if let Some(node) = leader.filter(|_| self.limps.u32(..3) == 0) {
+            let limp = if self.limps.bool() { Limp::Slow } else { Limp::Lossy };
+            say!("{limp:?} link of {}", names(machines, &[node]));
+            machines.limp(node, limp);
+            // The handover that this causes may come before that strike, or during it.
+            thread::sleep(Duration::from_millis(self.limps.u64(..1_500)));
+        }
     }
 
     /// `leaders` is by group. The `ballast` shard has the most data, so its disks suffer the most.
@@ -98,7 +112,11 @@ impl Nemesis {
         let mut minority = Vec::new();
         for node in nodes.into_iter().filter(|&node| machines.is_broken(node)) {
             let counts = |it| !minority.contains(&it) && !machines.machine(it).is_in_question();
-            if machines.fellows(node).all(counts) {
+            let can_spare_it = |group: &Group| {
+                let others = group.members.into_iter().filter(|&it| it != node && counts(it));
+                others.count() >= group.members.majority()
+            };
+            if machines.topology().groups_of(node).all(can_spare_it) {
                 minority.push(node);
             }
         }
@@ -186,7 +204,8 @@ impl Strike<'_> {
         let (deciding, shards) = topology.groups().split_at(1 + topology.decision_groups().len());
         let groups = if self.rng.bool() { deciding } else { shards };
         let group = &groups[self.rng.usize(..groups.len())];
-        let (any, wants_leader) = (group.members[self.rng.usize(..3)], self.rng.u32(..3) > 0);
+        let (any, wants_leader) =
+            (group.members[self.rng.usize(..group.members.len())], self.rng.u32(..3) > 0);
         self.leaders[usize::from(group.id.0)].filter(|_| wants_leader).unwrap_or(any)
     }
 
