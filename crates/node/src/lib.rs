@@ -6,8 +6,7 @@
 
 mod admin;
 mod digests;
-mod hand_back;
-mod reach;
+mod placement;
 mod role;
 mod turns;
 
@@ -25,14 +24,14 @@ use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
 use self::digests::{Asker, Digests};
-use self::{hand_back::Checks, reach::Reach, role::Role, turns::TurnLog};
+use self::{placement::Placement, role::Role, turns::TurnLog};
 
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Replica(GroupId, Envelope),
     Protocol(protocol::Message),
-    Reach(GroupId, reach::Signal),
+    Placement(GroupId, placement::Signal),
 }
 
 /// The work that a turn leaves for the driver, which drains these vectors.
@@ -52,8 +51,7 @@ pub struct Node {
     role: Role,
     /// Indexed by node: the shard that it is a replica of.
     shards: Vec<Option<GroupId>>,
-    reach: Reach,
-    checks: Checks,
+    placement: Placement,
     turns: TurnLog,
     digests: Digests,
     outbox: Outbox,
@@ -93,21 +91,10 @@ impl Node {
         for shard in topology.shards() {
             shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
         }
-        let (checks, turns, digests, outbox, responses) = Default::default();
-        let (now, reach) = (clock.now, Reach::new(&topology));
-        let mut node = Self {
-            topology,
-            me,
-            now,
-            role,
-            shards,
-            reach,
-            checks,
-            turns,
-            digests,
-            outbox,
-            responses,
-        };
+        let (turns, digests, outbox, responses) = Default::default();
+        let (now, placement) = (clock.now, Placement::new(topology.clone(), me, clock));
+        let mut node =
+            Self { topology, me, now, role, shards, placement, turns, digests, outbox, responses };
         node.set_clock(clock);
         Ok(node)
     }
@@ -115,6 +102,7 @@ impl Node {
     /// Begins a turn.
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = clock.now;
+        self.placement.set_clock(clock);
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_clock(clock),
             Role::Store(shard) => shard.set_clock(clock),
@@ -132,8 +120,8 @@ impl Node {
                 Ok(())
             }
             Message::Protocol(message) => self.route(from, message).inspect_err(|f| self.mark(f)),
-            Message::Reach(group, signal) => {
-                self.handle_signal(from, group, signal);
+            Message::Placement(group, signal) => {
+                self.placement.handle_signal(from, group, signal, &mut self.role);
                 Ok(())
             }
         }
@@ -181,7 +169,7 @@ impl Node {
     ///
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
-        self.watch_reach(&mut output.messages);
+        self.placement.turn(&mut self.role, &mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         let has_more = match &self.role {
@@ -197,11 +185,14 @@ impl Node {
             output.jobs.extend(work.jobs.drain(..).map(|job| (group, job)));
             next_turn = next_turn.min(due);
         }
+        self.placement.expect_turn(next_turn);
         Ok(next_turn)
     }
 
-    /// Notes, for the node's status, how long the driver took over the turn that has just ended.
-    pub fn record_turn(&mut self, wall: Duration, cpu: Duration) {
+    /// Notes how long the driver took over the turn that has just ended, and whether it left input
+    /// or work for the next.
+    pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {
+        self.placement.record_turn(wall, cpu, has_backlog);
         self.turns.record(self.now, wall, cpu);
     }
 
@@ -256,7 +247,7 @@ impl Node {
             (Coordinator(message), Role::Coordinator(coordinator)) => {
                 if let (protocol::ToCoordinator::Reply(..), Some(shard)) = (&message, sender_shard)
                 {
-                    self.reach.note_vote(shard, from);
+                    self.placement.note_vote(shard, from);
                 }
                 coordinator.handle(from, sender_shard, message);
             }

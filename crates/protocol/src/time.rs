@@ -14,6 +14,10 @@ pub struct Clock {
     pub unix_ms: u64,
     /// The CPU time that the node's turns have had, as of a moment ago.
     pub worked: Duration,
+    /// For how long they were ready to run and queued for a core, where the system says.
+    pub queued: Duration,
+    /// The CPU time of the process's other threads.
+    pub helpers_worked: Duration,
 }
 
 impl Add<Duration> for Moment {

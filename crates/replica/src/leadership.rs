@@ -1,76 +1,63 @@
-//! Who leads: when to stand for election, when to hand over, and how to know that one still leads.
+//! Leading: beginning and ending a term, handing over, and knowing that one still leads.
+//!
+//! When to stand is decided in `election`. Whether to hand over, and to whom, is up to the owner.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{cmp::Reverse, time::Duration};
 
-use ledgerline_model::{GroupKind, NodeId, Term};
-use ledgerline_protocol::{Moment, probe};
+use ledgerline_model::{NodeId, Term};
+use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
+use crate::election::{ElectionTimer, HEARTBEAT_TICKS};
 use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
 
-const HEARTBEAT_TICKS: usize = 3;
-/// For this long after hearing from its leader a follower helps nobody to depose it, and a leader
-/// that hears from nobody for this long steps down.
-const LEASE_TICKS: usize = 20;
-/// How long a follower waits before it stands.
-const PATIENCE_TICKS: Range<usize> = LEASE_TICKS + 2..LEASE_TICKS + 14;
-/// The same when the leader is known to be gone, and for how long that haste lasts.
-const HASTY_PATIENCE_TICKS: Range<usize> = 1..5;
-const HASTE_TICKS: u32 = 30;
-/// The preferred leader gets its group back once it has been fit for this long.
-const RETURN_TICKS: u32 = 80;
-/// It is sent an entry first, because in an idle group it would not know that its disk is slow.
-const TRIAL_TICKS: u32 = RETURN_TICKS - STALL_TICKS;
-/// A replica that was starved, partly cut off or on a slow disk does not ask to lead for this long.
-const DOUBTFUL_TICKS: u32 = 1_200;
-/// A follower's disk is slow once it has held up the log for this long.
-const SLOW_TICKS: u32 = 8;
-/// A disk has stalled once it has held up the log for this long.
-const STALL_TICKS: u32 = 20;
-/// A node is starved of CPU once it has lost this much more time than it has had. A follower says so
-/// sooner, so that no leader moves when they are all starved alike.
-const STARVED: Duration = Duration::from_millis(800);
-const HUNGRY: Duration = Duration::from_millis(400);
-/// One pause is not starvation, however long it was.
-const LONGEST_COUNTED_PAUSE: Duration = Duration::from_millis(200);
+/// A leader that hears from no majority for this long steps down, and a handover is given this long.
+/// Followers do not wait for it, so nothing is gained by making it as short as their own timer.
+const QUORUM_CHECK_TICKS: usize = 20;
+/// A peer that has been silent for this long is no heir.
+const SILENCE_TICKS: u32 = 9;
+/// Nor is one whose disk has held up its log for this long: its own vote would come too late.
+const STALL: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
 pub struct Leadership {
+    timer: ElectionTimer,
     /// The term for which the owner was last told to lead, until it is told to yield.
     reign: Option<u64>,
-    patience_ticks: usize,
-    haste_ticks: u32,
-    /// Rises while the followers' disks are ahead of this one, and falls otherwise.
-    disk_lag: u32,
-    /// Rises while ticks come late, and falls otherwise.
-    lost_time: Duration,
-    /// The term that it last tried to leave for being starved, and when. Unless it goes on starving as a
-    /// follower, leading is the cause, as under a quota, and the group would only go round and round.
-    resigned: Option<(u64, Moment)>,
-    /// The node's CPU time at the last tick.
-    worked: Duration,
-    doubtful_ticks: u32,
-    /// For how long one write, or a checkpoint that leaves no room in the table, has been under way.
-    stalled_ticks: u32,
-    synced_frame: u64,
+    /// For how long a checkpoint has left no room in the table.
+    overfull_ticks: u32,
     draining: bool,
+    /// The term that the owner wants to see ended.
+    unwanted_term: Option<u64>,
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
     wanted: Round,
     sent: Round,
     confirmed: Round,
 }
 
-/// How good a leader a replica would make now.
+impl Leadership {
+    pub fn new(timer: ElectionTimer) -> Self {
+        let (wanted, sent, confirmed) = Default::default();
+        Self {
+            timer,
+            reign: None,
+            overfull_ticks: 0,
+            draining: false,
+            unwanted_term: None,
+            wanted,
+            sent,
+            confirmed,
+        }
+    }
+}
+
+/// Whether a replica can lead at all. How well it would is for its owner to measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fitness {
     /// It has no table to serve from.
     Hollow,
-    /// It is not sound, is draining, has a stalled disk, or has not been heard from.
+    /// It is not sound, is draining or has not been heard from. Or it follows with a stalled disk, or
+    /// leads in a term that should end.
     Unfit,
-    /// It is a follower that gets too little CPU time.
-    Hungry,
-    /// It made a poor leader not long ago, which is still better than none.
-    Doubtful,
     Fit,
 }
 
@@ -82,7 +69,7 @@ pub fn raft_config(me: Seat, applied: u64) -> raft::Config {
     raft::Config {
         id: me.raft_id(),
         applied,
-        election_tick: LEASE_TICKS,
+        election_tick: QUORUM_CHECK_TICKS,
         heartbeat_tick: HEARTBEAT_TICKS,
         check_quorum: true,
         pre_vote: true,
@@ -112,49 +99,35 @@ impl Replica {
         self.is_raft_leader() && self.leadership.reign == Some(self.raft.raft.term)
     }
 
-    /// Hands over, and does not ask to lead again.
+    /// It has been elected, though it may not serve yet.
+    pub fn is_leader(&self) -> bool {
+        self.is_raft_leader()
+    }
+
+    /// Makes this replica unfit to lead until it restarts.
     pub fn drain(&mut self) {
         self.leadership.draining = true;
     }
 
-    /// Whether this replica leads in the place of the preferred one, which is ready to take over.
-    pub fn is_due_to_hand_back(&self) -> bool {
-        self.is_raft_leader()
-            && self.fitness() == Fitness::Fit
-            && self.keeps_up(Seat(0))
-            && self.links[0].fit_for_ticks > RETURN_TICKS
-    }
-
-    /// Does nothing unless that is due. A shard's owner must choose the moment; other groups need not.
-    pub fn hand_back(&mut self) {
-        if self.is_due_to_hand_back() {
-            probe!("the preferred leader gets its group back");
-            self.links[0].fit_for_ticks = 0;
-            self.raft.transfer_leader(Seat(0).raft_id());
-        }
+    /// Makes this replica unfit to lead in this term, so that it ends as soon as there is an heir.
+    pub fn hand_over(&mut self) {
+        self.leadership.unwanted_term = Some(self.raft.raft.term);
     }
 
     /// A hint, which may be wrong. Unless a majority has it too, nothing comes of it.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         let Some(seat) = self.seat_of(peer).filter(|&seat| seat != self.me) else { return };
-        self.links[seat.0].note_fitness(Fitness::Unfit);
+        self.links[seat.0].fitness = Fitness::Unfit;
         if self.leader() == Some(peer) {
-            self.raft.raft.leader_id = raft::INVALID_ID;
-            self.raft.raft.election_elapsed = 0;
-            self.leadership.haste_ticks = HASTE_TICKS;
-            self.draw_patience();
+            self.lose_leader(seat);
         }
     }
 
     /// A replica that finds its disk up to date without a leader's help has probably lost power
     /// together with the others. It stands early, and the preferred leader first.
     pub(crate) fn expect_no_leader(&mut self) {
-        if self.leader().is_some() || self.raft.raft.term == 0 {
-            return;
-        }
-        self.raft.raft.election_elapsed = LEASE_TICKS * 3 / 4;
-        if self.me == Seat(0) {
-            self.leadership.haste_ticks = HASTE_TICKS;
+        if self.leader().is_none() {
+            self.leadership.timer.expect_no_leader(self.raft.raft.term, self.me.0);
         }
     }
 
@@ -167,38 +140,39 @@ impl Replica {
         }
     }
 
-    /// Ends this term early.
-    pub fn hand_over(&mut self) {
-        self.hand_over_to_better_than(Fitness::Unfit);
-    }
-
-    /// This follower can reach something that the leader needs and cannot.
-    pub fn give_way_to(&mut self, heir: NodeId) {
-        let Some(heir) = self.seat_of(heir).filter(|&seat| seat != self.me) else { return };
-        if self.is_serving()
-            && self.raft.raft.lead_transferee.is_none()
-            && self.links[heir.0].fitness > Fitness::Unfit
-            && self.keeps_up(heir)
-        {
-            tracing::warn!(group = self.group.name, "partly cut off, so handing over");
-            self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
-            self.raft.transfer_leader(heir.raft_id());
+    /// The followers that could take over at once, the furthest along first. `None` unless this
+    /// replica leads, and no handover is under way.
+    pub fn heirs(&self) -> Option<Vec<(NodeId, Fitness)>> {
+        if !self.is_raft_leader() || self.raft.raft.lead_transferee.is_some() {
+            return None;
         }
-    }
-
-    fn hand_over_to_better_than(&mut self, fitness: Fitness) {
-        if let Some(heir) = self.heir_better_than(fitness) {
-            self.raft.transfer_leader(heir.raft_id());
-        }
-    }
-
-    /// `None` while a handover is under way.
-    fn heir_better_than(&self, fitness: Fitness) -> Option<Seat> {
-        let merit = |&peer: &Seat| (self.links[peer.0].fitness, self.progress(peer).matched);
-        let better = self.peers().filter(|p| self.links[p.0].fitness > fitness);
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
-        let heir = better.filter(|&peer| self.keeps_up(peer)).max_by_key(merit);
-        heir.filter(|_| self.raft.raft.lead_transferee.is_none())
+        let mut heirs = Vec::from_iter(self.peers().filter(|&peer| self.keeps_up(peer)));
+        heirs.sort_by_key(|&peer| Reverse(self.progress(peer).matched));
+        Some(heirs.iter().map(|it| (self.group.members[it.0], self.links[it.0].fitness)).collect())
+    }
+
+    /// Has one of the [`heirs`](Self::heirs) stand for election.
+    pub fn transfer_leadership(&mut self, heir: NodeId) {
+        self.raft.transfer_leader(self.seat_of(heir).expect("an heir is a member").raft_id());
+    }
+
+    /// Logs an empty entry, so that every replica finds out how quick its disk is.
+    pub fn try_disks(&mut self) {
+        if self.is_raft_leader() {
+            // It is refused only during a handover.
+            let _ = self.raft.propose(Vec::new(), Vec::new());
+        }
+    }
+
+    /// For how long the disk has been holding up the log: with one write, or with a checkpoint.
+    pub fn disk_wait(&self) -> Duration {
+        self.write_age().max(TICK * self.leadership.overfull_ticks)
+    }
+
+    /// As that member last said, unless it has fallen silent.
+    pub fn fitness_of(&self, peer: NodeId) -> Fitness {
+        self.seat_of(peer).map_or(Fitness::Unfit, |seat| self.links[seat.0].fitness)
     }
 
     /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
@@ -209,16 +183,15 @@ impl Replica {
             && progress.matched + 64 >= self.raft.raft.raft_log.committed
     }
 
-    pub(crate) fn fitness(&self) -> Fitness {
-        let Leadership { draining, stalled_ticks, lost_time, doubtful_ticks, .. } = self.leadership;
+    pub fn fitness(&self) -> Fitness {
+        let is_unfit = match self.is_raft_leader() {
+            true => self.leadership.unwanted_term == Some(self.raft.raft.term),
+            false => self.disk_wait() >= STALL,
+        };
         if self.is_hollow() {
             Fitness::Hollow
-        } else if !self.standing.is_sound() || draining || stalled_ticks >= STALL_TICKS {
+        } else if is_unfit || self.leadership.draining || !self.standing.is_sound() {
             Fitness::Unfit
-        } else if lost_time >= HUNGRY && !self.is_raft_leader() {
-            Fitness::Hungry
-        } else if doubtful_ticks > 0 {
-            Fitness::Doubtful
         } else {
             Fitness::Fit
         }
@@ -248,136 +221,62 @@ impl Replica {
                 tracing::info!(group = self.group.name, term, "leading");
                 self.stats.elections_won += 1;
                 self.leadership.reign = Some(term);
-                self.leadership.disk_lag = 0;
                 Some(Event::Lead(Term(term)))
             }
             _ => None,
         }
     }
 
-    /// A tick that is late because the node was at work says nothing: any other leader would be as busy.
-    pub(crate) fn note_lateness(&mut self, late: Duration, worked: Duration) {
-        let Leadership { lost_time, worked: before, .. } = &mut self.leadership;
-        let had = worked.saturating_sub(mem::replace(before, worked)).max(TICK);
-        let lost = (TICK + late).saturating_sub(had).min(LONGEST_COUNTED_PAUSE);
-        *lost_time = (*lost_time + lost).saturating_sub(had).min(STARVED);
-    }
-
-    pub(crate) fn tick_leadership(&mut self) {
+    pub(crate) fn tick_leadership(&mut self, is_late: bool) {
         for link in &mut self.links {
             link.silent_ticks = link.silent_ticks.saturating_add(1);
-            link.fit_for_ticks = link.fit_for_ticks.saturating_add(1);
-            let is_heard = link.silent_ticks as usize <= 3 * HEARTBEAT_TICKS;
-            link.note_fitness(if is_heard { link.fitness } else { Fitness::Unfit });
+            if link.silent_ticks > SILENCE_TICKS {
+                link.fitness = Fitness::Unfit;
+            }
         }
-        let synced_frame = self.log.synced_frame();
-        let is_stuck = self.log.is_writing() && synced_frame == self.leadership.synced_frame;
-        let is_stalled = is_stuck || self.is_table_overfull();
-        let leadership = &mut self.leadership;
-        leadership.synced_frame = synced_frame;
-        leadership.stalled_ticks =
-            if is_stalled { leadership.stalled_ticks.saturating_add(1) } else { 0 };
-        leadership.haste_ticks = leadership.haste_ticks.saturating_sub(1);
-        leadership.doubtful_ticks = leadership.doubtful_ticks.saturating_sub(1);
+        let overfull_ticks = self.leadership.overfull_ticks.saturating_add(1);
+        self.leadership.overfull_ticks = if self.is_table_overfull() { overfull_ticks } else { 0 };
         if self.is_raft_leader() {
-            self.tick_as_leader();
-        } else {
+            self.tick_as_leader(is_late);
+        } else if !self.standing.is_suspect() {
             self.tick_as_follower();
         }
     }
 
-    /// The election timer is ours, because Raft's own draws on randomness that cannot be seeded.
     fn tick_as_follower(&mut self) {
-        // Otherwise it would be handed the group, and lose the election by being late with its vote.
-        if self.leadership.stalled_ticks >= SLOW_TICKS || self.leadership.lost_time >= HUNGRY {
-            self.leadership.doubtful_ticks = DOUBTFUL_TICKS;
-        }
-        if self.leadership.lost_time >= STARVED {
-            self.leadership.resigned = None;
-        }
-        let in_haste = self.leadership.patience_ticks < PATIENCE_TICKS.start;
-        if self.leader().is_some() {
-            self.leadership.haste_ticks = 0;
-        } else if self.raft.raft.term == 0 && self.me == Seat(0) {
-            self.leadership.haste_ticks = HASTE_TICKS;
-        }
-        // Afresh for each silence. Otherwise a long draw would never be used, and so be kept for ever.
-        if in_haste != (self.leadership.haste_ticks > 0) || self.raft.raft.election_elapsed == 0 {
-            self.draw_patience();
-        }
-        if !self.standing.is_suspect() {
-            self.raft.raft.election_elapsed += 1;
-        }
-        // Terms are cheap, but one whose votes are still being synced must be given its chance.
-        let patience = match self.raft.raft.state {
-            raft::StateRole::Candidate => self.leadership.patience_ticks.max(LEASE_TICKS / 2),
-            _ => self.leadership.patience_ticks,
-        };
-        if self.standing.is_sound() && self.raft.raft.election_elapsed >= patience {
-            self.raft.raft.election_elapsed = 0;
-            self.draw_patience();
+        let (raft, timer) = (&mut self.raft.raft, &mut self.leadership.timer);
+        // Raft sets this back whenever the leader speaks.
+        raft.election_elapsed += 1;
+        if let Some(leader) = Seat::from_raft(raft.leader_id) {
+            if timer.tick_with_leader(raft.term, raft.election_elapsed) {
+                self.lose_leader(leader);
+            }
+        } else if timer.tick(raft.term) && self.standing.is_sound() {
             self.raft.campaign().expect("a member may stand");
         }
     }
 
-    fn draw_patience(&mut self) {
-        let hasty = self.leadership.haste_ticks > 0;
-        let range = if hasty { HASTY_PATIENCE_TICKS } else { PATIENCE_TICKS };
-        self.leadership.patience_ticks = self.rng.usize(range);
+    /// Raft lets a follower vote for another as soon as it knows of no leader.
+    fn lose_leader(&mut self, leader: Seat) {
+        self.raft.raft.leader_id = raft::INVALID_ID;
+        let rank = self.me.0 - usize::from(leader.0 < self.me.0);
+        self.leadership.timer.lose_leader(self.raft.raft.term, rank);
     }
 
-    fn tick_as_leader(&mut self) {
+    fn tick_as_leader(&mut self, is_late: bool) {
         self.raft.tick();
         if !self.is_raft_leader() {
             return;
         }
+        // The followers' ticks are not late, so the heartbeat cannot wait for another of these.
+        if is_late {
+            self.raft.ping();
+        }
         if self.leadership.sent > self.leadership.confirmed {
             self.ask_followers();
         }
-
-        // A leader applies only what it has synced itself, so its disk sets the group's pace.
-        let log = &self.raft.raft.raft_log;
-        let ahead = self.peers().filter(|&peer| self.progress(peer).matched > log.persisted);
-        let outrun = ahead.count() + 1 >= self.group.members.majority();
-        let is_stuck = self.leadership.stalled_ticks > 0;
-        let lag = &mut self.leadership.disk_lag;
-        *lag = if outrun && is_stuck { *lag + 2 } else { lag.saturating_sub(3) };
-        if *lag > 24 {
-            probe!("a leader finds its disk slow");
-            tracing::warn!(group = self.group.name, "the disk is slower than the followers'");
-            *lag = 0;
-            // The second time, even a follower that was poor a while ago is better: it is ahead now.
-            if mem::replace(&mut self.leadership.doubtful_ticks, DOUBTFUL_TICKS) > 0 {
-                self.hand_over();
-            }
-        }
-
-        self.hand_over_if_starved();
         if self.is_hollow() {
             probe!("a hollow replica is elected");
-        }
-        if self.fitness() < Fitness::Fit {
-            self.hand_over_to_better_than(self.fitness());
-        } else if self.links[0].fit_for_ticks == TRIAL_TICKS {
-            // It is refused only during a handover.
-            let _ = self.raft.propose(Vec::new(), Vec::new());
-        } else if !matches!(self.group.kind, GroupKind::Shard { .. }) {
-            self.hand_back();
-        }
-    }
-
-    /// It may never be silent for long enough to be deposed, and would hold the group to its own pace.
-    fn hand_over_if_starved(&mut self) {
-        let (term, now) = (self.raft.raft.term, self.now);
-        let was_in_vain = |(left, at)| left < term && now - at < TICK * DOUBTFUL_TICKS;
-        if self.leadership.lost_time >= STARVED
-            && !self.leadership.resigned.is_some_and(was_in_vain)
-            && let Some(heir) = self.heir_better_than(Fitness::Hungry)
-        {
-            probe!("a leader finds itself starved");
-            tracing::warn!(group = self.group.name, "short of CPU time, so handing over");
-            (self.leadership.lost_time, self.leadership.resigned) = (HUNGRY, Some((term, now)));
-            self.raft.transfer_leader(heir.raft_id());
         }
     }
 

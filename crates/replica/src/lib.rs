@@ -10,12 +10,13 @@
 //! - `set_aside`: when files that a start could not use may be deleted;
 //! - `rejoin`, `link` and `hearsay`: coming back safely with an old or empty disk, which Raft
 //!   assumes away;
-//! - `leadership`: elections, handing over, and confirming that a leader still leads.
+//! - `election` and `leadership`: standing, handing over, and confirming that a leader still leads.
 //!
 //! Each turn the owner feeds in messages and finished jobs, calls [`Replica::poll`] until it
 //! returns `None`, perhaps proposes and polls again, and ends with [`Replica::flush`].
 
 mod checkpoint;
+mod election;
 mod entries;
 mod hearsay;
 mod hollow;
@@ -43,7 +44,7 @@ use ledgerline_storage::{
 use raft::{RawNode, StateRole};
 use serde::{Deserialize, Serialize};
 
-pub use self::leadership::Round;
+pub use self::leadership::{Fitness, Round};
 pub use self::message::Envelope;
 use self::{entries::Entries, link::Link, message::Message, rejoin::Standing};
 
@@ -198,6 +199,7 @@ impl Replica {
 
         let applied = found.checkpoint.position;
         let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));
+        let timer = election::ElectionTimer::new(found.entries.recovered.term, rng.fork());
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut replica = Self {
             persistence: persist::Persistence::new(found.entries.end(), found.provenance),
@@ -212,7 +214,7 @@ impl Replica {
             checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             table: found.table,
             transfers: transfer::Transfers::new(Seat((me.0 + 1) % size)),
-            leadership: leadership::Leadership::default(),
+            leadership: leadership::Leadership::new(timer),
             room: room::Room::default(),
             scrub: found.scrub,
             unix_ms: 0,
@@ -238,9 +240,6 @@ impl Replica {
 
     pub fn set_clock(&mut self, clock: Clock) {
         (self.now, self.unix_ms) = (clock.now, clock.unix_ms);
-        if self.now >= self.next_tick {
-            self.note_lateness(self.now - self.next_tick, clock.worked);
-        }
     }
 
     pub fn handle_message(&mut self, from: NodeId, envelope: Envelope) {
@@ -286,9 +285,10 @@ impl Replica {
 
     pub fn poll(&mut self) -> Option<Event> {
         if self.now >= self.next_tick {
+            let is_late = self.now - self.next_tick >= TICK;
             self.next_tick = self.now + TICK;
             self.tick_rejoin();
-            self.tick_leadership();
+            self.tick_leadership(is_late);
             self.tick_transfers();
             self.tick_room();
             self.tick_scrub();

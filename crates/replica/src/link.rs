@@ -23,9 +23,8 @@ pub struct End {
 pub struct Link {
     mine: End,
     theirs: End,
-    /// What the peer says of itself, and for how many ticks it has been saying that it is fit.
+    /// What the peer says of itself.
     pub fitness: Fitness,
-    pub fit_for_ticks: u32,
     pub silent_ticks: u32,
     /// How far the peer last said that its disk can rebuild the table.
     pub applied_index: u64,
@@ -40,7 +39,6 @@ impl Link {
             mine,
             theirs: End::default(),
             fitness: Fitness::Unfit,
-            fit_for_ticks: 0,
             silent_ticks: 0,
             applied_index: 0,
             confirmed: Round::default(),
@@ -49,13 +47,6 @@ impl Link {
 
     pub fn their_incarnation(&self) -> u64 {
         self.theirs.incarnation
-    }
-
-    pub fn note_fitness(&mut self, fitness: Fitness) {
-        self.fitness = fitness;
-        if fitness < Fitness::Fit {
-            self.fit_for_ticks = 0;
-        }
     }
 }
 
@@ -84,7 +75,7 @@ impl Replica {
             link.theirs.epoch = link.theirs.epoch.max(envelope.from.epoch);
         } else {
             link.theirs = envelope.from;
-            link.note_fitness(Fitness::Unfit);
+            link.fitness = Fitness::Unfit;
             self.renew_link(from);
         }
         let link = &mut self.links[from.0];
@@ -93,7 +84,7 @@ impl Replica {
             return None;
         }
         link.silent_ticks = 0;
-        link.note_fitness(envelope.fitness);
+        link.fitness = envelope.fitness;
         let is_news = self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
         if is_news && self.may_go_unasked() {
             self.peers().filter(|&peer| peer != from).for_each(|peer| self.renew_link(peer));

@@ -174,6 +174,11 @@ impl Replica {
         self.persistence.witnessed_from.is_some_and(|frame| frame <= self.log.synced_frame())
     }
 
+    /// For how long the frame that is being written has been on its way.
+    pub(crate) fn write_age(&self) -> Duration {
+        if self.log.is_writing() { self.now - self.persistence.write_began } else { Duration::ZERO }
+    }
+
     /// Where the log on the disk ends.
     pub(crate) fn synced_position(&self) -> Position {
         self.persistence.synced_end

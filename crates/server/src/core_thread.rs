@@ -77,7 +77,8 @@ impl CoreThread {
         let network_due = network.flush(clock.now);
 
         let (wall, cpu) = stopwatch.lap(clock.now, os::monotonic(), os::cpu_time);
-        node.record_turn(wall, cpu);
-        Ok(due.min(network_due))
+        let due = due.min(network_due);
+        node.record_turn(wall, cpu, due <= clock.now);
+        Ok(due)
     }
 }

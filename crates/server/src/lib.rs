@@ -78,7 +78,7 @@ pub fn run(config: Config) -> Result<()> {
     let clients = listen(&listen_api)?;
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
-    let clock = os::clock(os::cpu_time());
+    let clock = os::clock(Default::default());
     let index_cache_bytes = config.index_cache_bytes / topology.groups_of(me).count().max(1);
     let tuning = Tuning { index_cache_bytes, ..Tuning::default() };
     let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;

@@ -20,9 +20,21 @@ pub fn cpu_time() -> Duration {
     read(ClockId::ThreadCPUTime)
 }
 
-pub fn clock(worked: Duration) -> Clock {
+/// The CPU time of the whole process.
+pub fn process_cpu_time() -> Duration {
+    read(ClockId::ProcessCPUTime)
+}
+
+/// For how long the calling thread has been ready to run and waiting for a core. Only Linux says.
+pub fn run_queue_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
+/// The time now, with the CPU times of `metered`.
+pub fn clock(metered: Clock) -> Clock {
     let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Clock { now: monotonic(), unix_ms: unix.as_millis() as u64, worked }
+    Clock { now: monotonic(), unix_ms: unix.as_millis() as u64, ..metered }
 }
 
 fn read(clock: ClockId) -> Duration {

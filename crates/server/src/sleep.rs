@@ -14,6 +14,8 @@ const WAKE: Token = Token(usize::MAX);
 /// Waking this late means that the process was stalled.
 const STALL: Duration = Duration::from_millis(10);
 const METERING_PERIOD: Duration = Duration::from_millis(20);
+/// Reading the scheduler's figures takes several system calls.
+const SCHEDULER_PERIOD: Duration = Duration::from_millis(50);
 
 const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
@@ -24,8 +26,9 @@ pub struct Sleeper {
     events: Events,
     alarm: Alarm,
     bell: Arc<Bell>,
-    worked: Duration,
+    metered: Clock,
     metering: Every,
+    asking_the_scheduler: Every,
 }
 
 /// Makes the core thread take another turn. It costs a system call only if that thread sleeps.
@@ -50,7 +53,8 @@ impl Sleeper {
             events: Events::with_capacity(4096),
             alarm: Alarm::new(poll.registry(), WAKE)?,
             bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
-            worked: Duration::ZERO,
+            metered: Clock::default(),
+            asking_the_scheduler: Every::new(SCHEDULER_PERIOD),
             metering: Every::new(METERING_PERIOD),
             poll,
         })
@@ -76,10 +80,14 @@ impl Sleeper {
         // A swap, so that whatever was queued before a ring that this erases is visible.
         self.bell.state.swap(AWAKE, SeqCst);
 
-        let mut clock = os::clock(self.worked);
+        let mut clock = os::clock(self.metered);
         if self.metering.is_due(clock.now) {
-            self.worked = os::cpu_time();
-            clock.worked = self.worked;
+            clock.worked = os::cpu_time();
+            if self.asking_the_scheduler.is_due(clock.now) {
+                clock.queued = os::run_queue_time().unwrap_or(clock.queued);
+                clock.helpers_worked = os::process_cpu_time().saturating_sub(clock.worked);
+            }
+            self.metered = clock;
         }
         if clock.now - due > STALL {
             // The stall may have come after the poll. The node must hear what arrived during it

@@ -11,7 +11,7 @@ use ledgerline_model::{GroupId, Membership, NodeId};
 use ledgerline_storage::Lane;
 
 use crate::cluster::drive::Operation;
-use crate::cluster::network::{Link, Weather, both_ways, one_way};
+use crate::cluster::network::{Limp, Link, Weather, both_ways, one_way};
 use crate::cluster::platter::Directory;
 use crate::cluster::{Cluster, Doubt};
 use crate::{Agenda, Dice, Time, ms, trace, us};
@@ -85,6 +85,7 @@ enum Step {
     /// The two ends of a pause that starves a node.
     Withhold(NodeId),
     Grant,
+    Limp(NodeId, Limp),
     Repair(Repair),
 }
 
@@ -115,6 +116,7 @@ impl Nemesis {
         // With dice of its own, so that a seed's other faults are planned as they would be without it.
         let members = cluster.topology.group(favourite).members;
         plan_starvation(&mut agenda, members, start..end, &mut dice.clone().fork());
+        plan_limp(&mut agenda, members, start..end, &mut dice.clone().fork().fork());
         trace!(start, "until {end:?}: {:?}, {kinds:?}", cluster.network.weather);
         Self { dice, kinds, favourite, agenda, moments, starving: None, backups: BTreeMap::new() }
     }
@@ -154,6 +156,10 @@ impl Nemesis {
                     self.starving = Some(node);
                 }
                 Step::Grant => self.end_starved_pause(cluster),
+                Step::Limp(node, limp) => {
+                    trace!(now, "FAULT: what {node} sends meets {limp:?}");
+                    cluster.network.limp(node, limp);
+                }
                 Step::Repair(repair) => repair(cluster),
             }
         }
@@ -312,6 +318,18 @@ fn plan_starvation(
         agenda.add(at, Step::Grant);
         at += dice.span(us(100), ms(10));
     }
+}
+
+/// Sometimes one of these nodes is behind a slow or lossy link for a while.
+fn plan_limp(agenda: &mut Agenda<Step>, nodes: Membership, storm: Range<Time>, dice: &mut Dice) {
+    if !dice.percent(25) {
+        return;
+    }
+    let (node, at) = (dice.pick(&nodes), storm.start + dice.within(storm.end - storm.start));
+    let slow = Limp { delay: dice.span(ms(20), ms(200)), loss_per_thousand: 0 };
+    let lossy = Limp { delay: Duration::ZERO, loss_per_thousand: dice.scale(10, 200) as u32 };
+    agenda.add(at, Step::Limp(node, dice.pick(&[slow, lossy])));
+    agenda.add(at + dice.span(ms(1_000), ms(8_000)), Step::Limp(node, Limp::default()));
 }
 
 fn cut(cluster: &mut Cluster, links: Vec<Link>) -> Repair {

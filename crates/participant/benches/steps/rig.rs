@@ -268,7 +268,7 @@ fn topology() -> Arc<Topology> {
 }
 
 fn clock_at(now: Moment) -> Clock {
-    Clock { now, unix_ms: now.0 / 1_000, worked: Duration::ZERO }
+    Clock { now, unix_ms: now.0 / 1_000, ..Clock::default() }
 }
 
 fn cpu_time() -> Duration {

@@ -61,6 +61,8 @@ pub struct Clocks {
     pub jump_ms: i64,
     /// The process's CPU time: that of the work which it has been charged for.
     pub worked: Duration,
+    /// For how long it has queued for a core.
+    pub queued: Duration,
     /// What the monotonic clock adds to true time. Each start of the process chooses it anew.
     pub(super) offset_us: i64,
 }
@@ -71,6 +73,8 @@ impl Clocks {
             now: Moment((now.as_micros() as u64).strict_add_signed(self.offset_us)),
             unix_ms: unix_ms(now).strict_add_signed(self.skew_ms + self.jump_ms),
             worked: self.worked,
+            queued: self.queued,
+            helpers_worked: Duration::ZERO,
         }
     }
 
@@ -135,5 +139,9 @@ impl Process {
         }
         let due = self.node.turn(output)?;
         Ok(if self.inbox.waiting().is_empty() { due } else { clock.now })
+    }
+
+    pub fn record_turn(&mut self, took: Duration, has_backlog: bool) {
+        self.node.record_turn(took, took, has_backlog);
     }
 }

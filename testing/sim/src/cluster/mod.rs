@@ -239,6 +239,8 @@ impl Cluster {
         let done_at = process.worked_until.max(self.now) + took;
         (process.worked_until, process.busy_until) = (done_at, done_at + overhead);
         host.clocks.worked += took;
+        let has_backlog = result.as_ref().is_ok_and(|&next| host.clocks.when(next) <= self.now);
+        process.record_turn(took, has_backlog);
         let next = result.map(|next| host.clocks.when(next).max(process.busy_until));
         match next {
             Ok(next) if !host.drive.state().blown => {

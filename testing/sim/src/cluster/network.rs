@@ -11,6 +11,8 @@ pub type Link = (NodeId, NodeId);
 
 /// The longest that weather holds a message back.
 const LONGEST_DELAY: Duration = ms(2_500);
+/// The least that Linux uses.
+const RETRANSMISSION_TIMEOUT: Duration = ms(200);
 
 /// What befalls messages on every link, in parts per thousand.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,11 +30,22 @@ impl Weather {
     }
 }
 
+/// What befalls everything that one machine sends, when its link is poor and not cut.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limp {
+    /// At least this, and up to half as much again.
+    pub delay: Duration,
+    /// As in TCP, a lost message is sent again after a timeout, and those behind it wait.
+    pub loss_per_thousand: u32,
+}
+
 pub struct Network {
     pub weather: Weather,
     latency: Duration,
     nodes: usize,
     links: Vec<LinkState>,
+    /// By sender.
+    limps: Vec<Limp>,
     /// The latest time for which any message has been scheduled.
     horizon: Time,
     /// When the last message that was sent before the healing arrives.
@@ -52,7 +65,8 @@ impl Network {
     pub fn new(nodes: usize, latency: Duration) -> Self {
         let links = vec![LinkState::default(); nodes * nodes];
         let (weather, horizon, last_straggler) = Default::default();
-        Self { weather, latency, nodes, links, horizon, last_straggler }
+        let limps = vec![Limp::default(); nodes];
+        Self { weather, latency, nodes, links, limps, horizon, last_straggler }
     }
 
     pub fn cut(&mut self, links: &[Link]) {
@@ -65,6 +79,10 @@ impl Network {
 
     pub fn clog(&mut self, links: &[Link], until: Time) {
         links.iter().for_each(|&link| self.link(link).clogged_until = until);
+    }
+
+    pub fn limp(&mut self, sender: NodeId, limp: Limp) {
+        self.limps[usize::from(sender.0)] = limp;
     }
 
     /// Messages that are already on their way still take their time.
@@ -83,7 +101,14 @@ impl Network {
         if self.is_cut(link) || dice.u32(..1000) < weather.lost {
             return [None, None];
         }
-        let latency = self.latency(dice);
+        let mut latency = self.latency(dice);
+        let Limp { delay, loss_per_thousand } = self.limps[usize::from(link.0.0)];
+        if !delay.is_zero() {
+            latency += delay + dice.within(delay / 2);
+        }
+        if loss_per_thousand > 0 && dice.u32(..1000) < loss_per_thousand {
+            latency += RETRANSMISSION_TIMEOUT;
+        }
         let link = self.link(link);
         link.last_arrival = link.last_arrival.max(now.max(link.clogged_until) + latency);
         let in_order = link.last_arrival;

@@ -16,6 +16,7 @@ mod hollow;
 mod last_copy;
 mod leaders;
 mod limits;
+mod limping;
 mod losses;
 mod overload;
 mod reach;

@@ -1,0 +1,334 @@
+//! Which replica leads each group.
+//!
+//! Raft replaces a leader that has fallen silent. One that keeps its followers would lead for ever,
+//! however badly it served. So five times a second each leader measures its own *health*: whom it can
+//! reach, and how long a transaction waits for the network, a CPU and the disk. If that is poor, it has
+//! its followers measure theirs, and the policy compares.
+//!
+//! - `prober` and `cpu` measure;
+//! - `policy` decides;
+//! - `hand_back` finds a safe moment for a shard's return to its preferred leader;
+//! - this file carries their messages, and has the one call that transfers leadership.
+
+mod cpu;
+mod hand_back;
+mod policy;
+mod prober;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
+use ledgerline_protocol::{Clock, Every, Moment, probe};
+use ledgerline_replica::{Fitness, Replica, Round};
+use serde::{Deserialize, Serialize};
+
+use self::hand_back::{HandBack, Offer};
+use self::policy::{Health, Policy, Reason};
+use self::{cpu::CpuMeter, prober::Prober};
+use crate::{Message, role::Role};
+
+/// The policy needs five or six rounds to act, and should do so in little over a second.
+const ROUND: Duration = Duration::from_millis(200);
+/// How often the disks are sampled, and the policy is asked.
+const TICK: Duration = Duration::from_millis(20);
+/// A longer round trip is no better evidence, and may be an answer to this node's previous life.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A follower measures for this long after a question, so that it does not depend on the leader's link.
+const ASKED_ROUNDS: u32 = 3;
+/// Only a decision group's syncs are on a commit's path. The other groups' logs can lag a little.
+const OTHER_DISKS_MATTER_LESS_BY: u32 = 3;
+
+/// Each goes with a group: the one that is pinged or checked, or else the sender's own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Signal {
+    /// With the time by the sender's clock.
+    Ping(u64),
+    Pong {
+        sent: u64,
+        /// How much of the round trip may have been the fault of the node that answers.
+        held_ms: u16,
+        leads: bool,
+    },
+    /// From a leader to its followers: say how you do, and keep measuring for a while.
+    Compare {
+        round: u64,
+        thorough: bool,
+    },
+    Report(u64, Health),
+    /// For `hand_back`. From a shard's leader to the preferred one, and back.
+    Offer(Offer),
+    Accept(Offer),
+    /// Have you still a majority? Only a leader that has one answers.
+    Check(Offer),
+    Intact(Offer),
+}
+
+pub struct Placement {
+    topology: Arc<Topology>,
+    me: NodeId,
+    now: Moment,
+    rounds: Every,
+    ticks: Every,
+    cpu: CpuMeter,
+    prober: Prober,
+    replicas: BTreeMap<GroupId, Watched>,
+    hand_back: HandBack,
+    /// On a coordinator: who has asked for a check, and the round of confirmation that will answer it.
+    checks: BTreeMap<(GroupId, NodeId), (Offer, Round)>,
+    /// Each may be for this node itself.
+    signals: Vec<(NodeId, GroupId, Signal)>,
+}
+
+/// What is kept for each of the node's replicas.
+struct Watched {
+    policy: Policy,
+    asked: Option<Asked>,
+    /// The sum and the count of this round's samples of the disk, and what the last round's came to.
+    disk_samples: (Duration, u32),
+    disk_delay: Duration,
+}
+
+/// The leader has had this follower measure.
+#[derive(Clone, Copy)]
+struct Asked {
+    rounds_left: u32,
+    thorough: bool,
+}
+
+fn whole_ms(duration: Duration) -> u16 {
+    duration.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+fn is_shard(group: &Group) -> bool {
+    matches!(group.kind, GroupKind::Shard { .. })
+}
+
+impl Placement {
+    pub fn new(topology: Arc<Topology>, me: NodeId, clock: Clock) -> Self {
+        let watch = |group: &Group| {
+            let needed = prober::needed_by(group, &topology).count() as u16;
+            let policy = Policy::new(group.kind, group.members[0], needed);
+            let (disk_samples, disk_delay) = Default::default();
+            (group.id, Watched { policy, asked: None, disk_samples, disk_delay })
+        };
+        Self {
+            replicas: topology.groups_of(me).map(watch).collect(),
+            prober: Prober::new(&topology),
+            cpu: CpuMeter::new(clock),
+            now: clock.now,
+            rounds: Every::new(ROUND),
+            ticks: Every::new(TICK),
+            hand_back: HandBack::default(),
+            checks: BTreeMap::new(),
+            signals: Vec::new(),
+            topology,
+            me,
+        }
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.now = clock.now;
+        self.cpu.begin_turn(clock);
+    }
+
+    pub fn expect_turn(&mut self, due: Moment) {
+        self.cpu.expect_turn(due);
+    }
+
+    pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {
+        self.cpu.end_turn(wall, cpu, has_backlog);
+    }
+
+    pub fn note_vote(&mut self, shard: GroupId, leader: NodeId) {
+        self.prober.note_vote(shard, leader);
+    }
+
+    pub fn turn(&mut self, role: &mut Role, messages: &mut Vec<(NodeId, Message)>) {
+        if self.ticks.is_due(self.now) {
+            role.replicas().for_each(|replica| self.tick(replica));
+        }
+        if self.rounds.is_due(self.now) {
+            self.cpu.begin_round();
+            self.prober.begin_round();
+            role.replicas().for_each(|replica| self.begin_round(replica));
+        }
+        self.answer_checks(role);
+        while let Some((to, group, signal)) = self.signals.pop() {
+            if to == self.me {
+                self.handle_signal(to, group, signal, role);
+            } else {
+                messages.push((to, Message::Placement(group, signal)));
+            }
+        }
+    }
+
+    pub fn handle_signal(&mut self, from: NodeId, id: GroupId, signal: Signal, role: &mut Role) {
+        let topology = self.topology.clone();
+        let Some(group) = topology.groups().get(usize::from(id.0)) else { return };
+        let is_member = group.members.contains(&from);
+        match (signal, role.replica(id)) {
+            // One that doubts its disk is of no use to anyone.
+            (Signal::Ping(sent), Some(replica)) if replica.term().is_some() => {
+                let (held_ms, leads) = (whole_ms(self.cpu.longest_hold()), replica.is_serving());
+                self.signals.push((from, id, Signal::Pong { sent, held_ms, leads }));
+            }
+            (Signal::Pong { sent, held_ms, leads }, _) => {
+                let excused =
+                    Duration::from_millis(held_ms.into()) + self.cpu.own_share_of_round_trip();
+                let took = (self.now - Moment(sent)).saturating_sub(excused);
+                self.prober.note_pong(group, from, leads, took.min(LONGEST_ROUND_TRIP));
+            }
+            (Signal::Compare { round, thorough }, Some(_)) if is_member => {
+                self.signals.push((from, id, Signal::Report(round, self.health(group))));
+                let asked = Asked { rounds_left: ASKED_ROUNDS, thorough };
+                if self.watched(id).asked.replace(asked).is_none_or(|it| thorough && !it.thorough) {
+                    self.ping_for(group, thorough);
+                }
+            }
+            (Signal::Report(asked, theirs), Some(replica)) if is_member => {
+                let my_gaps = self.prober.gaps(group, &topology);
+                if self.watched(id).policy.hear(from, asked, theirs, my_gaps) {
+                    replica.try_disks();
+                }
+                self.place(replica, !is_shard(group));
+            }
+            (Signal::Offer(offer), Some(_)) if is_member && is_shard(group) => {
+                let groups = topology.coordinator_groups();
+                self.hand_back.take_offer(offer, groups.iter().map(|group| group.id));
+                for group in groups {
+                    self.signals
+                        .extend(group.members.map(|to| (to, group.id, Signal::Check(offer))));
+                }
+            }
+            (Signal::Check(offer), _) => {
+                if let Some(replica) = role.leader(id) {
+                    self.checks.insert((id, from), (offer, replica.confirm()));
+                }
+            }
+            (Signal::Intact(offer), _) if is_member => {
+                if let Some(offer) = self.hand_back.note_intact(id, offer)
+                    && let Some(shard) = role.shard()
+                    && let Some(leader) = shard.leader()
+                {
+                    self.signals.push((leader, shard.group(), Signal::Accept(offer)));
+                }
+            }
+            (Signal::Accept(offer), Some(replica)) if from == group.members[0] => {
+                self.place(replica, self.hand_back.stands(offer, self.now));
+            }
+            // The sender has no business sending that.
+            _ => {}
+        }
+    }
+
+    /// The one place where leadership is transferred.
+    fn place(&mut self, replica: &mut Replica, may_hand_back: bool) {
+        let Some(heirs) = replica.heirs() else { return };
+        let policy = &mut self.watched(replica.group()).policy;
+        let Some((heir, reason)) = policy.choose(replica.fitness(), &heirs, may_hand_back) else {
+            return;
+        };
+        let comparison = policy.comparison(heir);
+        let (group, to) =
+            (&self.topology.group(replica.group()).name, &self.topology.node(heir).name);
+        match reason {
+            Reason::Unfit => tracing::info!(group, to, "handing over"),
+            Reason::Preferred => {
+                probe!("the preferred leader gets its group back");
+                tracing::info!(group, to, "handing back to the preferred leader");
+            }
+            Reason::Outdone => {
+                probe!("a leader gives way to a follower that would serve better");
+                tracing::warn!(
+                    group,
+                    to,
+                    ?comparison,
+                    "handing over to a follower that does better"
+                );
+            }
+        }
+        replica.transfer_leadership(heir);
+    }
+
+    fn tick(&mut self, replica: &mut Replica) {
+        let (now, preferred) = (self.now, self.topology.group(replica.group()).members[0]);
+        let Watched { policy, disk_samples: (sum, count), .. } = self.watched(replica.group());
+        (*sum, *count) = (*sum + replica.disk_wait(), *count + 1);
+        if !replica.is_leader() {
+            return policy.step_down(now);
+        }
+        if replica.fitness_of(preferred) < Fitness::Fit {
+            policy.miss_preferred();
+        }
+        self.place(replica, false);
+    }
+
+    fn begin_round(&mut self, replica: &Replica) {
+        let (topology, now) = (self.topology.clone(), self.now);
+        let group = topology.group(replica.group());
+        let watched = self.watched(group.id);
+        let (sum, count) = std::mem::take(&mut watched.disk_samples);
+        // On average, a sample finds a write half done.
+        watched.disk_delay = 2 * sum / count.max(1);
+
+        let mine = self.health(group);
+        let Watched { policy, asked, .. } = self.watched(group.id);
+        *asked =
+            asked.and_then(|it| Some(Asked { rounds_left: it.rounds_left.checked_sub(1)?, ..it }));
+        if !replica.is_leader() {
+            policy.follow(mine, now);
+            if let Some(thorough) = asked.map(|it| it.thorough).or(mine.is_resting.then_some(false))
+            {
+                self.ping_for(group, thorough);
+            }
+            return;
+        }
+        policy.lead(mine, now);
+        let (is_in_doubt, is_due) = (policy.is_in_doubt(), policy.is_due_to_hand_back());
+        let (thorough, preferred) = (mine.gaps.leaders > 0, group.members[0]);
+        self.ping_for(group, thorough);
+        let round = self.prober.round();
+        for follower in group.members.into_iter().filter(|&node| node != self.me) {
+            if is_in_doubt || follower == preferred {
+                self.signals.push((follower, group.id, Signal::Compare { round, thorough }));
+            }
+        }
+        if is_due && is_shard(group) {
+            self.signals.push((preferred, group.id, Signal::Offer(self.hand_back.make_offer(now))));
+        }
+    }
+
+    fn health(&self, group: &Group) -> Health {
+        let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
+        let is_decision = matches!(group.kind, GroupKind::Decision);
+        let disk = watched.disk_delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY };
+        Health {
+            gaps: self.prober.gaps(group, &self.topology),
+            waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + cpu.stalls),
+            disk_ms: whole_ms(disk),
+            worked_ms: whole_ms(cpu.worked),
+            contention: cpu.contention,
+            is_resting: watched.policy.is_resting(self.now),
+        }
+    }
+
+    fn ping_for(&mut self, own: &Group, thorough: bool) {
+        let targets = self.prober.targets(own, &self.topology, thorough);
+        self.signals.extend(targets.map(|(to, group)| (to, group, Signal::Ping(self.now.0))));
+    }
+
+    fn answer_checks(&mut self, role: &mut Role) {
+        self.checks.retain(|&(group, asker), &mut (offer, round)| {
+            let Some(replica) = role.replica(group) else { return false };
+            let is_confirmed = replica.confirmed() >= round;
+            if is_confirmed {
+                self.signals.push((asker, group, Signal::Intact(offer)));
+            }
+            replica.is_serving() && !is_confirmed
+        });
+    }
+
+    fn watched(&mut self, group: GroupId) -> &mut Watched {
+        self.replicas.get_mut(&group).expect("the node has a replica of it")
+    }
+}

@@ -1,0 +1,271 @@
+//! Whether a group should have another leader, and which.
+//!
+//! There are three reasons to move, and [`Policy::choose`] has them all. The one that matters under
+//! faults is that a follower *outdoes* the leader: it would serve much better, round after round. The
+//! policy does not know why. A slow or lossy link, a slow disk, a starved CPU and a partial cut all
+//! arrive here as the same few numbers, a [`Health`], which leader and follower measure in the same way
+//! and at the same time. So whatever is slow for both of them, or down, moves nobody.
+//!
+//! `journal/one-placement-policy.md` has the measurements behind the constants.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_model::{GroupKind, NodeId};
+use ledgerline_protocol::Moment;
+use ledgerline_replica::Fitness;
+use serde::{Deserialize, Serialize};
+
+/// A follower outdoes its leader if the leader's delay is twice its own and this much more. That is
+/// about what a change of leader adds to the checkouts that are under way.
+const MARGIN_MS: u64 = 40;
+/// Evidence against the leader grows in each round in which a follower outdoes it, and fades by one
+/// in every round. So it takes four rounds on end, or more than one round in three for longer.
+const EVIDENCE_PER_ROUND: u32 = 3;
+const ENOUGH_EVIDENCE: u32 = 9;
+/// A disk with this delay has stalled, and will soon stop its group.
+const STALLED_DISK_MS: u16 = 500;
+/// The preferred leader gets its group back after this many good rounds. It is sent an entry a little
+/// earlier, because in an idle group nobody would know that its disk is slow.
+const PROBATION_ROUNDS: u32 = 10;
+const TRIAL_ROUND: u32 = 7;
+/// A replica that was outdone does not ask to lead for this long. Some faults show only under a
+/// leader's traffic, so the time doubles whenever it is outdone again soon afterwards.
+const FIRST_REST: Duration = Duration::from_secs(30);
+const LONGEST_REST: Duration = Duration::from_secs(480);
+/// A former leader that is slow in this many rounds as a follower was not slow from leading.
+const STILL_SLOW_ROUNDS: u32 = 3;
+
+/// How well a replica serves, or would serve, by what it measured in the last round.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Health {
+    pub gaps: Gaps,
+    /// What a transaction waits for the network and for a CPU, beyond the node's own work.
+    pub waiting_ms: u16,
+    /// What it waits for the log's disk.
+    pub disk_ms: u16,
+    /// The CPU time of the node's turns, and how long they queued for a core for each 100 ms of it.
+    pub worked_ms: u16,
+    pub contention: u16,
+    /// It was outdone as a leader not long ago.
+    pub is_resting: bool,
+}
+
+/// Of the groups that a leader works with, how many have no majority within its reach, and how many
+/// no leader. Majorities come first: whoever lacks one is itself at fault, whoever leads over there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gaps {
+    pub majorities: u16,
+    pub leaders: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// The leader is draining, has no table, or its owner needs a new term.
+    Unfit,
+    Outdone,
+    /// The preferred leader is well again. Preferred leaders spread the load over the machines.
+    Preferred,
+}
+
+/// One replica's part in the policy, whether it leads or follows.
+pub struct Policy {
+    kind: GroupKind,
+    preferred: NodeId,
+    /// How many other groups the leader works with.
+    needed: u16,
+    term: Option<Tenure>,
+    rest: Rest,
+}
+
+/// What is known while this replica leads.
+#[derive(Default)]
+struct Tenure {
+    rounds: u32,
+    mine: Health,
+    followers: BTreeMap<NodeId, Follower>,
+    /// Good rounds on end of the preferred leader.
+    probation: u32,
+    was_outdone: bool,
+}
+
+#[derive(Default)]
+struct Follower {
+    health: Health,
+    /// The last question that it answered.
+    asked: u64,
+    /// The round of its last report, and whether it outdid the leader then.
+    round: u32,
+    is_better: bool,
+    evidence: u32,
+    /// Its gaps when the evidence began, if it began with those.
+    first_gaps: Option<Gaps>,
+}
+
+/// What a replica remembers of having been outdone.
+#[derive(Default)]
+struct Rest {
+    until: Moment,
+    length: Duration,
+    /// How often it has been slow since, as a follower. If it was well as soon as it followed, then
+    /// leading was the cause, as under a quota or on a full network card. Each successor would fare
+    /// the same, so if this replica has to lead again while it rests, it stays.
+    slow_rounds: u32,
+}
+
+impl Health {
+    fn delay_ms(&self) -> u64 {
+        u64::from(self.waiting_ms) + u64::from(self.disk_ms)
+    }
+
+    /// A follower has little work, and would wait longer for a core if it had the leader's.
+    fn delay_ms_in_place_of(&self, leader: &Self) -> u64 {
+        self.delay_ms() + u64::from(leader.worked_ms) * u64::from(self.contention) / 100
+    }
+}
+
+impl Policy {
+    pub fn new(kind: GroupKind, preferred: NodeId, needed: u16) -> Self {
+        Self { kind, preferred, needed, term: None, rest: Rest::default() }
+    }
+
+    pub fn is_resting(&self, now: Moment) -> bool {
+        now < self.rest.until
+    }
+
+    /// Begins a round in which this replica follows.
+    pub fn follow(&mut self, mine: Health, now: Moment) {
+        self.step_down(now);
+        self.rest.slow_rounds += u32::from(u64::from(mine.waiting_ms) > MARGIN_MS);
+    }
+
+    /// It no longer leads, if it did.
+    pub fn step_down(&mut self, now: Moment) {
+        if self.term.take().is_some_and(|term| term.was_outdone) {
+            let is_relapse = now < self.rest.until + 2 * FIRST_REST;
+            let length = if is_relapse { 2 * self.rest.length } else { Duration::ZERO };
+            let length = length.clamp(FIRST_REST, LONGEST_REST);
+            self.rest = Rest { until: now + length, length, slow_rounds: 0 };
+        }
+    }
+
+    /// Begins a round in which this replica leads.
+    pub fn lead(&mut self, mut mine: Health, now: Moment) {
+        if self.is_resting(now) && self.rest.slow_rounds < STILL_SLOW_ROUNDS {
+            mine.waiting_ms = 0;
+        }
+        let term = self.term.get_or_insert_default();
+        (term.rounds, term.mine) = (term.rounds + 1, mine);
+        for follower in term.followers.values_mut() {
+            follower.evidence = follower.evidence.saturating_sub(1);
+        }
+    }
+
+    /// Whether a follower could outdo the leader in this round. While none could, none need measure.
+    pub fn is_in_doubt(&self) -> bool {
+        self.term.as_ref().is_some_and(|term| {
+            term.mine.gaps.leaders > 0
+                || term.mine.delay_ms() > MARGIN_MS
+                || term.followers.values().any(|follower| follower.evidence > 0)
+        })
+    }
+
+    /// Takes a follower's answer to the question of round `asked`, and the leader's gaps as they are by
+    /// now. Returns whether it is time to try the preferred leader's disk.
+    pub fn hear(&mut self, from: NodeId, asked: u64, theirs: Health, my_gaps: Gaps) -> bool {
+        let Some(term) = &mut self.term else { return false };
+        term.mine.gaps = term.mine.gaps.min(my_gaps);
+        let (mine, follower) = (term.mine, term.followers.entry(from).or_default());
+        // On a lossy link the answers come in bunches, and each counts.
+        if std::mem::replace(&mut follower.asked, asked) == asked {
+            return false;
+        }
+        follower.round = term.rounds;
+        let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps;
+        let is_quicker = theirs.gaps.leaders <= mine.gaps.leaders
+            && mine.delay_ms() > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
+        // A shard's new leader can do nothing at all until it has heard from every decision group,
+        // so one that is still of some use stays.
+        let would_stop = matches!(self.kind, GroupKind::Shard { .. })
+            && theirs.gaps.leaders > 0
+            && mine.gaps.leaders < self.needed
+            && mine.disk_ms < STALLED_DISK_MS;
+        (follower.health, follower.is_better) =
+            (theirs, (reaches_more || is_quicker) && !would_stop);
+
+        if follower.is_better {
+            // While a cluster starts, whoever asks last reaches most. That is no evidence once the
+            // leader has caught up with what the follower reached at first.
+            if follower.evidence == 0 || follower.first_gaps.is_some_and(|it| mine.gaps <= it) {
+                (follower.evidence, follower.first_gaps) = (0, reaches_more.then_some(theirs.gaps));
+            }
+            // A cut has two ends. If the decision leader moves first, the many shards need not.
+            let is_urgent = reaches_more && matches!(self.kind, GroupKind::Decision);
+            let evidence = follower.evidence + EVIDENCE_PER_ROUND * if is_urgent { 2 } else { 1 };
+            follower.evidence = evidence.min(ENOUGH_EVIDENCE + EVIDENCE_PER_ROUND);
+        }
+        if from == self.preferred {
+            // Well short of being outdone, so that it does not come and go.
+            let is_well = 2 * theirs.delay_ms() <= 3 * mine.delay_ms() + MARGIN_MS;
+            term.probation = if is_well && !theirs.is_resting { term.probation + 1 } else { 0 };
+        }
+        from == self.preferred && term.probation == TRIAL_ROUND
+    }
+
+    /// The preferred leader is down, silent, draining or catching up.
+    pub fn miss_preferred(&mut self) {
+        self.term.iter_mut().for_each(|term| term.probation = 0);
+    }
+
+    pub fn is_due_to_hand_back(&self) -> bool {
+        self.term.as_ref().is_some_and(|term| term.probation >= PROBATION_ROUNDS)
+    }
+
+    /// `heirs` are the followers that could take over at once, the furthest along first. A shard is
+    /// handed back only if that is `cleared` (see `hand_back`).
+    pub fn choose(
+        &mut self,
+        mine: Fitness,
+        heirs: &[(NodeId, Fitness)],
+        cleared: bool,
+    ) -> Option<(NodeId, Reason)> {
+        let is_due_to_hand_back = self.is_due_to_hand_back();
+        let term = self.term.get_or_insert_default();
+        let report = |node: &NodeId| term.followers.get(node);
+        let is_resting = |node: &NodeId| report(node).is_some_and(|it| it.health.is_resting);
+        if mine < Fitness::Fit {
+            let fitter = heirs.iter().filter(|(_, fitness)| *fitness > mine);
+            let heir = fitter.min_by_key(|(node, it)| (*it < Fitness::Fit, is_resting(node)));
+            return heir.map(|&(heir, _)| (heir, Reason::Unfit));
+        }
+
+        let fit = || heirs.iter().filter(|it| it.1 == Fitness::Fit).map(|it| it.0);
+        let is_recent = |it: &&Follower| it.is_better && it.round + 1 >= term.rounds;
+        let better = || fit().filter_map(|node| Some((node, report(&node).filter(is_recent)?)));
+        // At first its predecessor still counts answers from before this one had begun to ask.
+        let is_settled = term.rounds > super::prober::FRESH_ROUNDS as u32;
+        let is_proven = |it: &Follower| it.round == term.rounds && it.evidence >= ENOUGH_EVIDENCE;
+        if is_settled && better().any(|(_, it)| is_proven(it)) {
+            let merit = |it: &Follower| {
+                (it.health.gaps, it.health.is_resting, ENOUGH_EVIDENCE.saturating_sub(it.evidence))
+            };
+            let (heir, _) = better().min_by_key(|(_, it)| merit(it))?;
+            term.was_outdone = true;
+            return Some((heir, Reason::Outdone));
+        }
+
+        if is_due_to_hand_back && cleared && fit().any(|node| node == self.preferred) {
+            term.probation = 0;
+            return Some((self.preferred, Reason::Preferred));
+        }
+        None
+    }
+
+    /// The leader's own health and this follower's, for the log.
+    pub fn comparison(&self, heir: NodeId) -> Option<(Health, Health)> {
+        let term = self.term.as_ref()?;
+        Some((term.mine, term.followers.get(&heir)?.health))
+    }
+}
+
+#[cfg(test)]
+mod tests;

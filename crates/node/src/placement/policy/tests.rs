@@ -1,0 +1,167 @@
+use super::*;
+
+const PREFERRED: NodeId = NodeId(0);
+const OTHER: NodeId = NodeId(1);
+const SHARD: GroupKind = GroupKind::Shard { store: 0, shard: 0 };
+const HEIRS: [(NodeId, Fitness); 2] = [(PREFERRED, Fitness::Fit), (OTHER, Fitness::Fit)];
+
+/// A leader that works with four other groups, and has led for some time.
+struct Leader {
+    policy: Policy,
+    now: Moment,
+}
+
+impl Leader {
+    fn of(kind: GroupKind) -> Self {
+        let mut leader = Self { policy: Policy::new(kind, PREFERRED, 4), now: Moment(0) };
+        leader.settle();
+        leader
+    }
+
+    fn settle(&mut self) {
+        assert_eq!(self.moves_after(OTHER, 5, |_| (waiting(1), waiting(1))), None);
+    }
+
+    /// In how many rounds it moves. `healths` gives its own and the follower's in each.
+    fn moves_after(
+        &mut self,
+        follower: NodeId,
+        most: u32,
+        healths: impl Fn(u32) -> (Health, Health),
+    ) -> Option<u32> {
+        (1..=most).find(|&round| {
+            let (mine, theirs) = healths(round);
+            self.now = self.now + Duration::from_millis(200);
+            self.policy.lead(mine, self.now);
+            self.policy.hear(follower, self.now.0, theirs, mine.gaps);
+            self.policy.choose(Fitness::Fit, &HEIRS, true).is_some_and(|it| it.0 == follower)
+        })
+    }
+
+    fn against(&mut self, mine: Health, theirs: Health) -> Option<u32> {
+        self.moves_after(OTHER, 100, |_| (mine, theirs))
+    }
+
+    fn follows(&mut self, rounds: u32, mine: Health) {
+        (0..rounds).for_each(|_| self.policy.follow(mine, self.now));
+    }
+}
+
+fn waiting(waiting_ms: u16) -> Health {
+    Health { waiting_ms, ..Health::default() }
+}
+
+fn disk(disk_ms: u16) -> Health {
+    Health { disk_ms, ..Health::default() }
+}
+
+fn lacking(leaders: u16, health: Health) -> Health {
+    Health { gaps: Gaps { majorities: leaders, leaders }, ..health }
+}
+
+#[test]
+fn a_leader_that_is_much_slower_than_a_follower_moves_in_four_rounds_whatever_the_cause() {
+    for mine in [waiting(60), disk(60), Health { disk_ms: 30, ..waiting(30) }] {
+        assert_eq!(Leader::of(SHARD).against(mine, waiting(2)), Some(4));
+    }
+}
+
+#[test]
+fn nobody_moves_when_everything_is_slow_or_the_gain_is_small() {
+    for (mine, theirs) in [(900, 500), (100, 30), (40, 0)] {
+        assert_eq!(Leader::of(SHARD).against(waiting(mine), waiting(theirs)), None);
+    }
+}
+
+#[test]
+fn a_follower_is_judged_by_what_its_machine_would_do_with_the_leaders_work() {
+    let starved = Health { worked_ms: 50, ..waiting(90) };
+    let with_contention = |contention| Health { contention, ..waiting(1) };
+    assert_eq!(Leader::of(SHARD).against(starved, with_contention(5)), Some(4));
+    assert_eq!(Leader::of(SHARD).against(starved, with_contention(200)), None);
+}
+
+#[test]
+fn a_hiccup_now_and_then_moves_nobody_and_one_in_every_other_round_does() {
+    let slow_in = |bad: u32, of: u32| {
+        let healths = |round| (waiting(if round % of < bad { 900 } else { 1 }), waiting(1));
+        Leader::of(SHARD).moves_after(OTHER, 1_000, healths)
+    };
+    assert_eq!((slow_in(1, 4), slow_in(3, 15), slow_in(1, 2)), (None, None, Some(14)));
+}
+
+#[test]
+fn a_report_that_arrives_twice_counts_once() {
+    let mut leader = Leader::of(SHARD);
+    leader.policy.lead(waiting(900), leader.now);
+    (0..10).for_each(|_| assert!(!leader.policy.hear(OTHER, 7, waiting(1), Gaps::default())));
+    assert_eq!(leader.policy.choose(Fitness::Fit, &HEIRS, true), None);
+}
+
+#[test]
+fn of_the_two_ends_of_a_cut_the_decision_leader_moves_first() {
+    let rounds = |kind| Leader::of(kind).against(lacking(1, waiting(1)), waiting(500));
+    assert_eq!((rounds(GroupKind::Decision), rounds(SHARD)), (Some(2), Some(4)));
+}
+
+#[test]
+fn a_follower_that_is_only_a_moment_ahead_in_finding_leaders_never_outdoes_its_leader() {
+    let starting = |round| [51, 50].map(|at_first| lacking(at_first - round as u16, waiting(1)));
+    let moves = Leader::of(GroupKind::Decision).moves_after(OTHER, 50, |it| starting(it).into());
+    assert_eq!(moves, None);
+}
+
+#[test]
+fn a_shard_keeps_a_slow_leader_while_no_successor_could_take_over() {
+    let against = |mine| Leader::of(SHARD).against(mine, lacking(1, waiting(1)));
+    assert_eq!(against(lacking(1, waiting(900))), None);
+    assert_eq!(against(lacking(1, disk(STALLED_DISK_MS))), Some(4));
+    assert_eq!(against(lacking(4, waiting(1))), Some(4));
+}
+
+#[test]
+fn a_replica_that_was_slow_only_while_it_led_stays_the_next_time() {
+    for (as_follower, next_time) in [(waiting(1), None), (waiting(90), Some(4))] {
+        let mut leader = Leader::of(SHARD);
+        assert_eq!(leader.against(waiting(90), waiting(1)), Some(4));
+        leader.follows(5, as_follower);
+        leader.settle();
+        assert_eq!(leader.against(waiting(90), waiting(1)), next_time);
+    }
+}
+
+#[test]
+fn a_replica_rests_twice_as_long_after_each_relapse() {
+    let mut leader = Leader::of(SHARD);
+    let rests = [0, 0, 0, 0, 0, 0, 100].map(|well_for_s| {
+        leader.now = leader.now + Duration::from_secs(well_for_s);
+        leader.against(disk(90), waiting(1)).expect("it is outdone");
+        leader.follows(1, waiting(1));
+        let rest = leader.policy.rest.until - leader.now;
+        leader.now = leader.now + rest;
+        rest.as_secs()
+    });
+    assert_eq!(rests, [30, 60, 120, 240, 480, 480, 30]);
+}
+
+#[test]
+fn the_preferred_leader_returns_only_after_it_has_been_well_and_rested_for_a_while() {
+    let returns = |theirs: fn(u32) -> Health| {
+        Leader::of(SHARD).moves_after(PREFERRED, 100, |round| (waiting(1), theirs(round)))
+    };
+    assert_eq!(returns(|_| waiting(1)), Some(PROBATION_ROUNDS));
+    assert_eq!(returns(|round| disk(if round % 9 == 0 { 30 } else { 1 })), None);
+    assert_eq!(returns(|round| Health { is_resting: round <= 50, ..waiting(1) }), Some(60));
+}
+
+#[test]
+fn an_unfit_leader_goes_at_once_to_the_fittest_heir_that_is_fitter_than_itself() {
+    use Fitness::*;
+    let heir = |mine, [first, second]: [Fitness; 2]| {
+        let heirs = [(PREFERRED, first), (OTHER, second)];
+        Leader::of(SHARD).policy.choose(mine, &heirs, false).map(|(heir, _)| heir)
+    };
+    assert_eq!(heir(Unfit, [Unfit, Fit]), Some(OTHER));
+    assert_eq!(heir(Unfit, [Unfit, Hollow]), None);
+    assert_eq!(heir(Hollow, [Unfit, Hollow]), Some(PREFERRED));
+}

@@ -1,0 +1,196 @@
+//! Which groups a node can reach, and how long a round trip to them takes.
+//!
+//! Pings use the same connections as transactions, so they meet the same delays and losses. They
+//! leave in *rounds*. Rounds are counted rather than timed, so that a node that was stalled blames
+//! nobody for it.
+
+use std::time::Duration;
+
+use ledgerline_model::{Group, GroupId, GroupKind, Membership, NodeId, Topology};
+
+use super::policy::Gaps;
+
+/// A node is within reach for this many rounds after it has answered.
+pub const FRESH_ROUNDS: u64 = 4;
+
+pub struct Prober {
+    round: u64,
+    /// Indexed by group.
+    answers: Vec<Answers>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    /// In the order of the group's members.
+    members: [Echo; Membership::MOST],
+    /// Who last spoke as the group's leader, and in which round.
+    leader: Option<(NodeId, u64)>,
+    of_leader: Echo,
+}
+
+/// The last round in which a node answered, and the longest round trip that ended in it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Echo {
+    round: u64,
+    took: Duration,
+}
+
+/// The groups that a leader works with. Decision groups need all the others, and those need them.
+pub fn needed_by<'a>(
+    own: &Group,
+    topology: &'a Topology,
+) -> impl Iterator<Item = &'a Group> + use<'a> {
+    let is_decision = |group: &Group| matches!(group.kind, GroupKind::Decision);
+    let is_deciding = is_decision(own);
+    topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
+}
+
+impl Prober {
+    pub fn new(topology: &Topology) -> Self {
+        Self { round: FRESH_ROUNDS, answers: vec![Answers::default(); topology.groups().len()] }
+    }
+
+    pub fn round(&self) -> u64 {
+        self.round
+    }
+
+    pub fn begin_round(&mut self) {
+        self.round += 1;
+    }
+
+    /// Whom to ping for `own`, each with its group. Only the leaders of other groups, where those are
+    /// known, unless `thorough`. A timestamp takes a majority of the catalog, so that is all asked.
+    pub fn targets<'a>(
+        &'a self,
+        own: &'a Group,
+        topology: &'a Topology,
+        thorough: bool,
+    ) -> impl Iterator<Item = (NodeId, GroupId)> + 'a {
+        needed_by(own, topology).chain([own]).flat_map(move |group| {
+            let is_one_enough = !thorough && ![own.id, Topology::CATALOG].contains(&group.id);
+            let leader = self.of(group).leader.filter(|it| is_one_enough && self.is_latest(it.1));
+            let asked = move |node: &NodeId| leader.is_none_or(|(leader, _)| leader == *node);
+            group.members.into_iter().filter(asked).map(|node| (node, group.id))
+        })
+    }
+
+    pub fn note_pong(&mut self, group: &Group, from: NodeId, leads: bool, took: Duration) {
+        let Some(seat) = group.members.iter().position(|&member| member == from) else { return };
+        let answers = &mut self.answers[usize::from(group.id.0)];
+        let echo = Echo { round: self.round, took };
+        answers.members[seat] = answers.members[seat].max(echo);
+        if leads {
+            answers.leader = Some((from, self.round));
+            answers.of_leader = answers.of_leader.max(echo);
+        }
+    }
+
+    /// A vote shows that a shard is within reach. Its pong may be queueing behind thousands of them.
+    pub fn note_vote(&mut self, shard: GroupId, leader: NodeId) {
+        self.answers[usize::from(shard.0)].leader = Some((leader, self.round));
+    }
+
+    /// Majorities can be judged only after a thorough round.
+    pub fn gaps(&self, own: &Group, topology: &Topology) -> Gaps {
+        let lacking = |has: fn(&Self, &Group) -> bool| {
+            needed_by(own, topology).filter(|group| !has(self, group)).count() as u16
+        };
+        Gaps { majorities: lacking(Self::has_majority), leaders: lacking(Self::has_leader) }
+    }
+
+    /// The two round trips of a commit: one to a majority of the node's own group, and the mean one
+    /// to the leaders that it works with. Neither counts the slowest node, which may itself be the one
+    /// at fault. Silence adds nothing here: it shows in the gaps.
+    pub fn round_trips(&self, own: &Group, topology: &Topology) -> Duration {
+        // On a lossy link a round may pass without an answer, and is no better than the one before.
+        let latest = |echo: &Echo| self.is_latest(echo.round + 1).then_some(echo.took);
+        let mut peers = Vec::from_iter(self.of(own).members.iter().filter_map(latest));
+        peers.sort_unstable();
+        let to_majority = peers.iter().take(own.members.majority()).next_back();
+
+        let to_leader =
+            |group| Some((latest(&self.of(group).of_leader)?, self.of(group).leader?.0));
+        let leaders = || needed_by(own, topology).filter_map(to_leader);
+        let slowest = leaders().max().map(|(_, node)| node);
+        let others = leaders().filter(|&(_, node)| Some(node) != slowest);
+        let (count, sum) = others.fold((0, Duration::ZERO), |(n, sum), it| (n + 1, sum + it.0));
+        to_majority.copied().unwrap_or_default() + sum / count.max(1)
+    }
+
+    fn of(&self, group: &Group) -> &Answers {
+        &self.answers[usize::from(group.id.0)]
+    }
+
+    fn is_latest(&self, round: u64) -> bool {
+        self.round <= round + 1
+    }
+
+    fn is_fresh(&self, round: u64) -> bool {
+        self.round - round < FRESH_ROUNDS
+    }
+
+    fn has_majority(&self, group: &Group) -> bool {
+        let fresh = self.of(group).members.iter().filter(|echo| self.is_fresh(echo.round));
+        fresh.count() >= group.members.majority()
+    }
+
+    fn has_leader(&self, group: &Group) -> bool {
+        self.of(group).leader.is_some_and(|(_, round)| self.is_fresh(round))
+            && (group.id != Topology::CATALOG || self.has_majority(group))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+
+    use super::*;
+
+    /// Nodes 0 to 2 have the catalog and two decision groups, and 3 to 5 a shard.
+    fn topology() -> Topology {
+        let names = |names: &str| Vec::from_iter(names.chars().map(String::from));
+        let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
+        let (name, kind) = ("seats".into(), ledgerline_model::StoreKind::Kv);
+        let file = ClusterFile {
+            id: "test".into(),
+            catalog: names("abc"),
+            decision_groups: vec![names("bca"), names("cab")],
+            stores: vec![StoreEntry { name, kind, shards: vec![names("def")] }],
+            nodes: names("abcdef").into_iter().map(node).collect(),
+            security: None,
+            retention: Default::default(),
+        };
+        Topology::new(file).unwrap()
+    }
+
+    #[test]
+    fn neither_one_slow_follower_nor_one_slow_leader_is_held_against_a_node() {
+        let (topology, ms) = (topology(), Duration::from_millis);
+        let (shard, mut prober) = (&topology.shards()[0], Prober::new(&topology));
+        for (node, took) in [(3, 0), (4, 900), (5, 2)] {
+            prober.note_pong(shard, NodeId(node), node == 3, ms(took));
+        }
+        for (group, took) in topology.decision_groups().iter().zip([3, 80]) {
+            prober.note_pong(group, group.members[0], true, ms(took));
+            prober.note_pong(group, group.members[1], false, ms(500));
+        }
+        prober.begin_round();
+        assert_eq!(prober.round_trips(shard, &topology), ms(2 + 3));
+        (0..2).for_each(|_| prober.begin_round());
+        assert_eq!(prober.round_trips(shard, &topology), ms(0), "old answers say nothing");
+    }
+
+    #[test]
+    fn a_silent_leader_is_looked_for_at_once_and_missed_after_some_rounds() {
+        let topology = topology();
+        let (shard, mut prober) = (&topology.shards()[0], Prober::new(&topology));
+        for group in topology.decision_groups() {
+            prober.note_pong(group, group.members[0], true, Duration::ZERO);
+        }
+        let rounds = [(); 4].map(|()| {
+            prober.begin_round();
+            (prober.targets(shard, &topology, false).count(), prober.gaps(shard, &topology).leaders)
+        });
+        assert_eq!(rounds, [(5, 0), (9, 0), (9, 0), (9, 2)]);
+    }
+}

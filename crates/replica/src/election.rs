@@ -1,0 +1,109 @@
+//! When a follower stands for election.
+//!
+//! The timer is ours, because Raft's own draws on randomness that cannot be seeded. It counts ticks,
+//! and a late turn is one tick however late it is, so a follower that was stalled blames nobody.
+//!
+//! It can afford to be short. Standing begins with a *pre-vote*, which changes nothing unless a
+//! majority has lost the leader too. And a node's turns are bounded, so a leader that is merely busy
+//! still sends its heartbeats. `journal/quick-failover.md` has the measurements.
+
+use std::ops::Range;
+
+/// An idle leader speaks this often.
+pub const HEARTBEAT_TICKS: usize = 2;
+/// After this long without a word a follower gives up on its leader. Until then it helps nobody to
+/// depose it. This is five heartbeats, and a little more than TCP's shortest retransmission timeout.
+const LEASE_TICKS: usize = 10;
+/// Followers then stand in turn, this far apart, so that they seldom split the vote.
+const STAGGER_TICKS: usize = 2;
+/// Between pre-votes that came to nothing.
+const RETRY_TICKS: Range<usize> = 4..10;
+/// How long an election is given once it has begun, since its votes must be synced.
+const FIRST_ELECTION_TICKS: Range<usize> = 10..20;
+/// The same if the last one failed, perhaps for slow disks. It is also the wait after a restart.
+const PATIENT_TICKS: Range<usize> = 22..34;
+/// After a power cut the preferred leader has this much of a start.
+const HEAD_START_TICKS: usize = 8;
+
+pub struct ElectionTimer {
+    term: u64,
+    /// Whether the term has changed since there was last a leader.
+    is_electing: bool,
+    /// Until it stands. This runs only while it has no leader.
+    ticks_left: usize,
+    rng: fastrand::Rng,
+}
+
+impl ElectionTimer {
+    pub fn new(term: u64, mut rng: fastrand::Rng) -> Self {
+        Self { term, is_electing: false, ticks_left: rng.usize(PATIENT_TICKS), rng }
+    }
+
+    /// A tick with a leader. Returns whether that has been silent for too long.
+    pub fn tick_with_leader(&mut self, term: u64, silent_ticks: usize) -> bool {
+        (self.term, self.is_electing) = (term, false);
+        silent_ticks >= LEASE_TICKS
+    }
+
+    /// `rank` is how many of the other followers stand before this one.
+    pub fn lose_leader(&mut self, term: u64, rank: usize) {
+        (self.term, self.is_electing) = (term, false);
+        self.ticks_left = STAGGER_TICKS * (1 + rank);
+    }
+
+    /// The whole group has probably just started. The preferred leader has `rank` 0.
+    pub fn expect_no_leader(&mut self, term: u64, rank: usize) {
+        self.term = term;
+        self.ticks_left = match rank {
+            0 => 1,
+            // A new group's replicas are told one after another that they are new.
+            _ if term == 0 => self.rng.usize(PATIENT_TICKS),
+            _ => HEAD_START_TICKS + STAGGER_TICKS * rank,
+        };
+    }
+
+    /// A tick without a leader. Returns whether it is time to stand.
+    pub fn tick(&mut self, term: u64) -> bool {
+        if term != self.term {
+            let allowed = if self.is_electing { PATIENT_TICKS } else { FIRST_ELECTION_TICKS };
+            (self.term, self.is_electing, self.ticks_left) = (term, true, self.rng.usize(allowed));
+        }
+        self.ticks_left -= 1;
+        let is_due = self.ticks_left == 0;
+        if is_due {
+            self.ticks_left = self.rng.usize(RETRY_TICKS);
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ticks_until_it_stands(timer: &mut ElectionTimer, term: u64) -> usize {
+        (1..).find(|_| timer.tick(term)).expect("it stands in the end")
+    }
+
+    #[test]
+    fn followers_that_lose_their_leader_stand_one_after_another_and_then_again() {
+        for rank in 0..4 {
+            let mut timer = ElectionTimer::new(7, fastrand::Rng::with_seed(rank as u64));
+            assert!(!timer.tick_with_leader(7, LEASE_TICKS - 1));
+            assert!(timer.tick_with_leader(7, LEASE_TICKS));
+            timer.lose_leader(7, rank);
+            assert_eq!(ticks_until_it_stands(&mut timer, 7), [2, 4, 6, 8][rank]);
+            assert!(RETRY_TICKS.contains(&ticks_until_it_stands(&mut timer, 7)));
+        }
+    }
+
+    #[test]
+    fn an_election_that_has_begun_is_given_time_and_the_next_one_more() {
+        let mut timer = ElectionTimer::new(7, fastrand::Rng::with_seed(0));
+        timer.lose_leader(7, 0);
+        assert!(FIRST_ELECTION_TICKS.contains(&ticks_until_it_stands(&mut timer, 8)));
+        assert!(PATIENT_TICKS.contains(&ticks_until_it_stands(&mut timer, 9)));
+        timer.tick_with_leader(10, 0);
+        assert!(FIRST_ELECTION_TICKS.contains(&ticks_until_it_stands(&mut timer, 11)));
+    }
+}

@@ -1,0 +1,171 @@
+//! Machines that fail silently or limp, and how soon their groups have a better leader.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::{NodeId, Term};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::network::Limp;
+use ledgerline_sim::{Setup, Shape, Time, ms};
+
+use crate::{C0, C1, C2, SEATS, Script};
+
+/// The leaders of the catalog, of the decision group and of a shard. Each leads one group.
+const LEADERS: [NodeId; 3] = [C0, C2, SEATS[0]];
+const SLOW_LINK: Limp = Limp { delay: ms(60), loss_per_thousand: 0 };
+/// Of messages. Each would be many packets under load, of which far fewer need be lost.
+const LOSSY_LINK: Limp = Limp { delay: ms(0), loss_per_thousand: 150 };
+
+impl Script {
+    /// Sends a transaction every 10 ms, and lets `meanwhile` act as often.
+    fn trade_for(&mut self, duration: Duration, mut meanwhile: impl FnMut(&mut Self)) {
+        let end = self.now() + duration;
+        while self.now() < end {
+            let key = (self.now().as_millis() / 10 % 256).to_string();
+            let ask = self.transaction(vec![ops::put("block", &key, "")]);
+            self.send(C1, ask, ms(5_000));
+            meanwhile(self);
+            self.run_for(ms(10));
+        }
+    }
+
+    /// By group, the latest.
+    fn terms(&mut self) -> Vec<Option<Term>> {
+        let topology = self.setup.topology.clone();
+        let groups = topology.groups().iter().map(|group| {
+            let replicas = group.members.map(|node| self.cluster.replica(node, group.id));
+            replicas.into_iter().flatten().map(|replica| replica.term).max()
+        });
+        groups.collect()
+    }
+
+    /// The node had a tenth of a core, of which it used this much.
+    fn starve_finely(&mut self, node: NodeId, worked: Duration) {
+        let clocks = &mut self.cluster.host(node).clocks;
+        (clocks.worked, clocks.queued) = (clocks.worked + worked, clocks.queued + 9 * worked);
+    }
+}
+
+/// The leader goes within two seconds. That is the only election, while the fault lasts or after it.
+fn moves_once(leader: NodeId, fault: impl Fn(&mut Script, NodeId)) -> Result<()> {
+    let mut script = Script::new();
+    let topology = script.setup.topology.clone();
+    let group = topology.groups().iter().find(|it| it.members[0] == leader).context("it leads")?.id;
+    script.trade_for(ms(1_500), |_| ());
+    let mut terms = script.terms();
+    terms[usize::from(group.0)].iter_mut().for_each(|term| term.0 += 1);
+
+    script.trade_for(ms(2_000), |script| fault(script, leader));
+    ensure!(script.cluster.leader(group).is_some_and(|it| it != leader), "{leader} still leads");
+    script.trade_for(ms(15_000), |script| fault(script, leader));
+    script.cluster.heal();
+    script.trade_for(ms(3_000), |_| ());
+    ensure!(script.terms() == terms, "with {leader} ill, the terms are {:?}", script.terms());
+    script.finish()
+}
+
+#[test]
+fn a_leader_behind_a_slow_link_hands_over_and_no_other_does() -> Result<()> {
+    let fault = |it: &mut Script, node| it.cluster.network.limp(node, SLOW_LINK);
+    LEADERS.into_iter().try_for_each(|leader| moves_once(leader, fault))
+}
+
+#[test]
+fn a_leader_behind_a_lossy_link_hands_over_and_no_other_does() -> Result<()> {
+    moves_once(C2, |it, node| it.cluster.network.limp(node, LOSSY_LINK))
+}
+
+#[test]
+fn a_decision_leader_whose_syncs_are_slow_hands_over() -> Result<()> {
+    moves_once(C2, |it, node| it.cluster.host(node).disk_delay = ms(80))
+}
+
+#[test]
+fn a_leader_whose_cores_other_programs_have_hands_over() -> Result<()> {
+    let fault = |it: &mut Script, node| it.starve_finely(node, ms(1));
+    LEADERS.into_iter().try_for_each(|leader| moves_once(leader, fault))
+}
+
+#[test]
+fn a_leader_that_is_ill_only_while_it_leads_is_not_brought_back_at_once() -> Result<()> {
+    moves_once(C2, |script, node| {
+        let decision = script.setup.topology.decision_groups()[0].id;
+        let leads = script.cluster.leader(decision) == Some(node);
+        script.cluster.network.limp(node, if leads { SLOW_LINK } else { Limp::default() });
+    })
+}
+
+fn nobody_moves(mut script: Script, mut fault: impl FnMut(&mut Script)) -> Result<()> {
+    let terms = script.terms();
+    script.trade_for(ms(10_000), &mut fault);
+    script.cluster.heal();
+    script.trade_for(ms(2_000), |_| ());
+    ensure!(script.terms() == terms, "there were elections");
+    script.finish()
+}
+
+#[test]
+fn nobody_moves_when_every_link_and_disk_is_slow() -> Result<()> {
+    nobody_moves(Script::new(), |script| {
+        for node in script.setup.topology.nodes() {
+            script.cluster.network.limp(node, SLOW_LINK);
+            script.cluster.host(node).disk_delay = ms(80);
+        }
+    })
+}
+
+/// A follower waits little, but only because it does little.
+#[test]
+fn nobody_moves_when_every_machine_is_short_of_cores() -> Result<()> {
+    nobody_moves(Script::new(), |script| {
+        for node in script.setup.topology.nodes() {
+            script.starve_finely(node, ms(1) / if LEADERS.contains(&node) { 1 } else { 20 });
+        }
+    })
+}
+
+#[test]
+fn nobody_moves_for_a_follower_that_limps() -> Result<()> {
+    nobody_moves(Script::new(), |script| {
+        for node in [C1, SEATS[1]] {
+            script.cluster.network.limp(node, SLOW_LINK);
+            script.cluster.host(node).disk_delay = ms(80);
+        }
+    })
+}
+
+/// Its pongs wait behind its own backlog, as those of any successor would.
+#[test]
+fn a_leader_that_is_swamped_stays() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.pace.slowdown = 200;
+    let mut script = Script::with(setup);
+    let terms = script.terms();
+    for burst in 0..12 {
+        for key in 0..1_000 {
+            let ask = script.transaction(vec![ops::put("block", &format!("{burst}-{key}"), "")]);
+            script.send(C2, ask, ms(5_000));
+        }
+        script.run_for(ms(250));
+    }
+    script.run_for(ms(3_000));
+    ensure!(script.terms() == terms, "there were elections");
+    Ok(())
+}
+
+/// Nobody is told: no connection closes. The rest of a buyer's 0.7 s is for real disks and clients.
+#[test]
+fn a_leader_that_falls_silent_holds_up_a_commit_for_under_half_a_second() -> Result<()> {
+    for (leader, phase) in LEADERS.into_iter().flat_map(|it| [0, 17, 34].map(|phase| (it, phase))) {
+        let mut script = Script::new();
+        script.trade_for(ms(1_000), |_| ());
+        script.run_for(ms(phase));
+        script.cluster.pause(leader);
+        let began: Time = script.now();
+        script.commit_unlogged(C1, vec![ops::put("other", "1", "")])?;
+        let took = script.now() - began;
+        ensure!(took < ms(500), "without {leader}, it took {took:?}");
+        script.finish()?;
+    }
+    Ok(())
+}
