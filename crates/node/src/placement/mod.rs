@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::hand_back::{HandBack, Offer};
 use self::policy::{Health, Policy, Reason};
-use self::{cpu::CpuMeter, prober::Prober};
+use self::{cpu::CpuMeter, prober::Pong, prober::Prober};
 use crate::{Message, role::Role};
 
 /// The policy needs five or six rounds to act, and should do so in little over a second.
@@ -47,6 +47,7 @@ pub enum Signal {
         sent: u64,
         /// How much of the round trip may have been the fault of the node that answers.
         held_ms: u16,
+        disk_ms: u16,
         leads: bool,
     },
     /// From a leader to its followers: say how you do, and keep measuring for a while.
@@ -85,7 +86,7 @@ struct Watched {
     asked: Option<Asked>,
     /// The sum and the count of this round's samples of the disk, and what the last round's came to.
     disk_samples: (Duration, u32),
-    disk_delay: Duration,
+    disk_ms: u16,
 }
 
 /// The leader has had this follower measure.
@@ -108,8 +109,8 @@ impl Placement {
         let watch = |group: &Group| {
             let needed = prober::needed_by(group, &topology).count() as u16;
             let policy = Policy::new(group.kind, group.members[0], needed);
-            let (disk_samples, disk_delay) = Default::default();
-            (group.id, Watched { policy, asked: None, disk_samples, disk_delay })
+            let (disk_samples, disk_ms) = Default::default();
+            (group.id, Watched { policy, asked: None, disk_samples, disk_ms })
         };
         Self {
             replicas: topology.groups_of(me).map(watch).collect(),
@@ -170,13 +171,15 @@ impl Placement {
             // One that doubts its disk is of no use to anyone.
             (Signal::Ping(sent), Some(replica)) if replica.term().is_some() => {
                 let (held_ms, leads) = (whole_ms(self.cpu.longest_hold()), replica.is_serving());
-                self.signals.push((from, id, Signal::Pong { sent, held_ms, leads }));
+                let disk_ms = self.replicas[&id].disk_ms;
+                self.signals.push((from, id, Signal::Pong { sent, held_ms, disk_ms, leads }));
             }
-            (Signal::Pong { sent, held_ms, leads }, _) => {
+            (Signal::Pong { sent, held_ms, disk_ms, leads }, _) => {
                 let excused =
                     Duration::from_millis(held_ms.into()) + self.cpu.own_share_of_round_trip();
                 let took = (self.now - Moment(sent)).saturating_sub(excused);
-                self.prober.note_pong(group, from, leads, took.min(LONGEST_ROUND_TRIP));
+                let took = took.min(LONGEST_ROUND_TRIP);
+                self.prober.note_pong(group, from, Pong { leads, took, disk_ms });
             }
             (Signal::Compare { round, thorough }, Some(_)) if is_member => {
                 self.signals.push((from, id, Signal::Report(round, self.health(group))));
@@ -269,7 +272,10 @@ impl Placement {
         let watched = self.watched(group.id);
         let (sum, count) = std::mem::take(&mut watched.disk_samples);
         // On average, a sample finds a write half done.
-        watched.disk_delay = 2 * sum / count.max(1);
+        let delay = 2 * sum / count.max(1);
+        let is_decision = matches!(group.kind, GroupKind::Decision);
+        watched.disk_ms =
+            whole_ms(delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY });
 
         let mine = self.health(group);
         let Watched { policy, asked, .. } = self.watched(group.id);
@@ -300,12 +306,11 @@ impl Placement {
 
     fn health(&self, group: &Group) -> Health {
         let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
-        let is_decision = matches!(group.kind, GroupKind::Decision);
-        let disk = watched.disk_delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY };
         Health {
             gaps: self.prober.gaps(group, &self.topology),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + cpu.stalls),
-            disk_ms: whole_ms(disk),
+            // A leader applies only what it has synced itself.
+            disk_ms: watched.disk_ms.max(self.prober.disks_of_majority_ms(group)),
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,
             is_resting: watched.policy.is_resting(self.now),

@@ -41,7 +41,7 @@ pub struct Health {
     pub gaps: Gaps,
     /// What a transaction waits for the network and for a CPU, beyond the node's own work.
     pub waiting_ms: u16,
-    /// What it waits for the log's disk.
+    /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
     pub disk_ms: u16,
     /// The CPU time of the node's turns, and how long they queued for a core for each 100 ms of it.
     pub worked_ms: u16,

@@ -33,6 +33,15 @@ struct Answers {
 struct Echo {
     round: u64,
     took: Duration,
+    disk_ms: u16,
+}
+
+/// A node's answer to a ping.
+pub struct Pong {
+    pub leads: bool,
+    pub took: Duration,
+    /// The delay of its own disk.
+    pub disk_ms: u16,
 }
 
 /// The groups that a leader works with. Decision groups need all the others, and those need them.
@@ -74,10 +83,11 @@ impl Prober {
         })
     }
 
-    pub fn note_pong(&mut self, group: &Group, from: NodeId, leads: bool, took: Duration) {
+    pub fn note_pong(&mut self, group: &Group, from: NodeId, pong: Pong) {
+        let Pong { leads, took, disk_ms } = pong;
         let Some(seat) = group.members.iter().position(|&member| member == from) else { return };
         let answers = &mut self.answers[usize::from(group.id.0)];
-        let echo = Echo { round: self.round, took };
+        let echo = Echo { round: self.round, took, disk_ms };
         answers.members[seat] = answers.members[seat].max(echo);
         if leads {
             answers.leader = Some((from, self.round));
@@ -102,19 +112,33 @@ impl Prober {
     /// to the leaders that it works with. Neither counts the slowest node, which may itself be the one
     /// at fault. Silence adds nothing here: it shows in the gaps.
     pub fn round_trips(&self, own: &Group, topology: &Topology) -> Duration {
-        // On a lossy link a round may pass without an answer, and is no better than the one before.
-        let latest = |echo: &Echo| self.is_latest(echo.round + 1).then_some(echo.took);
-        let mut peers = Vec::from_iter(self.of(own).members.iter().filter_map(latest));
-        peers.sort_unstable();
-        let to_majority = peers.iter().take(own.members.majority()).next_back();
-
+        let latest = |echo: &Echo| self.is_recent(echo).then_some(echo.took);
         let to_leader =
             |group| Some((latest(&self.of(group).of_leader)?, self.of(group).leader?.0));
         let leaders = || needed_by(own, topology).filter_map(to_leader);
         let slowest = leaders().max().map(|(_, node)| node);
         let others = leaders().filter(|&(_, node)| Some(node) != slowest);
         let (count, sum) = others.fold((0, Duration::ZERO), |(n, sum), it| (n + 1, sum + it.0));
-        to_majority.copied().unwrap_or_default() + sum / count.max(1)
+        self.of_majority(own, |echo| echo.took) + sum / count.max(1)
+    }
+
+    /// The delay of the quickest disks within reach that make a majority of the node's own group.
+    /// Followers on stalled disks still answer heartbeats, so Raft would keep a leader that had no others.
+    pub fn disks_of_majority_ms(&self, own: &Group) -> u16 {
+        self.of_majority(own, |echo| echo.disk_ms)
+    }
+
+    /// The highest figure among the majority that has the lowest, or among all that have answered.
+    fn of_majority<T: Default + Ord>(&self, own: &Group, figure: fn(&Echo) -> T) -> T {
+        let recent = self.of(own).members.iter().filter(|echo| self.is_recent(echo));
+        let mut figures = Vec::from_iter(recent.map(figure));
+        figures.sort_unstable();
+        figures.into_iter().take(own.members.majority()).next_back().unwrap_or_default()
+    }
+
+    /// On a lossy link a round may pass without an answer, and is no better than the one before.
+    fn is_recent(&self, echo: &Echo) -> bool {
+        self.is_latest(echo.round + 1)
     }
 
     fn of(&self, group: &Group) -> &Answers {
@@ -163,16 +187,20 @@ mod tests {
         Topology::new(file).unwrap()
     }
 
+    fn pong(leads: bool, took_ms: u64) -> Pong {
+        Pong { leads, took: Duration::from_millis(took_ms), disk_ms: 0 }
+    }
+
     #[test]
     fn neither_one_slow_follower_nor_one_slow_leader_is_held_against_a_node() {
         let (topology, ms) = (topology(), Duration::from_millis);
         let (shard, mut prober) = (&topology.shards()[0], Prober::new(&topology));
         for (node, took) in [(3, 0), (4, 900), (5, 2)] {
-            prober.note_pong(shard, NodeId(node), node == 3, ms(took));
+            prober.note_pong(shard, NodeId(node), pong(node == 3, took));
         }
         for (group, took) in topology.decision_groups().iter().zip([3, 80]) {
-            prober.note_pong(group, group.members[0], true, ms(took));
-            prober.note_pong(group, group.members[1], false, ms(500));
+            prober.note_pong(group, group.members[0], pong(true, took));
+            prober.note_pong(group, group.members[1], pong(false, 500));
         }
         prober.begin_round();
         assert_eq!(prober.round_trips(shard, &topology), ms(2 + 3));
@@ -185,7 +213,7 @@ mod tests {
         let topology = topology();
         let (shard, mut prober) = (&topology.shards()[0], Prober::new(&topology));
         for group in topology.decision_groups() {
-            prober.note_pong(group, group.members[0], true, Duration::ZERO);
+            prober.note_pong(group, group.members[0], pong(true, 0));
         }
         let rounds = [(); 4].map(|()| {
             prober.begin_round();

@@ -93,6 +93,22 @@ fn two_replicas_that_have_lost_their_disks_rejoin_together() -> Result<()> {
     script.finish()
 }
 
+/// That disk's replica answers heartbeats, so the leader passes Raft's check for a majority.
+#[test]
+fn a_leader_that_hears_only_a_majority_with_a_stalled_disk_hands_over() -> Result<()> {
+    let mut script = Script::of_five();
+    script.run_for(ms(1_000));
+    script.cluster.stall(FORGETTER, &[Lane::Log]);
+    // It still reaches the catalog, which is on the same nodes.
+    let group = format!("({DECISION:?}, ");
+    script.hold(move |(from, to), text| {
+        [D, E].contains(&from) && to == LEADER && text.contains(&group)
+    });
+    script.sell_through(THIRD, "1")?;
+    script.lose_held();
+    script.finish()
+}
+
 /// The commit is on the two that are away, and was on the third before its disk went back.
 #[test]
 fn two_answers_are_not_enough() -> Result<()> {
