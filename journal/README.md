@@ -23,7 +23,9 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Catching up without a pause](catching-up-without-a-pause.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
-- [A leader that is partly cut off](partly-cut-off.md), [one that is starved](a-starved-leader.md), and [who leads](who-leads.md)
+- [Groups of five, and how one of them rejoins](groups-of-five.md)
+- [One placement policy](one-placement-policy.md), and [quick failover](quick-failover.md)
+- Before that: [a leader that is partly cut off](partly-cut-off.md), [one that is starved](a-starved-leader.md), and [who leads](who-leads.md)
 
 **Speed**
 

@@ -1,5 +1,7 @@
 # A leader that is starved of CPU
 
+This is now one case of [the placement policy](one-placement-policy.md), which also sees short waits for a core.
+
 **Problem.** A leader that is dead, cut off or on a slow disk is replaced. One that runs only in snatches was not: it is
 never silent for long enough, and its whole group goes at its pace. On nine virtual machines, one that lost half its cores
 to its host [made 540,000 and 917,000 buyers give up](../docs/scaling.md#bad-runs). Then an independent check ran every leader for

@@ -1,5 +1,7 @@
 # A leader that is partly cut off
 
+This is now one case of [the placement policy](one-placement-policy.md), which keeps the rules found here.
+
 **Problem.** A leader that keeps its followers keeps its group, even if it cannot reach the catalog, a
 shard or the coordinators. Nothing committed through it, and the simulator excused that.
 
@@ -11,7 +13,7 @@ shard or the coordinators. Nothing committed through it, and the simulator excus
    which is the worst moment for an election.
 3. *Hand over to a follower that is shown to do better.*
 
-**Chosen: 3**, in `crates/node/src/reach.rs`. While all is well, a leader pings each leader that it
+**Chosen: 3**, in a file of its own. While all is well, a leader pings each leader that it
 needs twice a second, and nothing is added to a transaction's path. It hands over after about 1.25 s
 of silence, or 1.75 s if it is not a decision leader (by the timers; not measured on real processes).
 
