@@ -14,6 +14,10 @@ pub const HEARTBEAT_TICKS: usize = 2;
 /// After this long without a word a follower gives up on its leader. Until then it helps nobody to
 /// depose it. This is five heartbeats, and a little more than TCP's shortest retransmission timeout.
 const LEASE_TICKS: usize = 10;
+/// Where a leader has lately been silent and come back, as on a crowded machine, the lease is three
+/// times that silence, up to this. It shrinks again by a tick in each `FORGETTING_TICKS`.
+const LONGEST_LEASE_TICKS: usize = 30;
+const FORGETTING_TICKS: usize = 20;
 /// Followers then stand in turn, this far apart, so that they seldom split the vote.
 const STAGGER_TICKS: usize = 2;
 /// Between pre-votes that came to nothing.
@@ -29,6 +33,10 @@ pub struct ElectionTimer {
     term: u64,
     /// Whether the term has changed since there was last a leader.
     is_electing: bool,
+    /// The leader's silence as of the last tick with one.
+    silent_ticks: usize,
+    /// The lease that its earlier silences call for, times `FORGETTING_TICKS`.
+    caution: usize,
     /// Until it stands. This runs only while it has no leader.
     ticks_left: usize,
     rng: fastrand::Rng,
@@ -36,13 +44,19 @@ pub struct ElectionTimer {
 
 impl ElectionTimer {
     pub fn new(term: u64, mut rng: fastrand::Rng) -> Self {
-        Self { term, is_electing: false, ticks_left: rng.usize(PATIENT_TICKS), rng }
+        let ticks_left = rng.usize(PATIENT_TICKS);
+        Self { term, is_electing: false, silent_ticks: 0, caution: 0, ticks_left, rng }
     }
 
     /// A tick with a leader. Returns whether that has been silent for too long.
     pub fn tick_with_leader(&mut self, term: u64, silent_ticks: usize) -> bool {
-        (self.term, self.is_electing) = (term, false);
-        silent_ticks >= LEASE_TICKS
+        self.caution = self.caution.saturating_sub(1);
+        if silent_ticks < self.silent_ticks && term == self.term && !self.is_electing {
+            let lease = LONGEST_LEASE_TICKS.min(3 * self.silent_ticks);
+            self.caution = self.caution.max(lease * FORGETTING_TICKS);
+        }
+        (self.term, self.is_electing, self.silent_ticks) = (term, false, silent_ticks);
+        silent_ticks >= LEASE_TICKS.max(self.caution / FORGETTING_TICKS)
     }
 
     /// `rank` is how many of the other followers stand before this one.
@@ -95,6 +109,18 @@ mod tests {
             assert_eq!(ticks_until_it_stands(&mut timer, 7), [2, 4, 6, 8][rank]);
             assert!(RETRY_TICKS.contains(&ticks_until_it_stands(&mut timer, 7)));
         }
+    }
+
+    #[test]
+    fn a_leader_that_has_stumbled_is_given_longer_for_a_while_and_a_dead_ones_successor_is_not() {
+        let mut timer = ElectionTimer::new(7, fastrand::Rng::with_seed(0));
+        let lease =
+            |timer: &mut ElectionTimer, term| (1..).find(|&it| timer.tick_with_leader(term, it));
+        assert_eq!(lease(&mut timer, 7), Some(LEASE_TICKS));
+        assert_eq!(lease(&mut timer, 8), Some(LEASE_TICKS));
+        assert_eq!(lease(&mut timer, 8), Some(28));
+        (0..500).for_each(|_| assert!(!timer.tick_with_leader(8, 1)));
+        assert_eq!(lease(&mut timer, 8), Some(LEASE_TICKS));
     }
 
     #[test]

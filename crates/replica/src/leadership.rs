@@ -2,7 +2,7 @@
 //!
 //! When to stand is decided in `election`. Whether to hand over, and to whom, is up to the owner.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use ledgerline_model::{NodeId, Term};
 use ledgerline_protocol::probe;
@@ -148,7 +148,8 @@ impl Replica {
         }
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
         let mut heirs = Vec::from_iter(self.peers().filter(|&peer| self.keeps_up(peer)));
-        heirs.sort_by_key(|&peer| Reverse(self.progress(peer).matched));
+        heirs.sort_by_key(|&peer| self.progress(peer).matched);
+        heirs.reverse();
         Some(heirs.iter().map(|it| (self.group.members[it.0], self.links[it.0].fitness)).collect())
     }
 

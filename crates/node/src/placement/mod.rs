@@ -22,9 +22,10 @@ use ledgerline_protocol::{Clock, Every, Moment, probe};
 use ledgerline_replica::{Fitness, Replica, Round};
 use serde::{Deserialize, Serialize};
 
+use self::cpu::CpuMeter;
 use self::hand_back::{HandBack, Offer};
 use self::policy::{Health, Policy, Reason};
-use self::{cpu::CpuMeter, prober::Pong, prober::Prober};
+use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Pong, Prober};
 use crate::{Message, role::Role};
 
 /// The policy needs five or six rounds to act, and should do so in little over a second.
@@ -182,14 +183,18 @@ impl Placement {
                 self.prober.note_pong(group, from, Pong { leads, took, disk_ms });
             }
             (Signal::Compare { round, thorough }, Some(_)) if is_member => {
-                self.signals.push((from, id, Signal::Report(round, self.health(group))));
+                self.signals.push((
+                    from,
+                    id,
+                    Signal::Report(round, self.health(group, FOLLOWERS_FRESH_ROUNDS)),
+                ));
                 let asked = Asked { rounds_left: ASKED_ROUNDS, thorough };
                 if self.watched(id).asked.replace(asked).is_none_or(|it| thorough && !it.thorough) {
                     self.ping_for(group, thorough);
                 }
             }
             (Signal::Report(asked, theirs), Some(replica)) if is_member => {
-                let my_gaps = self.prober.gaps(group, &topology);
+                let my_gaps = self.prober.gaps(group, &topology, FRESH_ROUNDS);
                 if self.watched(id).policy.hear(from, asked, theirs, my_gaps) {
                     replica.try_disks();
                 }
@@ -277,7 +282,7 @@ impl Placement {
         watched.disk_ms =
             whole_ms(delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY });
 
-        let mine = self.health(group);
+        let mine = self.health(group, FRESH_ROUNDS);
         let Watched { policy, asked, .. } = self.watched(group.id);
         *asked =
             asked.and_then(|it| Some(Asked { rounds_left: it.rounds_left.checked_sub(1)?, ..it }));
@@ -304,10 +309,10 @@ impl Placement {
         }
     }
 
-    fn health(&self, group: &Group) -> Health {
+    fn health(&self, group: &Group, fresh_rounds: u64) -> Health {
         let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
         Health {
-            gaps: self.prober.gaps(group, &self.topology),
+            gaps: self.prober.gaps(group, &self.topology, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + cpu.stalls),
             // A leader applies only what it has synced itself.
             disk_ms: watched.disk_ms.max(self.prober.disks_of_majority_ms(group)),

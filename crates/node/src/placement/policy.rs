@@ -22,6 +22,9 @@ const MARGIN_MS: u64 = 40;
 /// in every round. So it takes four rounds on end, or more than one round in three for longer.
 const EVIDENCE_PER_ROUND: u32 = 3;
 const ENOUGH_EVIDENCE: u32 = 9;
+/// A follower that queues for a core twice as long as it works has a crowded machine. Round trips from
+/// there vary by hundreds of milliseconds, so they are not compared, and all else takes twice as long to prove.
+const CROWDED: u16 = 200;
 /// A disk with this delay has stalled, and will soon stop its group.
 const STALLED_DISK_MS: u16 = 500;
 /// The preferred leader gets its group back after this many good rounds. It is sent an entry a little
@@ -181,8 +184,10 @@ impl Policy {
         }
         follower.round = term.rounds;
         let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps;
+        let is_crowded = theirs.contention >= CROWDED;
+        let avoidable_ms = if is_crowded { mine.disk_ms.into() } else { mine.delay_ms() };
         let is_quicker = theirs.gaps.leaders <= mine.gaps.leaders
-            && mine.delay_ms() > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
+            && avoidable_ms > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
         // A shard's new leader can do nothing at all until it has heard from every decision group,
         // so one that is still of some use stays.
         let would_stop = matches!(self.kind, GroupKind::Shard { .. })
@@ -200,7 +205,12 @@ impl Policy {
             }
             // A cut has two ends. If the decision leader moves first, the many shards need not.
             let is_urgent = reaches_more && matches!(self.kind, GroupKind::Decision);
-            let evidence = follower.evidence + EVIDENCE_PER_ROUND * if is_urgent { 2 } else { 1 };
+            let evidence = follower.evidence
+                + match (is_crowded, is_urgent) {
+                    (true, _) => EVIDENCE_PER_ROUND - 1,
+                    (false, true) => 2 * EVIDENCE_PER_ROUND,
+                    (false, false) => EVIDENCE_PER_ROUND,
+                };
             follower.evidence = evidence.min(ENOUGH_EVIDENCE + EVIDENCE_PER_ROUND);
         }
         if from == self.preferred {

@@ -10,8 +10,10 @@ use ledgerline_model::{Group, GroupId, GroupKind, Membership, NodeId, Topology};
 
 use super::policy::Gaps;
 
-/// A node is within reach for this many rounds after it has answered.
+/// A node is within a leader's reach for this many rounds after it has answered.
 pub const FRESH_ROUNDS: u64 = 4;
+/// A follower needs a later answer. So when a node falls silent to both, the follower misses it first.
+pub const FOLLOWERS_FRESH_ROUNDS: u64 = 2;
 
 pub struct Prober {
     round: u64,
@@ -101,11 +103,20 @@ impl Prober {
     }
 
     /// Majorities can be judged only after a thorough round.
-    pub fn gaps(&self, own: &Group, topology: &Topology) -> Gaps {
-        let lacking = |has: fn(&Self, &Group) -> bool| {
-            needed_by(own, topology).filter(|group| !has(self, group)).count() as u16
+    pub fn gaps(&self, own: &Group, topology: &Topology, fresh_rounds: u64) -> Gaps {
+        let is_fresh = |round: u64| self.round - round < fresh_rounds;
+        let has_majority = |group: &Group| {
+            let fresh = self.of(group).members.iter().filter(|echo| is_fresh(echo.round));
+            fresh.count() >= group.members.majority()
         };
-        Gaps { majorities: lacking(Self::has_majority), leaders: lacking(Self::has_leader) }
+        let has_leader = |group: &Group| {
+            self.of(group).leader.is_some_and(|(_, round)| is_fresh(round))
+                && (group.id != Topology::CATALOG || has_majority(group))
+        };
+        Gaps {
+            majorities: needed_by(own, topology).filter(|it| !has_majority(it)).count() as u16,
+            leaders: needed_by(own, topology).filter(|it| !has_leader(it)).count() as u16,
+        }
     }
 
     /// The two round trips of a commit: one to a majority of the node's own group, and the mean one
@@ -147,20 +158,6 @@ impl Prober {
 
     fn is_latest(&self, round: u64) -> bool {
         self.round <= round + 1
-    }
-
-    fn is_fresh(&self, round: u64) -> bool {
-        self.round - round < FRESH_ROUNDS
-    }
-
-    fn has_majority(&self, group: &Group) -> bool {
-        let fresh = self.of(group).members.iter().filter(|echo| self.is_fresh(echo.round));
-        fresh.count() >= group.members.majority()
-    }
-
-    fn has_leader(&self, group: &Group) -> bool {
-        self.of(group).leader.is_some_and(|(_, round)| self.is_fresh(round))
-            && (group.id != Topology::CATALOG || self.has_majority(group))
     }
 }
 
@@ -217,7 +214,10 @@ mod tests {
         }
         let rounds = [(); 4].map(|()| {
             prober.begin_round();
-            (prober.targets(shard, &topology, false).count(), prober.gaps(shard, &topology).leaders)
+            (
+                prober.targets(shard, &topology, false).count(),
+                prober.gaps(shard, &topology, FRESH_ROUNDS).leaders,
+            )
         });
         assert_eq!(rounds, [(5, 0), (9, 0), (9, 0), (9, 2)]);
     }

@@ -138,19 +138,39 @@ fn nobody_moves_for_a_follower_that_limps() -> Result<()> {
 #[test]
 fn a_leader_that_is_swamped_stays() -> Result<()> {
     let mut setup = Setup::steady(Shape::default());
-    setup.pace.slowdown = 200;
+    setup.pace.slowdown = 30;
     let mut script = Script::with(setup);
     let terms = script.terms();
-    for burst in 0..12 {
-        for key in 0..1_000 {
-            let ask = script.transaction(vec![ops::put("block", &format!("{burst}-{key}"), "")]);
-            script.send(C2, ask, ms(5_000));
-        }
-        script.run_for(ms(250));
+    for sale in 0..3_000 {
+        let seats = (0..60).map(|seat| ops::put("block", &format!("{sale}-{seat}"), ""));
+        let ask = script.transaction(seats.collect());
+        script.send(C2, ask, ms(5_000));
+        script.run_for(ms(1));
     }
     script.run_for(ms(3_000));
     ensure!(script.terms() == terms, "there were elections");
     Ok(())
+}
+
+#[test]
+fn a_leader_whose_every_turn_takes_a_fifth_of_a_second_is_not_deposed() -> Result<()> {
+    // The first long turn may come just after a heartbeat, or just before one.
+    [0, 25].into_iter().try_for_each(stays_through_long_turns)
+}
+
+fn stays_through_long_turns(phase_ms: u64) -> Result<()> {
+    let mut script = Script::new();
+    script.run_for(ms(phase_ms));
+    let terms = script.terms();
+    for _ in 0..20 {
+        script.cluster.host(SEATS[0]).clocks.worked += ms(200);
+        script.cluster.pause(SEATS[0]);
+        script.run_for(ms(200));
+        script.cluster.resume(SEATS[0], ms(0));
+        script.run_for(ms(1));
+    }
+    ensure!(script.terms() == terms, "there were elections");
+    script.finish()
 }
 
 /// Nobody is told: no connection closes. The rest of a buyer's 0.7 s is for real disks and clients.

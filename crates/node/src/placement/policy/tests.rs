@@ -78,7 +78,17 @@ fn a_follower_is_judged_by_what_its_machine_would_do_with_the_leaders_work() {
     let starved = Health { worked_ms: 50, ..waiting(90) };
     let with_contention = |contention| Health { contention, ..waiting(1) };
     assert_eq!(Leader::of(SHARD).against(starved, with_contention(5)), Some(4));
-    assert_eq!(Leader::of(SHARD).against(starved, with_contention(200)), None);
+    assert_eq!(Leader::of(SHARD).against(starved, with_contention(150)), None);
+}
+
+#[test]
+fn a_follower_on_a_crowded_machine_is_a_refuge_only_from_a_slow_disk_or_a_cut() {
+    let crowded = Health { contention: CROWDED, ..waiting(1) };
+    let against = |mine| Leader::of(GroupKind::Decision).against(mine, crowded);
+    assert_eq!(
+        [waiting(900), disk(900), lacking(1, waiting(1))].map(against),
+        [None, Some(8), Some(8)]
+    );
 }
 
 #[test]
