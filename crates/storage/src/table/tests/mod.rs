@@ -3,6 +3,7 @@
 mod large;
 mod model;
 mod scaling;
+mod timing;
 
 use std::{ops::ControlFlow, sync::Arc};
 
