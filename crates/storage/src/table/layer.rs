@@ -11,7 +11,7 @@ use crate::Fault;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerInfo {
     pub(super) runs: usize,
-    pub(super) from: Vec<u8>,
+    pub(super) from: Option<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -19,7 +19,7 @@ pub struct Layer {
     /// In order of key.
     pub runs: Vec<Reader>,
     /// Keys below this have been merged into another layer, though the first run may still have some.
-    pub from: Vec<u8>,
+    pub from: Option<Vec<u8>>,
 }
 
 impl Layer {
@@ -34,9 +34,7 @@ impl Layer {
 
     /// Gives up the keys below `key`, and returns the runs that had no others.
     pub fn drop_below(&mut self, key: &[u8]) -> Vec<Reader> {
-        if *self.from < *key {
-            key.clone_into(&mut self.from);
-        }
+        self.from = Some(self.start(key).to_vec());
         let gone = self.runs.len() - self.reaching(key).len();
         self.runs.drain(..gone).collect()
     }
@@ -44,7 +42,7 @@ impl Layer {
     /// The rows from `key` on, if the layer may have that key, whose hash is given.
     pub fn find(&self, key: &[u8], hash: u64) -> Result<Option<run::Rows<'_>>, Fault> {
         match self.reaching(key).first() {
-            Some(run) if *self.from <= *key && run.may_hold(key, hash)? => {
+            Some(run) if run.may_hold(key, hash)? && self.start(key) == key => {
                 run::Rows::seek(run, key).map(Some)
             }
             _ => Ok(None),
@@ -53,7 +51,7 @@ impl Layer {
 
     /// The rows from `from` on, if the layer may have more of that family, whose hash is given.
     pub fn scan(&self, from: &[u8], hash: u64) -> Result<Option<Rows<'_>>, Fault> {
-        let start = from.max(&self.from);
+        let start = self.start(from);
         // This run ends at or after `start`. So if a later one has the family, this one has it too.
         match self.reaching(start) {
             [run, rest @ ..]
@@ -66,14 +64,19 @@ impl Layer {
     }
 
     pub fn all(&self) -> Result<Option<Rows<'_>>, Fault> {
-        let start = LOWEST_KEY.max(&self.from);
+        let start = self.start(LOWEST_KEY);
         let [run, rest @ ..] = self.reaching(start) else { return Ok(None) };
         Ok(Some(Rows { current: run::Rows::seek(run, start)?, rest }))
     }
 
+    /// Where a read from `key` on begins in this layer.
+    fn start<'a>(&'a self, key: &'a [u8]) -> &'a [u8] {
+        self.from.as_deref().map_or(key, |from| from.max(key))
+    }
+
     /// The runs from the first that has a key at or after `key`.
     fn reaching(&self, key: &[u8]) -> &[Reader] {
-        &self.runs[self.runs.partition_point(|reader| reader.run.last_key() < key)..]
+        &self.runs[self.runs.partition_point(|reader| reader.ends_before(key))..]
     }
 }
 

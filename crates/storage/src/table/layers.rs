@@ -76,7 +76,7 @@ impl Layers {
 
     pub fn add_flushed(&mut self, run: Run) {
         let runs = vec![Reader::cached(Arc::new(run), &self.cache_size)];
-        self.layers.push(Layer { runs, from: Vec::new() });
+        self.layers.push(Layer { runs, from: None });
     }
 
     /// The next step, unless one is under way, or none is wanted, or none fits in `room_bytes`.
@@ -136,7 +136,7 @@ impl Layers {
 
     /// Takes out the runs that have only families below this one.
     pub fn expire(&mut self, lowest_family: u64) -> Vec<Reader> {
-        let is_expired = |reader: &mut Reader| reader.run.last_family() < lowest_family;
+        let is_expired = |reader: &mut Reader| reader.last_family() < lowest_family;
         let layers = self.layers.iter_mut();
         let gone = layers.flat_map(|layer| layer.runs.extract_if(.., is_expired)).collect();
         self.remove_empty_layers();

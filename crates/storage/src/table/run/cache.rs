@@ -28,6 +28,10 @@ impl CacheSize {
 /// A run, and the pages of it that have been read.
 pub struct Reader {
     pub run: Arc<Run>,
+    /// These and the filter's sizes are repeated from the run's summary. Most lookups end at the
+    /// filter, and to follow the pointers to the summary would cost them three more cache misses.
+    first_family: u64,
+    last_family: u64,
     /// A job reads each page once, and keeps none.
     cache: Option<Cache>,
 }
@@ -35,6 +39,8 @@ pub struct Reader {
 struct Cache {
     index: Box<[Slot<Box<Index>>]>,
     filter: Box<[Slot<Box<[u8]>>]>,
+    filter_bytes: usize,
+    filter_page_bytes: usize,
     /// This cache's part of `total`.
     bytes: Cell<usize>,
     total: CacheSize,
@@ -47,23 +53,39 @@ struct Slot<T> {
 
 impl Reader {
     pub fn cached(run: Arc<Run>, total: &CacheSize) -> Self {
-        let Summary { index_pages, filter_bytes, filter_page_bytes, .. } = &run.summary;
-        let (index, filter) =
-            (slots(index_pages.len()), slots(filter_bytes.div_ceil(*filter_page_bytes)));
-        let cache = Cache { index, filter, bytes: Cell::new(0), total: total.clone() };
-        Self { run, cache: Some(cache) }
+        let Summary { first_family, filter_bytes, filter_page_bytes, .. } = run.summary;
+        let cache = Cache {
+            index: slots(run.summary.index_pages.len()),
+            filter: slots(filter_bytes.div_ceil(filter_page_bytes)),
+            filter_bytes,
+            filter_page_bytes,
+            bytes: Cell::new(0),
+            total: total.clone(),
+        };
+        Self { first_family, last_family: family_of(run.last_key()), run, cache: Some(cache) }
     }
 
     pub fn uncached(&self) -> Self {
-        Self { run: self.run.clone(), cache: None }
+        Self { run: self.run.clone(), cache: None, ..*self }
+    }
+
+    pub fn last_family(&self) -> u64 {
+        self.last_family
+    }
+
+    /// Whether all of the run's keys are below this one.
+    pub fn ends_before(&self, key: &[u8]) -> bool {
+        let family = family_of(key);
+        self.last_family < family || self.last_family == family && self.run.last_key() < key
     }
 
     /// Whether the run may have the key or the family with this hash. `key` is in that family.
     pub fn may_hold(&self, key: &[u8], hash: u64) -> Result<bool, Fault> {
-        let Summary { first_family, filter_bytes, filter_page_bytes, .. } = self.run.summary;
-        let Some(cache) = self.cache.as_ref().filter(|_| first_family <= family_of(key)) else {
-            return Ok(first_family <= family_of(key));
+        let is_in_range = self.first_family <= family_of(key);
+        let Some(cache) = self.cache.as_ref().filter(|_| is_in_range) else {
+            return Ok(is_in_range);
         };
+        let Cache { filter_bytes, filter_page_bytes, .. } = *cache;
         work::charge(cost::FILTER);
         let line = filter::line_of(hash, filter_bytes);
         let page = cache.filter[line / filter_page_bytes].get(|| {

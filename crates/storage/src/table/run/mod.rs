@@ -30,7 +30,7 @@ pub(super) use self::{
     rows::Rows,
     writer::Writer,
 };
-use super::{cost, family_of};
+use super::cost;
 use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -107,12 +107,8 @@ impl Run {
         Ok(pages.end - pages.start)
     }
 
-    pub(super) fn last_key(&self) -> &[u8] {
+    fn last_key(&self) -> &[u8] {
         self.summary.index_pages.last_key(self.summary.index_pages.len() - 1)
-    }
-
-    pub(super) fn last_family(&self) -> u64 {
-        family_of(self.last_key())
     }
 
     fn read_index_page(&self, page: usize) -> Result<Index, Fault> {
