@@ -18,6 +18,7 @@ One page for each key decision: the problem, the options with their numbers, and
 
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
+- [A table without stalls](a-table-without-stalls.md), and [disks that fill](disks-that-fill.md)
 - [Never delete the last copy](the-last-copy.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md)

@@ -5,7 +5,8 @@ runs is a record in the log, so the next start found an empty list, took every r
 a crash, and deleted them. Done on all three replicas, that destroyed the shard.
 
 **Decision.** A start deletes a file only on proof, which is a witness that agrees with the log.
-Without it, files are renamed, and they are removed only when the group has made up for them.
+Without it, files are renamed, and they are removed only when the group has made up for them, or
+[a peer is sending a table that needs their room](disks-that-fill.md).
 
 **Why it was missed.** The simulator harms one replica of a group at a time, or puts back whole old
 directories. The fuzzer did delete files, but from one replica, and the other two then rebuilt it. Every

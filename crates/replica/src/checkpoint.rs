@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_protocol::{Moment, probe};
+use ledgerline_protocol::{Moment, probe, work::Allowance};
 use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
@@ -63,9 +63,8 @@ struct Taking {
 enum Step {
     /// The run is written only once the owner has given its state.
     Frozen(Job<Result<Written, Fault>>),
-    Flushing {
-        state: Bytes,
-    },
+    /// The job is held back while a leader's table still needs the frozen memtable's index.
+    Flushing { state: Bytes, held_back: Option<Job<Result<Written, Fault>>> },
 }
 
 struct Recorded {
@@ -115,11 +114,24 @@ impl Replica {
 
     /// `state` must be as of the position at which the checkpoint began.
     pub fn complete_checkpoint(&mut self, state: Vec<u8>) {
-        if let Some(Taking { step, .. }) = &mut self.checkpoints.taking
-            && let Step::Frozen(job) = mem::replace(step, Step::Flushing { state: state.into() })
+        if let Some(mut taking) = self.checkpoints.taking.take() {
+            if let Step::Frozen(job) = taking.step {
+                taking.step = Step::Flushing { state: state.into(), held_back: Some(job) };
+            }
+            self.checkpoints.taking = Some(taking);
+        }
+    }
+
+    /// Starts the flush once the table is ready for its result. Returns whether it is not yet.
+    pub(crate) fn advance_checkpoint(&mut self) -> bool {
+        let is_ready = self.table.prepare_for_adoption(Allowance::of(self.tuning.turn_work));
+        if let Some(Taking { step: Step::Flushing { held_back, .. }, .. }) =
+            &mut self.checkpoints.taking
+            && let Some(job) = held_back.take_if(|_| is_ready)
         {
             self.spawn(job, Finished::Flush);
         }
+        !is_ready
     }
 
     /// Whether a checkpoint that has begun holds nothing up yet.
@@ -153,7 +165,7 @@ impl Replica {
 
     pub(crate) fn handle_flushed(&mut self, written: Written) {
         if self.table.adopt(written) {
-            let Some(Taking { position, retention, step: Step::Flushing { state } }) =
+            let Some(Taking { position, retention, step: Step::Flushing { state, .. } }) =
                 self.checkpoints.taking.take()
             else {
                 unreachable!("it was flushing")

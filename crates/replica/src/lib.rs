@@ -328,6 +328,7 @@ impl Replica {
         self.allowance = None;
         self.send_confirm();
         self.write_frame();
+        let is_indexing = self.advance_checkpoint();
         self.table.trim_cache(Allowance::of(self.tuning.turn_work));
         if let Some(job) = self.table.drop_garbage() {
             self.spawn(job.map(Ok::<(), Fault>), |()| Finished::Chore);
@@ -336,7 +337,7 @@ impl Replica {
         for (_, envelope) in &mut self.output.messages {
             envelope.rejoins = self.hearsay.rejoins();
         }
-        let has_more = self.next_to_apply().is_some() || self.is_about_to_lead();
+        let has_more = self.next_to_apply().is_some() || self.is_about_to_lead() || is_indexing;
         let due = if has_more { self.now } else { self.next_tick };
         (&mut self.output, due)
     }

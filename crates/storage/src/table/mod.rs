@@ -312,6 +312,15 @@ impl Table {
         })
     }
 
+    /// Goes on with the indexing that a flush leaves to a leader, for as long as the allowance lasts.
+    /// Returns whether it is done. [`adopt`](Self::adopt) would do the rest in one go.
+    pub fn prepare_for_adoption(&mut self, allowance: Allowance) -> bool {
+        if let Some(replaced) = self.active.index_carried_rows(allowance) {
+            self.drop_later(replaced);
+        }
+        !self.active.lacks_carried_rows()
+    }
+
     /// A job that writes the next run of a merge, if a merge is wanted, and fits in `room_bytes` of
     /// the disk, and no such job is under way.
     pub fn merge(
@@ -341,6 +350,7 @@ impl Table {
                 return false;
             }
             Rewritten::Memtable => {
+                self.prepare_for_adoption(Allowance::of(work::Work::MAX));
                 let frozen = self.frozen.take();
                 self.drop_later(frozen);
                 run.into_iter().for_each(|run| self.layers.add_flushed(run));
@@ -403,7 +413,8 @@ impl Table {
 
     /// Newest first.
     fn memtables(&self) -> impl Iterator<Item = Indexed<'_>> {
-        std::iter::once(self.active.indexed()).chain(self.frozen.iter().map(Frozen::indexed))
+        let frozen = self.frozen.iter().map(|it| it.indexed(self.active.lacks_carried_rows()));
+        std::iter::once(self.active.indexed()).chain(frozen)
     }
 
     fn run_names(&self) -> BTreeSet<u64> {

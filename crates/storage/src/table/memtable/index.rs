@@ -4,7 +4,8 @@
 //! No step costs more than a logarithm of the keys in the family or of the rows of the key. The
 //! usual family has a key or two with one row each, and takes one cache miss and no allocation.
 
-use std::{collections::BTreeMap, collections::btree_map, num::NonZeroU32, ops::Bound, slice};
+use std::ops::{Bound, Range};
+use std::{collections::BTreeMap, collections::btree_map, num::NonZeroU32, slice};
 
 use itertools::Either;
 use ledgerline_protocol::{HashMap, work};
@@ -24,8 +25,8 @@ const FEW_KEYS: usize = if cfg!(test) { 4 } else { 512 };
 pub struct Index {
     /// Empty until the first row is added.
     stripes: Vec<Stripe>,
-    /// The index has the rows that begin before this.
-    covered_bytes: usize,
+    /// The part of the buffer whose rows the index has.
+    covered: Range<usize>,
 }
 
 #[derive(Default)]
@@ -52,10 +53,19 @@ struct Slot {
 type Slots<'a> = Either<slice::Iter<'a, Slot>, btree_map::Range<'a, Box<[u8]>, Slot>>;
 
 impl Index {
+    /// One that leaves out the beginning of the buffer.
+    pub fn starting_at(start: usize) -> Self {
+        Self { stripes: Vec::new(), covered: start..start }
+    }
+
+    pub fn start(&self) -> usize {
+        self.covered.start
+    }
+
     /// Adds the first row of `buffer` that it lacks. Returns false if it has them all.
     pub fn add_next(&mut self, buffer: &[u8]) -> bool {
-        let Some((at, next)) = buffer::step(buffer, self.covered_bytes) else { return false };
-        self.covered_bytes = next;
+        let Some((at, next)) = buffer::step(buffer, self.covered.end) else { return false };
+        self.covered.end = next;
         self.stripes.resize_with(STRIPES, Stripe::default);
         let (key, _) = buffer::row(buffer, at);
         self.stripes[stripe_of(key)].add(buffer, key, at);

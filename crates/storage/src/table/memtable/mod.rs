@@ -6,6 +6,10 @@
 //!
 //! The buffer's end may be *ahead* of the log: rows that a leader has pushed and is yet to see
 //! replicated. They are read like any others, but are never flushed, and can be taken back.
+//!
+//! When a memtable is frozen, the rows that are ahead are *carried over* to the start of the next.
+//! They can be a large backlog, so they are indexed there a little in each turn too. Until that is
+//! done, lookups find them in the frozen memtable.
 
 mod buffer;
 mod index;
@@ -90,12 +94,31 @@ impl Memtable {
     pub fn freeze(&mut self) -> Frozen {
         let full = self.take();
         if full.index.complete.get().is_some() {
-            self.index.complete = Index::default().into();
+            self.index.complete = Index::starting_at(full.ahead).into();
         }
         self.append(full.ahead());
         self.ahead = full.ahead;
         let logged_bytes = full.logged().len();
         Frozen { buffer: full.buffer.into(), logged_bytes, index: full.index }
+    }
+
+    /// Whether lookups must look in the frozen memtable for the rows that were carried over.
+    pub fn lacks_carried_rows(&self) -> bool {
+        self.index.complete.get().is_some_and(|index| index.start() > 0)
+    }
+
+    /// Builds an index that has those rows too, for as long as the allowance lasts. Once it has
+    /// caught up with the index in use, it takes its place, and the other is returned.
+    pub fn index_carried_rows(&mut self, allowance: Allowance) -> Option<impl Send + use<>> {
+        while self.lacks_carried_rows() && !allowance.is_spent() {
+            if !self.index.partial.get_mut().add_next(&self.buffer) {
+                return Some(mem::replace(
+                    &mut self.index.complete,
+                    self.index.partial.take().into(),
+                ));
+            }
+        }
+        None
     }
 
     pub fn logged(&self) -> &[u8] {
@@ -178,7 +201,8 @@ impl Frozen {
         self.index.build(&self.buffer, allowance)
     }
 
-    pub fn indexed(&self) -> Indexed<'_> {
-        self.index.of(&self.buffer, self.logged_bytes)
+    pub fn indexed(&self, with_carried_rows: bool) -> Indexed<'_> {
+        let end = if with_carried_rows { self.buffer.len() } else { self.logged_bytes };
+        self.index.of(&self.buffer, end)
     }
 }

@@ -49,7 +49,7 @@ fn action() -> impl Strategy<Value = Action> {
         16 => (key(), count, padding).prop_map(push),
         6 => (0..200usize).prop_map(Action::Apply),
         1 => key().prop_map(Action::Retract),
-        1 => (0..2_000u64).prop_map(Action::Index),
+        3 => (0..20_000u64).prop_map(Action::Index),
         1 => Just(Action::DropIndex),
         6 => Just(Action::Flush),
         12 => prop_oneof![Just(u64::MAX), 0..4_000u64].prop_map(Action::Merge),
@@ -99,7 +99,10 @@ impl Pair {
                 self.table.apply(leader.ahead());
                 self.logged += 1;
             }
-            Action::Index(work) => drop(self.table.prepare_for_lookups(Allowance::of(work))),
+            Action::Index(work) => {
+                self.table.prepare_for_lookups(Allowance::of(work));
+                self.table.prepare_for_adoption(Allowance::of(work));
+            }
             Action::DropIndex => self.table.expect_no_lookups(),
             Action::Flush => match self.flush.take() {
                 Some(job) => assert!(self.table.adopt(job.run().unwrap())),

@@ -112,3 +112,20 @@ fn retracting_a_backlog_takes_no_work() {
     assert!(table.drop_garbage().is_some(), "the index is dropped by a job");
     assert_eq!(as_of(&table, &key(1, 1), u64::MAX), Some(1));
 }
+
+#[test]
+fn a_backlog_that_a_flush_carries_over_is_indexed_a_slice_at_a_time() {
+    let mut table = counter(1);
+    (2..50_000u64).for_each(|n| table.push_ahead(&key(1, n), |row| row.extend(n.to_be_bytes())));
+    let (mut job, copying) = (None, table.ahead().len() as Work / 2);
+    assert_eq!(cost(|| job = Some(table.flush(&Retention::everything()))), copying);
+
+    let (slice, mut is_ready) = (500 * MICROSECOND, false);
+    while !is_ready {
+        assert!(cost(|| assert_eq!(as_of(&table, &key(1, 7), 7), Some(7))) < 2 * MICROSECOND);
+        assert!(cost(|| is_ready = table.prepare_for_adoption(Allowance::of(slice))) < 2 * slice);
+    }
+    let written = job.unwrap().run().unwrap();
+    assert_eq!(cost(|| table.adopt(written)), 0);
+    assert_eq!(as_of(&table, &key(1, 7), 7), Some(7));
+}
