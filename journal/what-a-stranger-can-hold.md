@@ -28,6 +28,10 @@ its answer has been written. That closes the holes of the same kind, each of whi
 and all of those with the metrics token, which no longer ends a connection's time as a stranger. Its first
 attack took 921 MiB on `b30e4a1`, with 100 connections.
 
+That test then failed in 7 runs of 12 on two busy cores, because the node had died. The `h2` library asserts, in debug builds
+only, that a connection has no streams left when it is dropped. That is false for one whose answer was still waiting for the
+client's window. Its memory is freed all the same, so debug builds now compile `h2` as release builds do. The test is unchanged, and then passed 12 runs of 12.
+
 Two more were about the core thread's time. Each scrape put a question to it, in the places kept for
 fetching tokens, so scrapes now share one question at a time. And on the peer port, 512 callers who were accepted at a
 safe pace could all begin their TLS handshakes in one turn, so a turn now serves four.
