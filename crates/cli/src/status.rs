@@ -78,6 +78,18 @@ impl View<'_> {
             let why = self.why_waiting(group, status);
             lines.extend(why.map(|why| format!("{} waits: {why}", group.name)));
         }
+        let has_rebooted = |(group, status): (&Group, &GroupStatus)| {
+            let mut replicas = group.members.into_iter().filter_map(|it| self.replica(group, it));
+            status.leader.is_none()
+                && status.term.0 > 0
+                && replicas.any(|it| matches!(it.standing, Standing::Suspect { lost: false, .. }))
+        };
+        if self.groups().any(has_rebooted) {
+            lines.push(
+                "After a power cut, `ledgerline vouch --rebooted` deals with every group at once."
+                    .into(),
+            );
+        }
         lines.join("\n")
     }
 

@@ -1,5 +1,7 @@
 //! `ledgerline vouch`: an operator's word where no replica can know the truth.
 
+mod rebooted;
+
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::status::Standing;
 
@@ -15,8 +17,15 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
     /// The node to vouch for
-    #[arg(long)]
-    name: String,
+    #[arg(long, required_unless_present = "rebooted")]
+    name: Option<String>,
+    /// After a power cut: find every replica that has only rebooted and keeps its group waiting, and
+    /// say what vouching for them would risk
+    #[arg(long, conflicts_with_all = ["name", "group", "even_if_behind"])]
+    rebooted: bool,
+    /// With --rebooted: take that risk
+    #[arg(long, conflicts_with = "name")]
+    yes: bool,
     /// Only its replica of this group [default: every one that waits]
     #[arg(long)]
     group: Option<String>,
@@ -26,7 +35,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { cluster, name, group: only, even_if_behind } = args;
+    let Args { cluster, name, group: only, even_if_behind, yes, .. } = args;
+    let Some(name) = name else { return rebooted::run(&cluster, yes) };
     let topology = cluster.load()?;
     let id = node_named(&topology, &name)?;
     if let Some(only) = &only {

@@ -28,8 +28,12 @@ impl Node {
                 Response::Done
             }
             (Admin::Vouch(group), role) => {
+                let has_only_rebooted =
+                    role.replica(group).is_some_and(|it| it.has_only_rebooted());
                 role.replica(group).into_iter().for_each(Replica::vouch);
                 match role {
+                    // That is no leave to lose anything, so a leader still checks its log with the shards.
+                    _ if has_only_rebooted => {}
                     Role::Coordinator(coordinator) => coordinator.vouch(group),
                     Role::Store(shard) => shard.vouch()?,
                 }

@@ -95,6 +95,11 @@ impl Replica {
         }
     }
 
+    /// It waits to be told that its disk is current, and has found nothing wrong with it.
+    pub fn has_only_rebooted(&self) -> bool {
+        self.standing.is_suspect() && !self.standing.is_lost()
+    }
+
     /// An operator's word that the replica may stop waiting for what it is waiting for.
     pub fn vouch(&mut self) {
         probe!("an operator vouches for a disk");
