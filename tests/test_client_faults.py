@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from urllib.parse import urlsplit
 
+import httpx
 import pytest
 
-from harness import PATIENCE, eventually, orders, seats
+from harness import PATIENCE, dev, eventually, orders, seats
 from ledgerline import Aborted, AsyncClient, Client, Error, OutcomeUnknown, Unavailable
 
 WRITERS = 8
@@ -156,3 +157,24 @@ def settled_as_committed(client, id):
         return bool(client.resolve(id))
     except Aborted:
         return False
+
+
+def test_new_ids_avoid_a_decision_group_that_is_down(tmp_path):
+    with dev(tmp_path / "dev-cluster", "--shape", "coordinators=6,groups=2") as cluster:
+        cluster.kill(*cluster.group("decision-1")["members"][1:])
+        url = cluster.urls[0]
+
+        def ask(path, body):
+            return httpx.post(url + path, json=body, trust_env=False, timeout=PATIENCE)
+
+        def deciding():
+            return ask("/v1/reads", {"reads": []}).headers.get("ledgerline-deciding")
+
+        eventually("the coordinator to miss the group", lambda: deciding() == "10")
+        with Client(url, timeout=PATIENCE) as client:
+            client.read(seats.get("A", "sold"))
+            for number in range(20):
+                client.commit(*sale(f"client-{number}"))
+                ops = [op.json for op in sale(f"server-{number}")]
+                assert ask("/v1/transactions", {"ops": ops}).status_code == 200
+            assert client.read(seats.get("A", "sold")).value == 40

@@ -18,6 +18,7 @@ mod grpc;
 mod guard;
 mod held;
 mod http;
+mod ids;
 mod keyring;
 mod latest;
 mod routes;
@@ -35,7 +36,7 @@ use tokio::{net::TcpListener, time::Instant};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 use self::{
-    caller::Denial, costly::Costly, keyring::Keyring, latest::Latest, routes::router,
+    caller::Denial, costly::Costly, ids::Ids, keyring::Keyring, latest::Latest, routes::router,
     uploads::Uploads,
 };
 pub use channel::{Inbox, NodeHandle, channel};
@@ -65,6 +66,8 @@ pub async fn serve(
     assert_eq!(tls.is_some(), topology.file().security.is_some(), "tokens travel only in TLS");
     let trusts_loopback = tls.is_none() && listener.local_addr()?.ip().is_loopback();
     let api = Api { trusts_loopback, ..Api::new(topology, me, node) };
+    let Api { ids, node, .. } = api.clone();
+    tokio::spawn(async move { ids.follow(me, &node).await });
     let Api { keyring, node, .. } = api.clone();
     tokio::spawn(async move { keyring.follow(&node).await });
     accept::for_ever(listener, tls.map(TlsAcceptor::from), api).await;
@@ -79,6 +82,7 @@ struct Api {
     node: NodeHandle,
     console: Arc<http::Console>,
     keyring: Arc<Keyring>,
+    ids: Arc<Ids>,
     uploads: Uploads,
     costly: Costly,
     /// Whoever can connect is let in, on the grounds that they are on this machine.
@@ -92,6 +96,7 @@ impl Api {
         let keyring = Arc::new(Keyring::new(&topology, me));
         let (console, uploads, costly, readiness, metrics, trusts_loopback) = Default::default();
         Self {
+            ids: Arc::new(Ids::new(topology.clone())),
             topology,
             me,
             node,

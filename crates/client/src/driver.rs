@@ -11,7 +11,7 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{NodeId, Topology, limits};
+use ledgerline_model::{Topology, limits};
 use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{self as proto, Encoded};
 use slab::Slab;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::dial::{Credentials, Dialler};
 use crate::gate::{Pass, Signal};
 use crate::link::Link;
-use crate::routes::{Route, Routes};
+use crate::routes::{Guide, Route, Routes};
 
 /// Beyond these, a new call ends at once as if the cluster were overloaded.
 const IN_FLIGHT_CALLS: usize = 1 << PLACE_BITS;
@@ -89,10 +89,10 @@ struct Driver {
 pub fn spawn(
     topology: Arc<Topology>,
     credentials: &Credentials,
-    leaders: watch::Sender<Vec<Option<NodeId>>>,
+    guide: watch::Sender<Guide>,
 ) -> mpsc::Sender<Call> {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
-    tokio::spawn(Driver::new(topology, credentials, leaders).run(calls));
+    tokio::spawn(Driver::new(topology, credentials, guide).run(calls));
     sender
 }
 
@@ -100,12 +100,12 @@ impl Driver {
     fn new(
         topology: Arc<Topology>,
         credentials: &Credentials,
-        leaders: watch::Sender<Vec<Option<NodeId>>>,
+        guide: watch::Sender<Guide>,
     ) -> Self {
         let link = |&node| Link::new(Dialler::node(&topology, node, credentials));
         Self {
             links: topology.coordinators().iter().map(link).collect(),
-            routes: Routes::new(topology, leaders),
+            routes: Routes::new(topology, guide),
             flights: Slab::new(),
             bytes: 0,
             serial: 0,
@@ -190,6 +190,7 @@ impl Driver {
         for (index, link) in self.links.iter_mut().enumerate() {
             link.sweep(self.worried);
             self.routes.set_trusted(index, link.is_trusted());
+            self.routes.set_lag(index, link.lag());
         }
 
         self.worried = false;
@@ -273,14 +274,14 @@ pub fn back_off(tries: u32) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_model::GroupId;
+    use ledgerline_model::{GroupId, NodeId};
 
     use super::*;
-    use crate::routes::tests::topology;
+    use crate::routes::tests::{guide, topology};
 
     /// Its streams are never polled, so nothing connects and the test plays the coordinators.
     fn driver_with(calls: u32) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
-        let leaders = watch::channel(Vec::new()).0;
+        let leaders = guide();
         let mut driver = Driver::new(topology(), &Credentials::default(), leaders);
         driver.sweep();
         let endings = (0..calls).map(|_| start(&mut driver, None)).collect();

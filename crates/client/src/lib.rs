@@ -57,7 +57,7 @@ use gate::{Gate, Pass};
 pub use interactive::Interactive;
 pub use ledgerline_model as model;
 pub use ledgerline_security::Token;
-use routes::Route;
+use routes::{Guide, Route};
 
 /// A call that holds a pass pauses for a third of a second at most, so that a recovery is noticed soon.
 const PAUSE_DOUBLINGS: u32 = 5;
@@ -139,10 +139,20 @@ impl From<&Transaction> for Encoded {
     }
 }
 
-/// Under a new id.
-impl From<Vec<Op>> for Encoded {
-    fn from(ops: Vec<Op>) -> Self {
-        Transaction::new(ops).into()
+/// What [`Client::commit`] takes: operations, which get a new id, or something that has its id.
+pub trait Commit {
+    fn encode(self, client: &Client) -> Encoded;
+}
+
+impl Commit for Vec<Op> {
+    fn encode(self, client: &Client) -> Encoded {
+        Transaction { id: client.new_id(), ops: self, basis: None }.into()
+    }
+}
+
+impl<T: Into<Encoded>> Commit for T {
+    fn encode(self, _: &Client) -> Encoded {
+        self.into()
     }
 }
 
@@ -168,7 +178,7 @@ struct Shared {
     gates: Vec<Gate>,
     /// So that clients do not all turn to the same decision group at once.
     phase: u64,
-    leaders: watch::Receiver<Vec<Option<NodeId>>>,
+    guide: watch::Receiver<Guide>,
 }
 
 impl Client {
@@ -179,11 +189,11 @@ impl Client {
 
     /// [`Self::new`], for a cluster that may be secure.
     pub fn new_as(topology: Arc<Topology>, credentials: Credentials) -> Self {
-        let (leaders_sender, leaders) = watch::channel(vec![None; topology.groups().len()]);
+        let (guide_sender, guide) = watch::channel(Guide::new(&topology));
         let gates = topology.coordinator_groups().iter().map(|_| Gate::new()).collect();
-        let calls = driver::spawn(topology.clone(), &credentials, leaders_sender);
+        let calls = driver::spawn(topology.clone(), &credentials, guide_sender);
         let phase = fastrand::u32(..).into();
-        let shared = Arc::new(Shared { topology, credentials, calls, gates, phase, leaders });
+        let shared = Arc::new(Shared { topology, credentials, calls, gates, phase, guide });
         Self { shared, timeout: limits::TIMEOUT_DEFAULT, via: None }
     }
 
@@ -226,7 +236,7 @@ impl Client {
 
     /// As most coordinators last said. They are asked only while this client is in use.
     pub fn leader_of(&self, group: GroupId) -> Option<NodeId> {
-        self.shared.leaders.borrow()[usize::from(group.0)]
+        self.shared.guide.borrow().leaders[usize::from(group.0)]
     }
 
     /// A new id, and one that [batches well](Self::batches_well). Any other would do, at more cost.
@@ -236,7 +246,7 @@ impl Client {
 
     /// An id decides which coordinator its commit goes to, and a message costs several times as much
     /// as a commit in it. So a client takes the decision groups in turn, a millisecond each: ids
-    /// that follow it leave together.
+    /// that follow it leave together. It passes over the groups that are down, or slow to answer.
     pub fn batches_well(&self, id: TxnId) -> bool {
         self.topology().decision_group_of(id) == self.group_at(id.unix_ms())
     }
@@ -245,8 +255,8 @@ impl Client {
     /// the timeout has nearly passed. While the cluster is overloaded, it may wait in the client.
     ///
     /// An error means that this call changed nothing.
-    pub async fn commit(&self, transaction: impl Into<Encoded>) -> Result<Verdict, Rejection> {
-        let encoded = transaction.into();
+    pub async fn commit(&self, transaction: impl Commit) -> Result<Verdict, Rejection> {
+        let encoded = transaction.encode(self);
         self.commit_with(encoded.id, || encoded).await
     }
 
@@ -318,8 +328,8 @@ impl Client {
     }
 
     fn group_at(&self, unix_ms: u64) -> GroupId {
-        let groups = self.topology().decision_groups();
-        groups[((unix_ms + self.shared.phase) % groups.len() as u64) as usize].id
+        let open = &self.shared.guide.borrow().open;
+        open[((unix_ms + self.shared.phase) % open.len() as u64) as usize]
     }
 
     /// Waits for at most three quarters of the timeout, since a call with less time left than that

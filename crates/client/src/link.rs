@@ -27,6 +27,8 @@ const PROBE_SWEEPS: u32 = 10;
 const WORRIED_PROBE_SWEEPS: u32 = 2;
 /// After this many sweeps without a sign of life, calls go elsewhere.
 const DISTRUST_SWEEPS: u32 = 15;
+/// A probe that has had no answer for this long is taken to be lost.
+const LOST_PROBE_SWEEPS: u32 = 50;
 /// After this many the connection is replaced: its far end may be gone without a word.
 const CLOSE_SWEEPS: u32 = 150;
 
@@ -41,6 +43,9 @@ pub struct Link {
     sweeps_since_probe: u32,
     /// `None` unless a probe is waiting for a sign of life.
     silent_sweeps: Option<u32>,
+    /// The age of the probe that is out, and how long the last few took.
+    probe_sweeps: Option<u32>,
+    lags: [u32; 3],
 }
 
 struct Stream {
@@ -58,6 +63,8 @@ impl Link {
             trusted: true,
             sweeps_since_probe: PROBE_SWEEPS,
             silent_sweeps: None,
+            probe_sweeps: None,
+            lags: [0; 3],
         }
     }
 
@@ -75,6 +82,11 @@ impl Link {
         self.trusted
     }
 
+    /// In sweeps, how long the coordinator takes to answer at best. A hiccup does not show in it.
+    pub fn lag(&self) -> u32 {
+        self.lags.into_iter().fold(u32::MAX, u32::min)
+    }
+
     /// Returns the stream that took the call, unless there is none or it is full.
     pub fn send(&self, call: Call) -> Option<u32> {
         self.stream.as_ref()?.calls.try_send(call).ok().map(|()| self.opened)
@@ -83,6 +95,8 @@ impl Link {
     /// Connects, asks who leads, and notices silence. A `worried` driver asks more often.
     pub fn sweep(&mut self, worried: bool) {
         self.sweeps_since_probe += 1;
+        self.probe_sweeps =
+            self.probe_sweeps.map(|age| age + 1).filter(|&age| age < LOST_PROBE_SWEEPS);
         let hurry = worried && self.stream.is_some();
         let between_probes = if hurry { WORRIED_PROBE_SWEEPS } else { PROBE_SWEEPS };
         match &mut self.silent_sweeps {
@@ -114,6 +128,11 @@ impl Link {
         if replies.iter().any(is_from_the_node) {
             (self.trusted, self.silent_sweeps) = (true, None);
         }
+        if replies.iter().any(|reply| reply.tag == PROBE_TAG)
+            && let Some(lag) = self.probe_sweeps.take()
+        {
+            self.lags = [self.lags[1], self.lags[2], lag];
+        }
         Poll::Ready(Some(replies))
     }
 
@@ -122,13 +141,18 @@ impl Link {
             self.stream = Some(Stream::open(self.dialler.clone()));
             self.opened = self.opened.wrapping_add(1);
         }
-        let request = Some(Encoded::Leaders(pb::Empty {}));
-        self.send(Call { tag: PROBE_TAG, timeout_ms: PROBE_TIMEOUT_MS, request });
+        // One at a time, because they all have the same tag.
+        if self.probe_sweeps.is_none() {
+            let request = Some(Encoded::Leaders(pb::Empty {}));
+            let probe = Call { tag: PROBE_TAG, timeout_ms: PROBE_TIMEOUT_MS, request };
+            self.probe_sweeps = self.send(probe).map(|_| 0);
+        }
         (self.sweeps_since_probe, self.silent_sweeps) = (0, Some(0));
     }
 
     fn close(&mut self) {
         (self.stream, self.trusted, self.silent_sweeps) = (None, false, None);
+        self.probe_sweeps = None;
     }
 }
 

@@ -2,11 +2,35 @@
 //!
 //! Any coordinator forwards, so a wrong choice costs a hop and never an answer. A leader that is
 //! cut off from its group may still call itself leader, so the client believes the majority.
+//!
+//! An id that has been sent is tied to its decision group. A new one is not, and neither is a read.
+//! Those keep away from a group that has no leader, or whose leader is silent or slow for this client.
 
 use std::sync::Arc;
 
 use ledgerline_model::{Group, GroupId, NodeId, Topology};
 use tokio::sync::watch;
+
+/// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
+/// 40 to 60 ms, about what makes the cluster itself move a leader.
+const LAG_MARGIN: u32 = 3;
+
+/// What the driver tells the callers.
+#[derive(Debug)]
+pub struct Guide {
+    /// Indexed by group.
+    pub leaders: Vec<Option<NodeId>>,
+    /// The decision groups for new work. There is at least one.
+    pub open: Vec<GroupId>,
+}
+
+impl Guide {
+    /// Before any coordinator has spoken.
+    pub fn new(topology: &Topology) -> Self {
+        let open = topology.decision_groups().iter().map(|group| group.id).collect();
+        Self { leaders: vec![None; topology.groups().len()], open }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub enum Route {
@@ -21,16 +45,18 @@ pub struct Routes {
     /// Who leads each group, by each coordinator's word.
     views: Vec<Vec<Option<NodeId>>>,
     trusted: Vec<bool>,
+    lags: Vec<u32>,
     /// For the catalog and each decision group.
     targets: Vec<usize>,
-    leaders: watch::Sender<Vec<Option<NodeId>>>,
+    guide: watch::Sender<Guide>,
 }
 
 impl Routes {
-    pub fn new(topology: Arc<Topology>, leaders: watch::Sender<Vec<Option<NodeId>>>) -> Self {
+    pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
         let count = topology.coordinators().len();
         let (views, trusted) = (vec![Vec::new(); count], vec![true; count]);
-        let mut routes = Self { topology, views, trusted, targets: Vec::new(), leaders };
+        let mut routes =
+            Self { topology, views, trusted, lags: vec![0; count], targets: Vec::new(), guide };
         routes.choose();
         routes
     }
@@ -57,6 +83,12 @@ impl Routes {
         }
     }
 
+    pub fn set_lag(&mut self, coordinator: usize, lag: u32) {
+        if std::mem::replace(&mut self.lags[coordinator], lag) != lag {
+            self.choose();
+        }
+    }
+
     fn choose(&mut self) {
         let groups = self.topology.groups();
         let leaders: Vec<_> = groups.iter().map(|group| self.most_named(group)).collect();
@@ -68,7 +100,23 @@ impl Routes {
             trusted.unwrap_or_else(|| self.position(group.members[0]))
         });
         self.targets = targets.collect();
-        self.leaders.send_replace(leaders);
+        self.guide.send_replace(Guide { open: self.open_groups(&leaders), leaders });
+    }
+
+    /// Leaders are compared only with each other, so that none is avoided when all are busy.
+    fn open_groups(&self, leaders: &[Option<NodeId>]) -> Vec<GroupId> {
+        let lag_of = |group: &Group| {
+            let leader = self.position(leaders[usize::from(group.id.0)]?);
+            self.trusted[leader].then_some((self.lags[leader], group.id))
+        };
+        let led = Vec::from_iter(self.topology.decision_groups().iter().filter_map(lag_of));
+        let mut sorted = led.clone();
+        sorted.sort_unstable();
+        let Some(&(usual, _)) = sorted.get(sorted.len() / 2) else {
+            return Guide::new(&self.topology).open;
+        };
+        let quick = led.into_iter().filter(|&(lag, _)| lag < 2 * usual + LAG_MARGIN);
+        quick.map(|(_, group)| group).collect()
     }
 
     fn most_named(&self, group: &Group) -> Option<NodeId> {
@@ -103,9 +151,38 @@ pub mod tests {
         Arc::new(Topology::new(file).unwrap())
     }
 
+    pub fn guide() -> watch::Sender<Guide> {
+        watch::Sender::new(Guide::new(&topology()))
+    }
+
+    #[test]
+    fn new_work_avoids_a_group_whose_leader_is_missing_silent_or_slower_than_most() {
+        let mut file = topology().file().clone();
+        let group = |first: usize| {
+            (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
+        };
+        file.decision_groups = (0..4).map(group).collect();
+        let guide = guide();
+        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
+        let open = || Vec::from_iter(guide.borrow().open.iter().map(|group| group.0));
+        assert_eq!(open(), [1, 2, 3, 4], "nothing is known yet");
+
+        let mut view = [3, 0, 1, 2, 3].map(|node| Some(NodeId(node)));
+        routes.set_view(0, view.into());
+        routes.set_lag(1, LAG_MARGIN);
+        assert_eq!(open(), [1, 3, 4]);
+        (0..4).for_each(|coordinator| routes.set_lag(coordinator, 20 + coordinator as u32));
+        assert_eq!(open(), [1, 2, 3, 4], "all are busy");
+
+        view[3] = None;
+        routes.set_view(0, view.into());
+        routes.set_trusted(3, false);
+        assert_eq!(open(), [1, 2]);
+    }
+
     #[test]
     fn calls_go_to_the_leader_that_most_name_or_else_to_anyone_alive() {
-        let mut routes = Routes::new(topology(), watch::channel(Vec::new()).0);
+        let mut routes = Routes::new(topology(), guide());
         let (route, led_by) = (Route::Leader(GroupId(1)), |node| vec![None, Some(NodeId(node))]);
         assert_eq!(routes.target(route), 0, "the first member leads when all is well");
 

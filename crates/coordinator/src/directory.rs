@@ -4,12 +4,20 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use ledgerline_model::{GroupId, Topology};
+use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_protocol::{Every, Leader, Message, Moment, Outbox};
+
+/// A decision leader announces itself every five rounds of asking. One that is overdue is asked, and
+/// if it stays silent, clients are told that its group has no leader.
+const OVERDUE_ROUNDS: u32 = 6;
+const SILENT_ROUNDS: u32 = 8;
 
 pub struct Directory {
     /// Indexed by group.
     leaders: Vec<Option<Leader>>,
+    /// Indexed by group: the rounds since a decision leader last spoke. They are counted rather than
+    /// timed, so that a node that was stalled blames nobody for it.
+    silences: Vec<u32>,
     doubted: BTreeSet<GroupId>,
     asking: Every,
 }
@@ -17,7 +25,12 @@ pub struct Directory {
 impl Directory {
     pub fn new(topology: &Topology) -> Self {
         let leaders = vec![None; topology.groups().len()];
-        Self { leaders, doubted: BTreeSet::new(), asking: Every::new(Duration::from_millis(100)) }
+        Self {
+            silences: vec![0; leaders.len()],
+            leaders,
+            doubted: BTreeSet::new(),
+            asking: Every::new(Duration::from_millis(100)),
+        }
     }
 
     pub fn leader_of(&self, group: GroupId) -> Option<Leader> {
@@ -28,6 +41,13 @@ impl Directory {
         self.leaders.iter().copied()
     }
 
+    /// For clients, who choose their new ids by it. Requests still go to a leader that is silent.
+    pub fn live_leaders(&self) -> Vec<Option<NodeId>> {
+        let live =
+            |(leader, &silence): (Option<Leader>, _)| leader.filter(|_| silence < SILENT_ROUNDS);
+        self.leaders().zip(&self.silences).map(|it| Some(live(it)?.node)).collect()
+    }
+
     /// Returns whether that is news.
     pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
         let known = &mut self.leaders[usize::from(group.0)];
@@ -35,6 +55,9 @@ impl Directory {
         let is_news = known.is_none_or(|known| known.term <= leader.term && known != leader);
         if is_news {
             *known = Some(leader);
+        }
+        if *known == Some(leader) {
+            self.silences[usize::from(group.0)] = 0;
         }
         is_news
     }
@@ -47,6 +70,11 @@ impl Directory {
     pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
         if !self.asking.is_due(now) {
             return;
+        }
+        for group in topology.decision_groups() {
+            let silence = &mut self.silences[usize::from(group.id.0)];
+            *silence = silence.saturating_add(1);
+            self.doubted.extend((*silence > OVERDUE_ROUNDS).then_some(group.id));
         }
         let doubted = mem::take(&mut self.doubted);
         for group in topology.groups() {

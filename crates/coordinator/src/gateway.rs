@@ -133,8 +133,8 @@ impl Gateway {
         work::charge(cost::STEP);
         let work = match request {
             Request::Leaders => {
-                let leaders = shared.directory.leaders().map(|leader| Some(leader?.node));
-                return self.responses.push((client, Response::Leaders(leaders.collect())));
+                let leaders = shared.directory.live_leaders();
+                return self.responses.push((client, Response::Leaders(leaders)));
             }
             Request::Read(plan) => Work::Stamp(plan),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),

@@ -29,7 +29,8 @@ pub enum Request {
     Registry,
     /// Sets or removes one entry. Answered with [`Response::Done`] once that is replicated.
     Register { name: String, value: Option<Bytes> },
-    /// Answered with [`Response::Leaders`], from what this coordinator has heard.
+    /// Answered with [`Response::Leaders`], from what this coordinator has heard. A decision group
+    /// whose leader has been silent for most of a second is said to have none.
     Leaders,
     /// Carried out by the node named.
     Admin(NodeId, Admin),

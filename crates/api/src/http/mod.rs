@@ -85,14 +85,19 @@ type Told = Result<(StatusCode, Json<Outcome>), Problem>;
     (status = 503, description = "Unknown: too many requests are in flight.", body = Outcome),
     (status = 504, description = "Unknown: no outcome came before the timeout.", body = Outcome),
 ))]
-async fn commit(State(api): State<Api>, Extension(caller): Extension<Caller>, body: Body) -> Told {
-    let (bytes, topology) = (body.0.len(), api.topology.clone());
+async fn commit(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    let (bytes, topology, ids) = (body.0.len(), api.topology.clone(), api.ids.clone());
     let decode = move || {
-        let (transaction, timeout) = requests::commit(&body.0)?;
+        let (transaction, timeout) = requests::commit_with(&body.0, || ids.draw())?;
         Ok::<_, Invalid>((transaction.id, caller.commit(&topology, &transaction), timeout))
     };
     let (id, plan, timeout) = api.costly.decode(bytes, decode).await??;
-    tell(id, api.call(plan, timeout).await, StatusCode::CONFLICT)
+    let told = tell(id, api.call(plan, timeout).await, StatusCode::CONFLICT)?;
+    Ok((api.ids.header(), told))
 }
 
 /// Look up an id
@@ -140,7 +145,8 @@ async fn read(
     };
     let (plan, timeout) = api.costly.decode(bytes, decode).await??;
     let encode = |response| Json(ReadResults::from(response)).into_response();
-    Ok(api.answer_read(plan, timeout, encode).await?)
+    let answer = api.answer_read(plan, timeout, encode).await?;
+    Ok((api.ids.header(), answer))
 }
 
 fn tell(id: TxnId, response: Response, if_aborted: StatusCode) -> Told {

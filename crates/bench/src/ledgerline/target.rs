@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use itertools::Itertools;
-use ledgerline_client::{Client, Credentials, Encoded, Verdict};
+use ledgerline_client::{Client, Commit, Credentials, Verdict};
 use ledgerline_model::{
     Answer, Basis, Op, Outcome, Query, Read, Rejection, Timestamp, Topology, Transaction, TxnId,
     doc, kv, ledger, limits,
@@ -279,7 +279,7 @@ fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
 pub async fn insist(client: &Client, ops: impl Fn() -> Vec<Op>) -> Result<Outcome> {
     let client = client.with_timeout(BULK_TIMEOUT);
     let attempt = async || {
-        let transaction = Encoded::from(ops());
+        let transaction = ops().encode(&client);
         let id = transaction.id();
         let outcome = match client.commit(transaction).await.map(Verdict::outcome) {
             Ok(Some(outcome)) => outcome,

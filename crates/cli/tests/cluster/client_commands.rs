@@ -99,7 +99,7 @@ async fn locks_names_the_holder_and_the_silent_shard() {
     cluster.group("orders-0").members.into_iter().for_each(|node| cluster.pause(node));
     let (client, order) = (cluster.client.clone(), orders().put("ada", "o", json!({})));
     let sale = vec![seats().put("A", "1", "ada").if_absent().into(), order.into()];
-    let sale = ledgerline_client::Encoded::from(sale);
+    let sale = ledgerline_client::Commit::encode(sale, &client);
     let id = sale.id().to_string();
     tokio::spawn(async move { client.commit(sale).await });
     until("the seat's holder to be listed", async || {

@@ -237,6 +237,52 @@ async fn after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_one_command_releases_every_group_that_waits() {
+    let cluster = Cluster::small().await;
+    let records = Load::start(&cluster).await.finish(&cluster).await;
+    let groups = ["seats-0", "orders-0"].map(|name| cluster.group(name));
+    groups.iter().for_each(|group| cut_power(&cluster, group));
+    // One machine of each does not come back.
+    for &node in groups.iter().flat_map(|group| &group.members[1..]) {
+        cluster.start_node(node).unwrap();
+    }
+
+    let advice = || cluster.run(&["vouch", "--rebooted"]).unwrap_or_default();
+    until("it to find all four", async || {
+        let advice = advice();
+        groups.iter().all(|group| {
+            let [_, b, c] = group.members.three().map(|node| cluster.name(node));
+            advice.contains(&format!("{}: {b}, {c} rebooted", group.name))
+        })
+    })
+    .await;
+    assert!(advice().contains("may be lost for good") && advice().contains("add --yes"));
+    let done = cluster.run(&["vouch", "--rebooted", "--yes"]).unwrap();
+    assert!(done.contains("Vouched for 4 replicas"), "{done}");
+    sales::audit(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_ids_avoid_a_decision_group_that_is_down() {
+    let cluster = Cluster::start("coordinators=6,groups=2").await;
+    let (lost, topology) = (cluster.group("decision-1"), cluster.topology());
+    let put = |key: usize| vec![seats().put("block", key.to_string(), "").into()];
+    cluster.commit(put(0)).await;
+    lost.members[1..].iter().for_each(|&node| cluster.kill(node));
+
+    until("the client to hear of it", async || {
+        cluster.get(seats().get("block", "0")).await;
+        cluster.client.leader_of(lost.id).is_none()
+            && cluster.client.leader_of(cluster.group("decision-0").id).is_some()
+    })
+    .await;
+    for key in 1..=40 {
+        assert_ne!(topology.decision_group_of(cluster.client.new_id()), lost.id);
+        committed(cluster.client.commit(put(key)).await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_wiped_replicas_wait_until_an_operator_vouches() {
     let cluster = Cluster::small().await;
     let records = Load::start(&cluster).await.finish(&cluster).await;

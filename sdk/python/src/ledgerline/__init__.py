@@ -6,7 +6,8 @@ sends them. A commit returns `Committed`, or raises an `Error` if it changed not
 """
 
 from ._async import AsyncClient, AsyncTransaction
-from ._calls import Results, new_id
+from ._calls import Results
+from ._ids import new_id
 from ._outcomes import Aborted, Committed, Error, OutcomeUnknown, Reason, Rejected, Unavailable
 from ._stores import (
     ABSENT,

@@ -35,6 +35,10 @@ class AsyncClient:
         self._http = httpx.AsyncClient(**self._cluster.http_options)
         self._places = asyncio.Semaphore(CONNECTIONS)
 
+    def new_id(self) -> str:
+        """A fresh id, of a decision group that was up when this client last heard."""
+        return self._cluster.new_id()
+
     async def commit(self, *ops: Op, id: str | None = None) -> Committed:
         return await self._run(self._cluster.commit(ops, id))
 

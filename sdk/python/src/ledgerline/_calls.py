@@ -7,10 +7,8 @@ a number of seconds to sleep.
 import copy
 import os
 import random
-import secrets
 import ssl
 import time
-import uuid
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
@@ -18,6 +16,7 @@ from urllib.parse import quote
 
 import httpx
 
+from ._ids import DECIDING_HEADER, new_id_among
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable
 from ._stores import Json, Op, Page, Read
 
@@ -44,13 +43,6 @@ class Send:
 
 Reply: TypeAlias = httpx.Response | httpx.RequestError | None
 Call: TypeAlias = Generator[Send | float, Reply, T]
-
-
-def new_id() -> str:
-    """A fresh transaction id: a UUIDv7. Save it before `commit(id=...)` to survive a crash."""
-    unix_ms = time.time_ns() // 1_000_000
-    random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
-    return str(uuid.UUID(int=unix_ms << 80 | 7 << 76 | 0b10 << 62 | random_bits))
 
 
 class Results(list[Any]):
@@ -133,12 +125,16 @@ class Cluster:
         given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
         self._urls = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
         self._favourite = random.randrange(len(self._urls))
+        self._deciding = ""
         self.timeout = timeout
         self.http_options: dict[str, Any] = {
             "headers": {"Authorization": f"Bearer {token}"} if token else {},
             "verify": ssl.create_default_context(cafile=ca_file or None),
             "trust_env": False,
         }
+
+    def new_id(self) -> str:
+        return new_id_among(self._deciding)
 
     def commit(self, ops: Sequence[Op], id: str | None) -> Call[Committed]:
         if id is not None:
@@ -154,7 +150,7 @@ class Cluster:
     def commit_once(
         self, ops: Sequence[Op], basis: dict[str, Json], given_id: str | None = None
     ) -> Call[Committed]:
-        id = new_id() if given_id is None else given_id
+        id = self.new_id() if given_id is None else given_id
         # Every resend must have the same content, whatever the caller does to its documents.
         body = copy.deepcopy({"id": id, "ops": [op.json for op in ops], **basis})
         exchange = yield from self._exchange("POST", "/v1/transactions", body)
@@ -224,6 +220,8 @@ class Cluster:
                 was_not_taken = exchange.body is not None and reply.status_code in NOT_TAKEN
                 if exchange.body and reply.status_code < 500 and not was_not_taken:
                     exchange.status, self._favourite = reply.status_code, index
+                    if body is not None:
+                        self._deciding = reply.headers.get(DECIDING_HEADER, "")
                     return exchange
                 failure = (exchange.body or {}).get("detail", f"HTTP {reply.status_code}")
             else:

@@ -37,6 +37,10 @@ class Client:
         self._cluster = Cluster(urls, token, ca_file, timeout)
         self._http = httpx.Client(**self._cluster.http_options)
 
+    def new_id(self) -> str:
+        """A fresh id, of a decision group that was up when this client last heard."""
+        return self._cluster.new_id()
+
     def commit(self, *ops: Op, id: str | None = None) -> Committed:
         """Makes all of the operations take effect, in order, or none.
 

@@ -1,0 +1,64 @@
+//! New ids, for requests that bring none.
+//!
+//! An id's hash chooses its decision group, and one whose group is down waits for as long as that
+//! lasts. Nothing depends on an id that nobody has seen yet, so it is drawn again until its group has
+//! a leader. HTTP clients that make their own are told in a header which groups those are.
+
+use std::{iter, sync::Arc, time::Duration};
+
+use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
+use ledgerline_protocol::{Request, Response};
+use tokio::sync::watch;
+
+use crate::{NodeHandle, STATUS_TIMEOUT};
+
+/// Has a 1 or a 0 for each decision group, by whether it has a leader. It is left out while all have.
+const HEADER: &str = "ledgerline-deciding";
+/// Short beside the second that it takes the node to miss a leader.
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Ids {
+    topology: Arc<Topology>,
+    /// Never every decision group.
+    avoided: watch::Sender<Vec<GroupId>>,
+}
+
+impl Ids {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { topology, avoided: watch::Sender::default() }
+    }
+
+    pub fn draw(&self) -> TxnId {
+        let avoided = self.avoided.borrow();
+        let is_decidable = |&id: &TxnId| !avoided.contains(&self.topology.decision_group_of(id));
+        iter::repeat_with(TxnId::generate).find(is_decidable).expect("ids never end")
+    }
+
+    pub fn header(&self) -> Option<[(&'static str, String); 1]> {
+        let avoided = self.avoided.borrow();
+        let groups = self.topology.decision_groups().iter();
+        let digits = groups.map(|group| if avoided.contains(&group.id) { '0' } else { '1' });
+        (!avoided.is_empty()).then(|| [(HEADER, digits.collect())])
+    }
+
+    /// Keeps up with the node's knowledge of the leaders, for as long as there is a choice to make.
+    pub async fn follow(&self, me: NodeId, node: &NodeHandle) {
+        while self.topology.is_coordinator(me) && self.topology.decision_groups().len() > 1 {
+            if let Response::Leaders(leaders) = node.call(Request::Leaders, STATUS_TIMEOUT).await {
+                self.learn(&leaders);
+            }
+            tokio::time::sleep(ASK_INTERVAL).await;
+        }
+    }
+
+    fn learn(&self, leaders: &[Option<NodeId>]) {
+        let groups = self.topology.decision_groups();
+        let ids = groups.iter().map(|group| group.id);
+        let leaderless = Vec::from_iter(ids.filter(|id| leaders[usize::from(id.0)].is_none()));
+        self.avoided.send_replace(if leaderless.len() < groups.len() {
+            leaderless
+        } else {
+            Vec::new()
+        });
+    }
+}

@@ -1,0 +1,40 @@
+"""New transaction ids.
+
+An id's hash chooses the decision group that decides it. While some group is down, the coordinators
+say so with each answer, and an id that nobody has seen yet is drawn again until it avoids that group.
+"""
+
+import secrets
+import time
+import uuid
+
+DECIDING_HEADER = "ledgerline-deciding"
+_MASK = 2**64 - 1
+
+
+def new_id() -> str:
+    """A fresh transaction id: a UUIDv7. Save it before `commit(id=...)` to survive a crash.
+
+    A client's own `new_id` is better, because it avoids the decision groups that are down.
+    """
+    unix_ms = time.time_ns() // 1_000_000
+    random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
+    return str(uuid.UUID(int=unix_ms << 80 | 7 << 76 | 0b10 << 62 | random_bits))
+
+
+def new_id_among(deciding: str) -> str:
+    """`deciding` has a 1 for each decision group that has a leader, and a 0 for each other."""
+    while True:
+        id = new_id()
+        if "1" not in deciding or deciding[_xxh3(uuid.UUID(id).bytes) % len(deciding)] == "1":
+            return id
+
+
+def _xxh3(sixteen_bytes: bytes) -> int:
+    """XXH3-64 for this one length, which is not worth a compiled dependency."""
+    low = int.from_bytes(sixteen_bytes[:8], "little") ^ 0x6782737BEA4239B9
+    high = int.from_bytes(sixteen_bytes[8:], "little") ^ 0xAF56BC3B0996523A
+    swapped, product = int.from_bytes(low.to_bytes(8, "little"), "big"), low * high
+    mixed = (16 + swapped + high + (product ^ product >> 64)) & _MASK
+    mixed = (mixed ^ mixed >> 37) * 0x165667919E3779F9 & _MASK
+    return mixed ^ mixed >> 32
