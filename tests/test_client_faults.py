@@ -13,6 +13,7 @@ import pytest
 
 from harness import PATIENCE, dev, eventually, orders, seats
 from ledgerline import Aborted, AsyncClient, Client, Error, OutcomeUnknown, Unavailable
+from ledgerline._calls import Favourite
 
 WRITERS = 8
 
@@ -178,3 +179,12 @@ def test_new_ids_avoid_a_decision_group_that_is_down(tmp_path):
                 ops = [op.json for op in sale(f"server-{number}")]
                 assert ask("/v1/transactions", {"ops": ops}).status_code == 200
             assert client.read(seats.get("A", "sold")).value == 40
+
+
+def test_a_coordinator_is_left_for_being_slow_again_and_again_but_not_for_a_hiccup():
+    favourite = Favourite(3)
+    for seconds in [0.005, 0.9, 0.9, 0.01, 0.08, 0.08, 0.08, 0.08]:
+        favourite.note_answer(2, seconds)
+        assert favourite.index == 2
+    favourite.note_answer(2, 0.08)
+    assert favourite.index == 0

@@ -5,6 +5,7 @@ a number of seconds to sleep.
 """
 
 import copy
+import math
 import os
 import random
 import ssl
@@ -24,6 +25,10 @@ T = TypeVar("T")
 
 # How long the first coordinator has before the next is asked. It doubles with each silence.
 PATIENCE = 1.0
+# A coordinator is left after this many answers on end that took twice as long as the quickest, and
+# this much more. The margin is the one at which the cluster itself moves a leader.
+SLOW_ANSWERS = 5
+SLOW_MARGIN = 0.04
 LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
@@ -75,6 +80,24 @@ class Retries:
         return pause
 
 
+class Favourite:
+    """The coordinator that is asked first: the last to answer, unless it keeps answering slowly.
+
+    Any coordinator takes any request, so a needless move costs no more than a connection.
+    """
+
+    def __init__(self, count: int) -> None:
+        self.index, self._count = random.randrange(count), count
+        self._quickest, self._slow_answers = math.inf, 0
+
+    def note_answer(self, index: int, seconds: float) -> None:
+        self._quickest = min(self._quickest, seconds)
+        is_slow = index == self.index and seconds > 2 * self._quickest + SLOW_MARGIN
+        self.index, self._slow_answers = index, self._slow_answers + 1 if is_slow else 0
+        if self._slow_answers == SLOW_ANSWERS:
+            self.index, self._slow_answers = (index + 1) % self._count, 0
+
+
 @dataclass
 class Exchange:
     """One request, sent to one coordinator after another until there is an answer."""
@@ -124,7 +147,7 @@ class Cluster:
         scheme = "https://" if token or ca_file else "http://"
         given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
         self._urls = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
-        self._favourite = random.randrange(len(self._urls))
+        self._favourite = Favourite(len(self._urls))
         self._deciding = ""
         self.timeout = timeout
         self.http_options: dict[str, Any] = {
@@ -205,11 +228,12 @@ class Cluster:
 
     def _exchange(self, method: str, path: str, body: Json) -> Call[Exchange]:
         exchange, deadline = Exchange(), time.monotonic() + self.timeout
-        patience, tries, first = PATIENCE, 0, self._favourite
+        patience, tries, first = PATIENCE, 0, self._favourite.index
         while (left := deadline - time.monotonic()) > 0:
             index = (first + tries) % len(self._urls)
             url, wait = self._urls[index], min(left, patience)
             timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
+            sent = time.monotonic()
             if body is None:
                 reply = yield Send(method, f"{url}{path}?timeout_ms={timeout_ms}", None, wait)
             else:
@@ -219,7 +243,8 @@ class Cluster:
                 exchange.body = _answer_in(reply)
                 was_not_taken = exchange.body is not None and reply.status_code in NOT_TAKEN
                 if exchange.body and reply.status_code < 500 and not was_not_taken:
-                    exchange.status, self._favourite = reply.status_code, index
+                    exchange.status = reply.status_code
+                    self._favourite.note_answer(index, time.monotonic() - sent)
                     if body is not None:
                         self._deciding = reply.headers.get(DECIDING_HEADER, "")
                     return exchange

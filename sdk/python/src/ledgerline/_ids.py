@@ -1,7 +1,7 @@
 """New transaction ids.
 
 An id's hash chooses the decision group that decides it. While some group is down, the coordinators
-say so with each answer, and an id that nobody has seen yet is drawn again until it avoids that group.
+say so with each answer, and an id that nobody has seen yet is drawn again until it avoids it.
 """
 
 import secrets
