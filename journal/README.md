@@ -12,6 +12,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [One order, without clocks](ordering.md)
 - [Reads without a confirmation](reads-without-a-confirmation.md)
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
+- [Telling an interactive buyer "taken" at once](conditions-first.md)
 - [How many decision groups](decision-groups.md), and [a fixed topology](a-fixed-topology.md)
 
 **Replicas and disks**
@@ -39,6 +40,7 @@ One page for each key decision: the problem, the options with their numbers, and
 - [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
 - [A bounded edge](a-bounded-edge.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
+- [How much is left in decoding and planning?](what-decoding-costs.md)
 - [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
 
 **Users and security**

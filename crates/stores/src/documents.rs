@@ -10,7 +10,7 @@ use ledgerline_protocol::work::{self, Work};
 use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_after, require, text};
 
 /// What it costs to walk a byte of a document, to patch or to filter it. An order takes 0.3 ns, and
-/// the worst text that we know takes 4.7: see `journal/canonical-json.md`.
+/// the worst text that we know takes 4.2: see `journal/canonical-json.md`.
 const WALK_PER_BYTE: Work = 2;
 
 pub struct Documents;
