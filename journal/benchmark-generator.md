@@ -85,5 +85,9 @@ have taken about 15 GB, by arithmetic.
   which is where a report of a fault gets its detail.
 - **Waits are filed by time**, and merged as counts for each microsecond, so the quantiles are still exact.
 
+Measured once, on a machine with a load average near 100: 10.2 million ids were audited in 207 s, and again in 174 s. The generator had 170
+to 530 MB resident meanwhile, sampled every ten seconds, against 880 MB during the load. Four fifths of the time went to asking two decision groups for each id's
+outcome. On `brambleway` that step took 12 to 14 s in a run of about four million ids. No run of 100 million has been made.
+
 What still grows is the history of a single buyer, block or counter, which is read whole. Twenty minutes of `last-tickets.toml` would
 put most of its requests in one bucket.

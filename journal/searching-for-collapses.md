@@ -43,6 +43,22 @@ Seeds 1 to 12 on the nodes of `b30e4a1`, two at a time, on a machine with a load
 The burst overloaded eleven of the twelve. Most of the elections that the logs explain were leaders handing over because they were
 "short of CPU time", to followers on the same four cores.
 
+The same seeds later, when the machine's host was withholding 42 to 55% of the cores, with the old and the new nodes running at
+the same time under one build of the generator:
+
+| nodes | runs with an election | elections | recovered in 5 s | audits failed |
+|---|--:|--:|--:|--:|
+| `b30e4a1` | 11 | 88 | 1 | 0 |
+| `b888fb1`: bounded turns, new admission and placement | 2 | 5 | 0 | 0 |
+
+With half their cores gone, and the generator taking half of the rest, the clusters had too little for most of the calm loads. So this says
+something about elections, and little about recovery. The elections that remain were on shards, in runs where single turns took 0.6 to 1.6 s by
+the clock and under 75 ms of CPU.
+
+One difference is not the machine's. On seed 5, a sold-out counter with refunds, the old nodes recovered in 3 s and the new ones in 8.
+The median was back within two seconds, but the p99 stayed at seconds. Each refund stops the counter's queue for two commits. We suspect that a
+newcomer who is turned away in that moment waits in its client behind the whole burst, and have not proved it.
+
 ## A wrong guess
 
 That cores of its own would shield a run from the rest of the machine. They do not shield it from the machine's host. While
