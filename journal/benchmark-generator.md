@@ -69,7 +69,7 @@ payload made with vector instructions, and can measure nothing. The profile is f
 most of the rest is cache misses, with no function above 5%. Fewer wake-ups would cost every buyer time.
 
 **A waiting buyer is not free either.** Asking again each second costs about 4 µs, nearly all cache misses, so a million waiting
-buyers take four cores. When a cluster has collapsed the generator is late as well, and the report shows both.
+buyers take four cores: that was about half of the generator's time in a profile under overload. When a cluster has collapsed the generator is late as well, and the report shows both.
 
 ## An audit in bounded memory
 
@@ -87,7 +87,7 @@ have taken about 15 GB, by arithmetic.
 
 Measured once, on a machine with a load average near 100: 10.2 million ids were audited in 207 s, and again in 174 s. The generator had 170
 to 530 MB resident meanwhile, sampled every ten seconds, against 880 MB during the load. Four fifths of the time went to asking two decision groups for each id's
-outcome. On `brambleway` that step took 12 to 14 s in a run of about four million ids. No run of 100 million has been made.
+outcome. On `brambleway` that step took 12 to 14 s in a run of 3.5 million ids. No run of 100 million has been made.
 
 What still grows is the history of a single buyer, block or counter, which is read whole. Twenty minutes of `last-tickets.toml` would
 put most of its requests in one bucket.
