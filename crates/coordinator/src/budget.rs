@@ -49,13 +49,14 @@ impl Budget {
 
     pub fn begin_round(&mut self) {
         self.is_first_round = self.allowance.is_none();
+        self.intake = 0;
         if self.is_first_round {
             self.allowance = Some(Allowance::of(self.turn_work));
             self.intake = work::spent() - self.began;
         }
     }
 
-    /// What handling this turn's messages took. They are what fills the queues, so whatever empties
+    /// What handling this turn's messages took, or nothing after its first round. They are what fills the queues, so whatever empties
     /// those must keep pace. Otherwise a flood would have the node take requests in and answer none.
     pub fn intake(&self) -> Work {
         self.intake

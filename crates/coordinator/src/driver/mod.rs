@@ -232,8 +232,9 @@ impl Driver {
         self.check_timers(cx);
         self.answer_lookups(cx)?;
         self.admit(cx);
+        self.proposals.note_intake(cx.shared.budget.intake());
         if cx.replica.can_propose()
-            && let Some(entry) = self.proposals.pop(cx.shared.budget.intake())
+            && let Some(entry) = self.proposals.pop()
         {
             work::charge(entry.len() as u64);
             cx.replica.propose(entry);

@@ -2,8 +2,9 @@
 //!
 //! An entry grows for as long as the log is busy, which is what batches the syncs. But every replica
 //! applies an entry in one go, so after a stall the records are split over several.
+//! Only if records keep coming faster than that do the entries grow, or the log would fall behind.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
 use ledgerline_protocol::codec;
 use ledgerline_protocol::work::Work;
@@ -20,11 +21,15 @@ pub struct Proposals {
     entries: VecDeque<(Vec<u8>, Work)>,
     /// The next entry is likely to be much like the last.
     last_bytes: usize,
+    /// The work that has arrived since the last entry was taken, and how much that one could have.
+    intake: Work,
+    last_limit: Work,
 }
 
 impl Proposals {
     pub fn new(turn_work: Work) -> Self {
-        Self { entry_work: ENTRY_TURNS * turn_work, entries: VecDeque::new(), last_bytes: 0 }
+        let (entries, last_bytes, intake, last_limit) = Default::default();
+        Self { entry_work: ENTRY_TURNS * turn_work, entries, last_bytes, intake, last_limit }
     }
 
     /// `work` is what applying the record takes, besides unpacking its bytes.
@@ -38,10 +43,17 @@ impl Proposals {
         *total += work + (entry.len() - before) as Work;
     }
 
-    /// The next entry. It takes in those after it if that much more work has just arrived.
-    pub fn pop(&mut self, intake: Work) -> Option<Vec<u8>> {
+    pub fn note_intake(&mut self, work: Work) {
+        self.intake += work;
+    }
+
+    /// The next entry. It takes in those after it to match what has arrived since the last, but it
+    /// at most doubles each time, so one stall makes no large entry.
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
         let (mut entry, mut total) = self.entries.pop_front()?;
-        while let Some((next, work)) = self.entries.pop_front_if(|_| total < intake) {
+        let limit = mem::take(&mut self.intake).min(2 * self.last_limit);
+        self.last_limit = limit.max(self.entry_work);
+        while let Some((next, work)) = self.entries.pop_front_if(|_| total < limit) {
             entry.extend(next);
             total += work;
         }
@@ -62,16 +74,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_keep_their_order_in_entries_that_are_small_unless_more_has_just_arrived() {
+    fn records_keep_their_order_in_entries_that_are_small_unless_work_keeps_coming() {
         let mut proposals = Proposals::new(5_000);
-        (0..35).for_each(|n| proposals.push(&Record::Logged(GroupId(2), Place(n)), 1_000));
+        (0..200).for_each(|n| proposals.push(&Record::Logged(GroupId(2), Place(n)), 1_000));
         let places = |entry: Vec<u8>| {
             let place = |record| if let Ok(Record::Logged(_, it)) = record { it.0 } else { 99 };
             Vec::from_iter(codec::decode_each(&entry).map(place))
         };
-        let mut intakes = [0, 15_000, 0].into_iter();
-        let entries =
-            Vec::from_iter(std::iter::from_fn(|| proposals.pop(intakes.next()?)).map(places));
-        assert_eq!(entries, [0..10, 10..30, 30..35].map(Vec::from_iter));
+        let entries = [0, 999_999, 0, 999_999, 999_999].map(|intake| {
+            proposals.note_intake(intake);
+            places(proposals.pop().expect("there are more"))
+        });
+        assert_eq!(entries, [0..10, 10..30, 30..40, 40..60, 60..100].map(Vec::from_iter));
     }
 }
