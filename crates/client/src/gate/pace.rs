@@ -3,7 +3,7 @@
 //! Newcomers are limited only when the cluster says that it is overloaded, or takes most of a second
 //! over every call, so a long round trip never holds them back. The backlog takes the capacity that they leave. It grows for as long as
 //! answers come about as promptly as usual, much as LEDBAT (RFC 6817) fills a link without delaying
-//! anyone. `journal/admission.md` has the measurements behind the constants.
+//! anyone. `journal/admission.md` says where the constants come from.
 
 use std::time::Duration;
 
@@ -20,8 +20,13 @@ const ANSWERS_PER_SHED: f32 = 16.0;
 const TOO_SLOW: Duration = Duration::from_millis(600);
 /// An overload is over once nothing has been shed for this long.
 const CALM: Duration = Duration::from_secs(1);
-/// However slow the cluster is, the backlog may have this much out for each newcomer that is.
-const BACKLOG_SHARE: f32 = 0.25;
+/// Even if answers are not prompt, the backlog may have this much out for each newcomer that is. After
+/// 6 s without service, that is the least which serves everybody within 10 s: 6 / 0.6 = 10.
+const BACKLOG_SHARE: f32 = 0.6;
+/// The same once answers are this much slower. The cluster then has no capacity to spare, and a larger
+/// share would only take the newcomers' places and keep its queues from draining.
+const SATURATED_SHARE: f32 = 0.25;
+const SATURATED_SLACK: Duration = Duration::from_millis(100);
 /// How much each answer widens the backlog's window if it is prompt, or narrows it if not.
 const BACKLOG_STEP: f32 = 0.25;
 /// An answer is prompt if it takes no more than twice the usual time, and this.
@@ -76,12 +81,9 @@ impl Pace {
     }
 
     pub fn has_room(&self, lane: Lane) -> bool {
-        match lane {
-            Lane::Newcomers => self.newcomers.out < self.newcomers.size,
-            Lane::Backlog => {
-                self.backlog.out < self.backlog.size.max(BACKLOG_SHARE * self.newcomers.out)
-            }
-        }
+        let Window { size, out } =
+            if lane == Lane::Newcomers { &self.newcomers } else { &self.backlog };
+        out < size
     }
 
     pub fn take(&mut self, lane: Lane) {
@@ -101,18 +103,22 @@ impl Pace {
                 if took < TOO_SLOW {
                     self.widen_for_newcomers(now);
                 } else if is_latest {
-                    self.narrow_for_newcomers(now);
+                    // So a whole window of slow answers halves it.
+                    self.narrow_for_newcomers(0.5, now);
                 }
 
                 self.usual.note(took, now);
-                let is_prompt = self.usual.get().is_none_or(|usual| took <= 2 * usual + SLACK);
-                if is_prompt || self.newcomers.out == 0.0 {
+                let delay =
+                    self.usual.get().map_or(Duration::ZERO, |it| took.saturating_sub(2 * it));
+                if delay <= SLACK || self.newcomers.out == 0.0 {
                     self.backlog.grow(BACKLOG_STEP, LEAST_WINDOW);
                 } else {
                     self.backlog.shrink(BACKLOG_STEP);
                 }
+                let share = if delay < SATURATED_SLACK { BACKLOG_SHARE } else { SATURATED_SHARE };
+                self.backlog.size = self.backlog.size.max(share * self.newcomers.out);
             }
-            (Signal::Overloaded, Lane::Newcomers) => self.narrow_for_newcomers(now),
+            (Signal::Overloaded, Lane::Newcomers) => self.narrow_for_newcomers(1.0, now),
             (Signal::Unanswered, Lane::Newcomers) => {}
             (_, Lane::Backlog) => self.backlog.shrink(BACKLOG_STEP * ANSWERS_PER_SHED),
         }
@@ -120,12 +126,13 @@ impl Pace {
 
     fn widen_for_newcomers(&mut self, now: Instant) {
         let is_calm = self.last_shed.is_none_or(|at| now - at >= CALM);
-        self.newcomers.grow(if is_calm { 1.0 } else { 1.0 / ANSWERS_PER_SHED }, FIRST_WINDOW);
+        let gain = if is_calm { 1.0 } else { 1.0 / ANSWERS_PER_SHED };
+        self.newcomers.grow(gain, FIRST_WINDOW);
     }
 
-    fn narrow_for_newcomers(&mut self, now: Instant) {
+    fn narrow_for_newcomers(&mut self, by: f32, now: Instant) {
         self.last_shed = Some(now);
-        self.newcomers.shrink(1.0);
+        self.newcomers.shrink(by);
     }
 
     fn window(&mut self, lane: Lane) -> &mut Window {
@@ -277,6 +284,14 @@ mod tests {
         let far = model.run(20, 2_000);
         assert_eq!(far.held_back, 0);
         assert_eq!(model.backlog, 0, "those that met the first window have been sent too");
+    }
+
+    #[test]
+    fn a_backlog_is_not_starved_when_no_answer_is_prompt() {
+        let mut model = Model::new();
+        (model.round_trip, model.backlog) = (50 * MS, 100_000);
+        let slow = model.run(20, 5_000);
+        assert!(slow.held_back == 0 && model.backlog < 45_000, "{} are left", model.backlog);
     }
 
     #[test]
