@@ -34,8 +34,8 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Waves](waves.md), and [the disk's bandwidth](disk-bandwidth.md)
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
-- [Overload](overload.md)
-- [After an outage](after-an-outage.md)
+- [Admission](admission.md), and [a coordinator's turns](a-coordinators-turns.md)
+- Since replaced: ranking ids by date, in an [overload](overload.md) and [after an outage](after-an-outage.md)
 - [What a real network changed](real-networks.md)
 - [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
 - [A bounded edge](a-bounded-edge.md)

@@ -1,5 +1,7 @@
 # After an outage
 
+*The first two remedies have been [replaced](admission.md). The page describes them as they were.*
+
 **Problem.** After a power cut of every machine for 2 s at peak, 214,176 buyers gave up, though fresh
 ones were served as usual within 5 s. Resent requests brought 390 MB a second into one machine, and in
 a noisy run an outcome took 4.1 s of the five that are promised.

@@ -1,5 +1,7 @@
 # Overload
 
+*This design has been [replaced](admission.md). The page describes it as it was.*
+
 **Problem.** Offered twice the peak, the untuned `medium` cluster committed 19,000 a second. Tens of
 thousands of attempts were out at the shards, votes took over a second, attempts timed out and
 started again, and the work done on them was wasted.

@@ -17,7 +17,7 @@ use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 use super::window::Window;
 
 /// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
-/// See `journal/admission.md` for the sizes.
+/// At most, that carries a decision group's share of the peak to one shard that is 190 ms away.
 const SHARD_PART: usize = 4;
 /// An answer is timely if it comes within this, for each round trip that it takes: one to a shard or
 /// the catalog, and from one refusal to its logged abort, two. It is more than twice the round trip

@@ -1,0 +1,65 @@
+# Admission: a window for each group, and the crowd in the clients
+
+**Problem.** [The first design](overload.md) had one window for a whole decision group, of what got decided in
+200 ms, and ranked ids by their dates. That went wrong in four ways.
+
+- An attempt that waited for an absent shard was excused from the window, by a sweep over all attempts. So
+  nothing bounded those: a shard without a majority collected 90,000 transactions in doubt.
+- A leader whose round trips grew to 90 ms took that for overload, and a fifth of all buyers gave up.
+- For 10 s after an overload, old ids got a sixty-fourth of the window. That starved a backlog, and every
+  application that makes its id with the basket, as the guide advises.
+- Telling an outage from an overload took a list of special cases.
+
+**Decision.** The server does flow control and nothing else. It keeps a window and a lane for each shard, for
+the catalog and for its own log, first come, first served. Ranking a crowd is the client's job, because only the
+client can hold one for free, and only it knows how long a call has really waited.
+
+## In the decision leader
+
+A window counts what has been sent *beyond the latest thing answered*, like TCP's forward acknowledgment.
+If a later branch has been answered, the earlier ones are not waiting for the shard's capacity, so there is
+nothing to excuse and nothing to sweep. A closed window lets one probe through every 100 ms, in case all its
+answers were lost.
+
+| option | what happened |
+|---|---|
+| A target of the shortest round trip plus an allowance | Not built. The shortest goes stale exactly when a link slows down, and four decision groups that each relearn it from the others' queue would push each other up. |
+| Fixed windows: 8,192, and 2,048 for a shard (`dfe28b2`) | They measure no time, so distance cannot fool them. But a window is then seconds of work on a slow machine. On `small`, on a host that gave the busiest thread 0.3 of a core, an offer of 50,000 a second bought 833, and 4,298 attempts timed out. |
+| **Windows that double while answers are timely, and halve while they are late** (`f803df4`) | Timely is a constant, 250 ms for each round trip, so only a link slower than that is mistaken for overload. |
+
+The two that were built were also run through the simulator's `rush` story, which is deterministic: seeds 0 to 99
+and 34 more with five replicas, on machines up to 128 times slower than real ones.
+
+| | runs that failed, of 134 |
+|---|--:|
+| fixed windows | 21 |
+| windows that follow the answers | 19 |
+| and [entries that keep pace with the load](a-coordinators-turns.md) | 13 |
+
+So the simulator hardly tells the two apart, and the run on real processes was too noisy to repeat. The case for
+the second rests on the argument above, and on a model in `crates/coordinator/src/driver/admission/tests.rs`. There a
+shard that answers 1,000 branches a second is kept busy and nobody waits a second, where 2,048 would take two.
+
+**Wrong guess.** We first let a lane hold a burst whenever its first had waited under 100 ms. A lane that had been
+cut short then looked like a new burst, and filled again. It now stays short until it has been empty.
+
+## In the client
+
+The gate has two lanes. *Newcomers* are limited only by an `OVERLOADED`, or by answers that all take over
+600 ms. Whoever does not get through joins the *backlog*, unencoded, and an id that is committed again keeps its place.
+
+The backlog leaves oldest first, and has three speeds:
+
+| answers take | the backlog gets | why |
+|---|---|---|
+| up to twice the usual time and 10 ms | a window that keeps growing | There is capacity to spare. At the peak's usual 8.5 ms that is 27 ms, which should leave the p99 near its goal of 50. |
+| up to twice the usual time and 100 ms | at least 0.6 of what newcomers have out | After 6 s without service, that serves everybody within the 10 s that buyers wait. |
+| longer | at least 0.25 | The cluster is saturated. With 0.6 here too, newcomers in the model still waited 103 ms a second after a surge, against under 40. |
+
+These constants come from that arithmetic, and from the model in `crates/client/src/gate/pace.rs`. **They have not been
+tuned on a cluster**: the host was losing 30 to 50% of its cores to other machines, and one comparison with the
+first design was decided by a stall, probably of the disk, that stopped both clusters for about 8 s.
+
+**The price.** Where the spare capacity is less than a quarter of the load, a backlog keeps the cluster saturated until
+it is served or gives up, and newcomers wait with it. The first design would have starved it instead. Clients in other
+languages have no gate: their repeats compete with new calls, and are shed at random.
