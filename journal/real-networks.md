@@ -72,7 +72,7 @@ second, and left the same backlog to its successor.
 | With the payments' files read by `cat` at the start, in an earlier cut of that run | 8 s | |
 | With both changes below, two cuts | 5 and 7 s | 0 |
 
-**Chosen.** A shard's leader takes 512 messages in a turn, and the rest wait in order. And a node that finds
+**Chosen.** A shard's leader takes 512 messages in a turn ([now 2 ms of work](resumable-work.md)), and the rest wait in order. And a node that finds
 no witness, so has been rebooted, reads its newest gibibyte in the background. The two were not
 measured apart. Reading blocks on other threads would be the full cure for data larger than memory.
 
