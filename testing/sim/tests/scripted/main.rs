@@ -7,6 +7,7 @@
 mod checkpoints;
 mod commit;
 mod conditions_first;
+mod contention;
 mod deposed;
 mod disks;
 mod expiry;
