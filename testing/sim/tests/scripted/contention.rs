@@ -182,3 +182,31 @@ fn a_scan_is_confirmed_though_others_keep_writing_beyond_its_page() -> Result<()
         other => bail!("expected a commit, not {other:?}"),
     }
 }
+
+/// The page's cursor first depends on `b`, and once that is deleted on `c`.
+#[test]
+fn a_scan_is_not_confirmed_while_the_last_row_behind_its_cursor_is_being_deleted() -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C0, ["a", "b", "c"].map(|key| ops::put("block", key, "")).into())?;
+    let scan = kv::Query::Scan { partition: "block".into(), after: None, limit: 1 };
+    let reads = vec![ops::read(Query::Kv(scan))];
+    let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
+    let Some(Response::Read(read)) = script.call(C0, ask, ms(1_000)) else { bail!("no answer") };
+    let delete = |key| vec![ops::kv("block", key, kv::Change::Delete, None)];
+    script.commit(C0, delete("b"))?;
+    script.hold(|_, message| message.contains("Finish"));
+    script.commit_unlogged(C0, delete("c"))?;
+
+    let (id, basis) = (script.new_id(0), Some(Basis::new(read.snapshot, reads)));
+    let ask = script.history.add(Transaction { id, ops: delete("a"), basis });
+    let call = script.send(C2, ask, ms(5_000));
+    script.run_for(ms(50));
+    script.release();
+    script.run_for(ms(50));
+    match script.response(call) {
+        Some(Response::Decided(Outcome::Aborted { reason: Reason::Conflict, .. })) => {
+            script.finish()
+        }
+        other => bail!("expected a conflict, not {other:?}"),
+    }
+}
