@@ -37,8 +37,6 @@ One page for each key decision: the problem, the options with their numbers, and
 - [Admission](admission.md), and [a coordinator's turns](a-coordinators-turns.md)
 - Since replaced: ranking ids by date, in an [overload](overload.md) and [after an outage](after-an-outage.md)
 - [Work that can be paused](resumable-work.md), and [a counter that everyone watches](hot-counters.md)
-- [Overload](overload.md)
-- [After an outage](after-an-outage.md)
 - [What a real network changed](real-networks.md)
 - [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
 - [A bounded edge](a-bounded-edge.md)

@@ -32,7 +32,24 @@ maps, where they used to be scanned.
 `cargo bench -p ledgerline-participant`, on the benchmark machine. Cells are µs of the leader's CPU for each step, and
 the longest turn in ms. `crates/participant/tests/growth.rs` plays the same scenes, and judges them by the meter.
 
-STEPS_TABLE
+| step | least N | N | 10 N | 100 N | 1,000 N |
+|---|--:|--:|--:|--:|--:|
+| a sale from a counter with N versions | 1,000 | 1.8 / 0.2 | 1.7 / 0.2 | 1.7 / 0.2 | 1.7 / 0.2 |
+| a read of a counter, N/2 of its N versions ago | 1,000 | 8.4 / 0.9 | 8.6 / 0.9 | 9.6 / 1.3 | 115 / 1.4 |
+| a sale from a counter with N holders | 30 | 1.9 / 0.3 | 2.0 / 0.2 | 2.1 / 0.3 | 2.2 / 0.3 |
+| a read of a counter whose N holders ended in reverse | 30 | 0.9 / 0.1 | 1.0 / 0.1 | 0.9 / 0.1 | 1.0 / 0.1 |
+| a conflict on a counter with N holders | 30 | 1.5 / 0.2 | 1.5 / 0.2 | 1.5 / 0.2 | 1.5 / 0.2 |
+| a seat in a partition of N keys | 1,000 | 2.4 / 0.3 | 2.6 / 0.3 | 3.3 / 0.4 | 4.4 / 0.5 |
+| a page of 100 in a partition of N keys | 1,000 | 20 / 2.1 | 21 / 2.2 | 28 / 2.2 | 40 / 2.2 |
+| a seat in a partition with N held keys | 30 | 2.7 / 0.3 | 2.7 / 0.4 | 3.0 / 0.3 | 3.7 / 0.4 |
+| a seat in a partition with N waiters | 15 | 2.7 / 0.4 | 2.7 / 0.3 | 2.6 / 0.3 | 2.7 / 0.3 |
+| each of N waiters is refused after the sale | 15 | 1.1 / 0.0 | 0.8 / 0.1 | 0.8 / 1.3 | 0.9 / 1.5 |
+| each of N branches that arrive at once | 30 | 1.5 / 0.0 | 1.5 / 0.4 | 1.6 / 0.4 | 1.8 / 0.6 |
+| each of N finishes that arrive in reverse | 30 | 1.0 / 0.0 | 0.7 / 0.2 | 0.7 / 1.5 | 1.0 / 3.1 |
+| each of N commits that a new leader replays | 30 | 2.0 / 0.0 | 1.4 / 0.4 | 1.4 / 1.4 | 1.5 / 4.0 |
+
+These are from just after `87677c6`. The one jump, to 115 µs, is where the versions no longer fit in the memtable. We take it to be the
+search's probes, each of which then decompresses a block, but did not profile it.
 
 ## When it has run out
 
@@ -40,7 +57,15 @@ A buyer cannot be told "sold out" while a refund is undecided, and a refund cann
 waiting first. In strict order of arrival, each refund therefore stops the queue for two commits. In *lanes*, all the
 waiting refunds go together, and then all the waiting buyers.
 
-LANES_TABLE
+We ran `last-tickets.toml --time-scale 0.7` on `brambleway`, in turns, twice each. All audits passed. The host took 14% and 11% of
+the cores in the first pair of runs, and at most 1% in the second.
+
+| | commit | gave up | refused as `busy` | p99 of the refused, ms | median wait for the key, ms |
+|---|---|--:|--:|--:|--:|
+| order of arrival | `3bcb4f7` | 17,075 and 5,120 | 1.6 and 1.3 million | infinite and 9,600 | 1,704 and 918 |
+| **lanes** | `db310ec` | 0 and 0 | 0 and 0 | 52 and 27 | 18 and 8 |
+
+So cheap reads alone would have left a second collapse, at the moment when the counter runs out.
 
 ## A transaction that has read the counter
 

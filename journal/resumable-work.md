@@ -53,10 +53,17 @@ in `b704c48` and `a340422`. The figures are from a heavily loaded machine.
 |---|---|---|
 | Long requests can share the thread equally | With 200 clients whose commits took 0.1 s each, **none** committed in 8 s: all reached their deadlines half done. Of 500 readers' requests, 2 were answered. | They run one after another: 247 commits, and 153 answers. |
 | Paused branches that collide will sort themselves out | Three branches on two keys blocked each other for the full 2 s. | Only one branch at a time may be paused. |
-| One queue for room in the backlog is enough | An import made a small write elsewhere wait 1.95 s. | Heavy branches may fill only a quarter. The small write's longest wait was 0.75 s, and its median 49 ms. |
+| One queue for room in the backlog is enough | An import made a small write elsewhere wait 1.95 s. | Heavy branches may fill only a part of it. The small write's longest wait was 0.75 s, and its median 49 ms. |
 | A slice should be extended by the cost of a seek | 1,000 scans that found nothing extended it 1,000 times: a turn of 1.26 s, and three elections. | Only the first seek does. |
 | Releasing a range wakes its waiters once | The same scan listed 1,000 times, over 3,000 waiters, made a turn of 4 to 8 s. | Ranges are a set. |
 | Whoever overtakes a reader changes what it read | Not if they write beyond its page. The reader starved. | Keys beyond the page are ignored. |
+
+Two of those fixes were wrong in their turn, which the same review found within minutes:
+
+- **A wrong answer, in `a340422`.** A scan of one key returned `a`, with more to come, because `b` existed. Then `b` was deleted, and a
+  deletion of `c` was undecided. We ignored holders beyond `b`, where the page had ended *at the snapshot*, and so committed although
+  nothing might be left. The bound is now where the page ends in the newest data. Random seeds had not found this.
+- **One slow branch kept the only slot for 2 s,** and long branches of other partitions were all refused. It now gives way after 250 ms of work.
 
 The simulator found one more before that. Giving up a paused branch's claims woke the key's waiters, the branch itself
 among them, for ever. Such wake-ups are now put off for up to 10 ms.
@@ -68,6 +75,6 @@ among them, for ever. Such wake-ups are now put off for up to 10 ms.
   each core, we saw turns of up to a second of wall time, and no election.
 - **A scan is linear in the deleted keys that it passes,** until a merge removes them. It is paused like any other, but no
   limit counts those keys, since an answer must not depend on them. A commit based on 1,000 such scans over 40,000 deleted
-  keys was refused as `busy` after 2 s, each time, and other long branches wait behind it meanwhile.
+  keys was refused as `busy` after 2 s, each time.
 - **Releasing a range is linear in the keys that have waiters** within it, of which a shard has at most 20,000.
 - **A read that misses the cache still blocks the thread.** The meter counts CPU, not the disk.

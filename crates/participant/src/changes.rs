@@ -102,7 +102,7 @@ impl Changes {
         &touch.change
     }
 
-    /// The key must have been [reopened](Self::reopen) in this slice, unless it is only checked.
+    /// If the branch has changed the key, it must have been [reopened](Self::reopen) in this slice.
     pub fn check(&mut self, key: &Key) {
         self.touched.entry(key).is_checked = true;
     }

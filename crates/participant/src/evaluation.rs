@@ -49,9 +49,11 @@ pub struct Evaluation {
 /// A read that is being made again, to see whether it would still answer the same.
 struct Confirming {
     comparison: Comparison,
-    /// Its keys could not change from before the comparison began. Otherwise the comparison can
-    /// prove a conflict, but not that there is none.
-    is_checked: bool,
+    /// The first of its keys that someone else held or was waiting for when the comparison began.
+    /// The keys before that one cannot change. If the answer depends on this key, or on later ones,
+    /// the comparison can prove a conflict, but not that there is none.
+    unsettled: Option<Key>,
+    is_repeat: bool,
 }
 
 impl Evaluation {
@@ -162,61 +164,64 @@ impl Evaluation {
         locks: &Locks,
     ) -> Result<(), Stop> {
         let store = view.setup.store;
-        let begin = |is_checked| {
-            Box::new(Confirming { comparison: Comparison::new(store, query, snapshot), is_checked })
-        };
-        if self.confirming.is_none() {
-            self.confirming = Some(begin(self.check(store.span(query), None, locks).is_ok()));
-        }
-        // A comparison that has to begin again must not count twice.
-        let mut repeated = Tally::UNLIMITED;
         loop {
-            let Confirming { comparison, is_checked } =
-                &mut **self.confirming.as_mut().expect("it has begun");
-            let tally = if *is_checked { &mut self.reads_tally } else { &mut repeated };
+            let confirming = match &mut self.confirming {
+                Some(confirming) => confirming,
+                None => {
+                    let unsettled = self.check(store.span(query), locks);
+                    let comparison = Comparison::new(store, query, snapshot);
+                    let is_repeat = false;
+                    self.confirming.insert(Box::new(Confirming {
+                        comparison,
+                        unsettled,
+                        is_repeat,
+                    }))
+                }
+            };
+            let Confirming { comparison, is_repeat, .. } = &mut **confirming;
+            let tally = if *is_repeat { &mut { Tally::UNLIMITED } } else { &mut self.reads_tally };
             comparison.answer(view, tally)?;
             if comparison.has_changed(query, Timestamp::MAX, view)? {
                 return Err(Reason::Conflict.into());
             }
-            if *is_checked {
-                break;
+            let done = self.confirming.take().expect("it was under way");
+            let span = store.span(query);
+            let last_key = done.comparison.last_key().filter(|_| matches!(span, Span::From(_)));
+            let matters = |key: &Key| last_key.is_none_or(|last| key <= last);
+            if done.unsettled.filter(matters).is_none() {
+                return Ok(());
             }
-            let last_key = comparison.last_key().cloned();
-            if let Err(obstacle) = self.check(store.span(query), last_key, locks) {
-                self.obstacle.get_or_insert(obstacle);
-                break;
+            let unsettled = self.check(span, locks);
+            if let Some(key) = unsettled.clone().filter(matters) {
+                self.obstacle.get_or_insert(Obstacle { key, lane: Lane::Confirm });
+                return Ok(());
             }
-            probe!("a read is compared again, now that its keys are checked");
-            self.confirming = Some(begin(true));
+            probe!("a read's keys come free while it is being confirmed");
+            let comparison = Comparison::new(store, query, snapshot);
+            self.confirming = Some(Box::new(Confirming { comparison, unsettled, is_repeat: true }));
         }
-        self.confirming = None;
-        Ok(())
     }
 
-    /// Keeps the span from changing, unless someone else may change it or has waited to. Whoever
-    /// holds or wants a key of a range beyond `last_key` cannot affect the read, and is ignored.
-    fn check(&mut self, span: Span, last_key: Option<Key>, locks: &Locks) -> Result<(), Obstacle> {
+    /// Keeps others from beginning to change the span. Returns the first of its keys that someone
+    /// already holds, or is waiting for.
+    fn check(&mut self, span: Span, locks: &Locks) -> Option<Key> {
         let ticket = self.changes.owner().ticket;
-        let in_the_way = match &span {
+        match span {
             Span::Only(key) => {
-                let is_free =
-                    locks.changer(key).is_none() && !locks.queues.is_reserved(key, ticket);
-                (!is_free).then_some(key)
+                if locks.changer(&key).is_some() || locks.queues.is_reserved(&key, ticket) {
+                    return Some(key);
+                }
+                self.changes.check(&key);
+                None
             }
             Span::From(start) => {
-                let matters = |key: &&Key| last_key.as_ref().is_none_or(|last| *key <= last);
-                let held = locks.changers_from(start).next().map(|(key, _)| key).filter(matters);
-                held.or_else(|| locks.queues.first_reserved(start, ticket).filter(matters))
+                let held = locks.changers_from(&start).next().map(|(key, _)| key);
+                let wanted = locks.queues.first_reserved(&start, ticket);
+                let first = held.into_iter().chain(wanted).min().cloned();
+                self.changes.check_from(start);
+                first
             }
-        };
-        if let Some(key) = in_the_way {
-            return Err(Obstacle { key: key.clone(), lane: Lane::Confirm });
         }
-        match span {
-            Span::Only(key) => self.changes.check(&key),
-            Span::From(start) => self.changes.check_from(start),
-        }
-        Ok(())
     }
 
     fn evaluate_steps(

@@ -52,9 +52,10 @@ impl Comparison {
         Ok(later.answer != self.earlier.answer)
     }
 
-    /// If the answer is a page that ended before its partition did, the last key that it depends on.
+    /// If the newest answer is a page that ended before its partition did, the last key that it
+    /// depends on. That is the row which shows that there is more.
     pub fn last_key(&self) -> Option<&Key> {
-        self.earlier.ended_at.as_ref()
+        self.later.as_ref().unwrap_or(&self.earlier).ended_at.as_ref()
     }
 
     /// What the rows in the answer count as.

@@ -27,9 +27,10 @@ pub struct SnapshotRead {
     snapshot: Timestamp,
     /// Commits up to here must be in, to tell whether the snapshot is stale.
     now: Timestamp,
-    /// The queries whose keys have no intent left that could commit by `now`, and how far that is
-    /// true of the next. Intents that are voted for later cannot, so these only advance.
+    /// How many queries are *settled*: no intent that could commit by `now` holds their keys any more.
+    /// Intents that are voted for later cannot commit by then, so a query stays settled.
     settled: usize,
+    /// If the next query is a scan, its keys before this one are settled too.
     settled_until: Option<Key>,
     answered: usize,
     answering: Option<Comparison>,

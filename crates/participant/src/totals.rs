@@ -113,6 +113,7 @@ impl History {
         if at > *last {
             self.unsorted.push(Reverse((at, delta)));
         } else if only_entry {
+            // It was pending when the watch began. The first entry stands for all that is earlier.
             *total += delta;
         } else {
             return false;

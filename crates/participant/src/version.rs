@@ -194,7 +194,11 @@ impl AsOf {
         self.snapshot
     }
 
-    /// Whether neither this version nor any that arrived after it needs a visit.
+    /// Whether neither this version nor any that arrived after it needs a visit: either all of
+    /// those are after the snapshot, or they have been visited before a pause.
+    ///
+    /// Additions are numbered afresh after each write. A walk never goes beyond a write that is in the
+    /// snapshot, and the additions before that write are told apart by their `latest`.
     pub fn can_skip(&self, version: &Version) -> bool {
         let is_visited = |addition: Addition| self.visited.is_some_and(|it| addition.number >= it);
         version.floor() > self.snapshot

@@ -68,7 +68,7 @@ impl Default for Tuning {
             run_bytes: 32 << 20,
             index_cache_bytes: 256 << 20,
             chunk_bytes: 512 << 10,
-            backlog_bytes: 16 << 20,
+            backlog_bytes: 32 << 20,
             waiters: 20_000,
             long_walk: 32,
             attempts: 16_384,

@@ -118,7 +118,7 @@ impl RunQueue {
 /// The memory of the requests that the leader has not finished with.
 ///
 /// A flow may hold only as much as remains free. So one flow can take half of the limit, two can
-/// take a third each, and there is always room for a flow that has nothing yet.
+/// take a third each. It takes hundreds of full flows to leave no room for a newcomer's small request.
 pub struct Memory {
     limit: usize,
     used: usize,

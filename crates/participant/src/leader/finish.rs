@@ -43,7 +43,7 @@ impl Leader {
             }
             _ => self.end(attempt, decision, cx),
         }
-        self.holders.reach(group, self.batches.progress.place(group).next());
+        self.holders.release_early(group, self.batches.progress.place(group).next());
         true
     }
 

@@ -66,7 +66,7 @@ impl Holders {
         self.decided.pop_front()
     }
 
-    /// Keeps a commit until its feed has [reached](Self::reach) it. Returns whether it is the only
+    /// Keeps a commit until it is [next in its feed](Self::release_early). Returns whether it is the only
     /// one of its group that is kept.
     pub fn keep_early(&mut self, attempt: AttemptId, at: Timestamp, place: Place) -> bool {
         probe!("a commit overtakes an earlier one of its feed");
@@ -76,7 +76,7 @@ impl Holders {
     }
 
     /// The table can take the group's commit at `next`. If that came early, it is decided next.
-    pub fn reach(&mut self, group: GroupId, next: Place) {
+    pub fn release_early(&mut self, group: GroupId, next: Place) {
         let first = self.early.get_mut(&group).and_then(BTreeMap::first_entry);
         if let Some(first) = first.filter(|first| first.key().0 <= next) {
             let ((place, attempt), at) = first.remove_entry();
@@ -134,9 +134,9 @@ pub mod tests {
         let (mut holders, at, place) = (holders(2), Timestamp(9), Place(3));
         assert!(holders.keep_early(attempt(0), at, place));
         assert!(!holders.keep_early(attempt(1), at, Place(4)));
-        holders.reach(GROUP, Place(2));
+        holders.release_early(GROUP, Place(2));
         assert_eq!(holders.next_decision(), None);
-        holders.reach(GROUP, place);
+        holders.release_early(GROUP, place);
         assert_eq!(holders.next_decision(), Some((attempt(0), Decision::Commit { at, place })));
     }
 

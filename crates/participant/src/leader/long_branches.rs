@@ -6,15 +6,21 @@
 //! slice, holds nothing, and waits. Partitions take turns at the slot.
 
 use ledgerline_protocol::Moment;
-use ledgerline_protocol::work::Work;
+use ledgerline_protocol::work::{MILLISECOND, Work};
 
 use super::fairness::{Flow, RunQueue};
 use crate::locks::Ticket;
+
+/// How much work a branch may have while others wait for the slot. By the meter, one that is at
+/// every limit needs about this much. Only scans over deleted keys, which no limit counts, need more.
+const MOST_WORK: Work = 250 * MILLISECOND;
 
 #[derive(Default)]
 pub struct LongBranches {
     /// Who has the slot, and since when.
     slot: Option<(Ticket, Moment)>,
+    /// What that branch has had while others were waiting.
+    work: Work,
     waiting: RunQueue,
 }
 
@@ -35,7 +41,18 @@ impl LongBranches {
 
     /// Frees the slot, if this branch has it.
     pub fn release(&mut self, ticket: Ticket) {
-        self.slot.take_if(|(holder, _)| *holder == ticket);
+        if self.slot.take_if(|(holder, _)| *holder == ticket).is_some() {
+            self.work = 0;
+        }
+    }
+
+    /// The branch has just had a slice of this much work. Returns false if it must now give way.
+    pub fn charge(&mut self, ticket: Ticket, work: Work) -> bool {
+        if self.slot.is_none_or(|(holder, _)| holder != ticket) || self.waiting.is_empty() {
+            return true;
+        }
+        self.work += work;
+        self.work <= MOST_WORK
     }
 
     /// If the slot is free, gives it to the next branch. That one may have ended meanwhile, and
@@ -64,6 +81,8 @@ mod tests {
         let granted = requests.map(|(flow, ticket)| long.request(flow, ticket, now));
         assert_eq!(granted, [true, false, false, false, true]);
         assert_eq!(long.grant(now), None);
+
+        assert!(long.charge(1, MOST_WORK) && long.charge(2, 1) && !long.charge(1, 1));
 
         let next = |&ticket: &Ticket| {
             long.release(ticket);

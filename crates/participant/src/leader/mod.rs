@@ -44,8 +44,8 @@ use crate::{Setup, state::State, totals::RecentTotals, view::View};
 const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
 /// The longest that a branch waits after a long one has given up its key. Not tuned.
 const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
-/// Unfinished requests may hold this many times `Tuning::backlog_bytes`: by default 64 MiB, of which
-/// one partition's branches can have half. That is about a second of a hot counter's buyers.
+/// Unfinished requests may hold this many times `Tuning::backlog_bytes`: by default 128 MiB, of which
+/// one partition's branches can have half. That is about two seconds of a hot counter's buyers.
 const PENDING_BACKLOGS: usize = 4;
 
 pub struct Leader {

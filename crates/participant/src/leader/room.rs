@@ -13,10 +13,6 @@ use super::{Context, Leader};
 use crate::Key;
 use crate::locks::{Lane, Obstacle, Urgency};
 
-/// Heavy branches wait while more than one part in this many is taken. The rest must also hold the
-/// last one that was let in, which at the limits is about half of a group's share.
-const HEAVY_PARTS: u64 = 4;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Weight {
     /// Or not evaluated yet.
@@ -26,8 +22,14 @@ pub enum Weight {
 }
 
 impl Weight {
-    fn parts(self) -> u64 {
-        if self == Self::Heavy { HEAVY_PARTS } else { 1 }
+    /// A branch waits while more than one part in so many is taken: of the work, and of the bytes.
+    /// The rest must also hold the last heavy branch that was let in. At the limits, that is about
+    /// half of a group's share of the work, and a quarter of the bytes.
+    fn parts(self) -> (Work, usize) {
+        match self {
+            Self::Light => (1, 1),
+            Self::Heavy => (4, 2),
+        }
     }
 }
 
@@ -54,10 +56,10 @@ impl Leader {
     fn has_room(&self, group: GroupId, weight: Weight, cx: &Context) -> bool {
         let (tuning, groups) = (&cx.setup.tuning, cx.setup.topology.decision_groups().len());
         let (bytes, work) = self.batches.backlog(cx);
-        let parts = weight.parts();
-        self.holders.work_of(group) * parts <= tuning.replay_work / groups as Work
-            && work * parts <= tuning.replay_work
-            && bytes * parts as usize <= tuning.backlog_bytes
+        let (work_parts, byte_parts) = weight.parts();
+        self.holders.work_of(group) * work_parts <= tuning.replay_work / groups as Work
+            && work * work_parts <= tuning.replay_work
+            && bytes * byte_parts <= tuning.backlog_bytes
     }
 }
 

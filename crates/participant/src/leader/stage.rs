@@ -89,13 +89,17 @@ impl Leader {
             self.forget(&mut branch, cx.now);
             return Ok(());
         }
+        let before = work::spent();
         match self.evaluate(&mut branch, cx)? {
             Verdict::Valid(intent) => {
                 let vote = Reply::Voted(intent.writes_hash());
                 self.holders.insert(branch.attempt, intent, cx.now);
                 self.answer(branch, vote, cx);
             }
-            Verdict::Paused => self.set_aside(branch, cx),
+            Verdict::Paused if self.long_branches.charge(branch.ticket, work::spent() - before) => {
+                self.set_aside(branch, cx);
+            }
+            Verdict::Paused => self.refuse_as_busy(branch, cx),
             Verdict::Blocked(obstacle) if branch.may_wait => self.make_wait(branch, obstacle, cx),
             Verdict::Blocked(_) => self.answer(branch, Reply::Blocked, cx),
             Verdict::Refused(reason, op) => self.answer(branch, Reply::Refused { reason, op }, cx),
