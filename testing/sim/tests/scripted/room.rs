@@ -3,13 +3,13 @@
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{Standing, StorageStats};
-use ledgerline_model::{NodeId, Op, Outcome, ReadRequest, Reason};
+use ledgerline_model::{NodeId, Op, Outcome, ReadRequest, Reason, kv};
 use ledgerline_protocol::{Response, Tuning, Unavailable};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::{Lane, PAGE_BYTES};
 
-use crate::{C0, C1, C2, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
 const DISK_BYTES: u64 = 4 << 20;
 
@@ -28,11 +28,14 @@ fn with_small_files() -> Script {
     Script::with(Setup { tuning, ..setup })
 }
 
-/// A put of 8 KiB that does not compress.
+/// 8 KiB that do not compress.
+fn noise(seed: u64) -> String {
+    let mut dice = Dice::new(seed);
+    (0..8 << 10).map(|_| char::from(dice.u32(32..127) as u8)).collect()
+}
+
 fn put(key: usize, version: u64) -> Vec<Op> {
-    let mut dice = Dice::new(key as u64 ^ version << 32);
-    let value: String = (0..8 << 10).map(|_| char::from(dice.u32(32..127) as u8)).collect();
-    vec![ops::put(&format!("block-{key}"), "1", &value)]
+    vec![ops::put(&format!("block-{key}"), "1", &noise(key as u64 ^ version << 32))]
 }
 
 impl Script {
@@ -200,6 +203,29 @@ fn writes_wait_while_merges_are_far_behind() -> Result<()> {
 
     SEATS.iter().for_each(|&node| script.cluster.stall(node, &[]));
     script.commit(C0, put(key, 0))?;
+    script.finish()
+}
+
+/// The first step of a merge drops a deletion, and the run that had it. The deleted value is still
+/// in the oldest run, which has later keys too, and only the checkpoint says not to look there.
+#[test]
+fn a_restart_in_mid_merge_does_not_bring_a_deleted_key_back() -> Result<()> {
+    let mut setup = forgetful(1);
+    (setup.tuning.merge_runs, setup.tuning.run_bytes) = (2, 1 << 10);
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    let large = |key: usize| ops::put("block", &format!("{key:02}"), &noise(key as u64));
+    script.cluster.stall(node, &[Lane::Merge]);
+    script.commit(C0, vec![ops::put("block", "00", "deleted"), large(99)])?;
+    script.commit(C0, vec![ops::kv("block", "00", kv::Change::Delete, None), large(1)])?;
+    script.run_for(ms(3_000));
+    (2..14).try_for_each(|key| script.commit(C0, vec![large(key)]))?;
+
+    script.cluster.stall(node, &[]);
+    let has_begun = |script: &mut Script| script.storage(node).is_ok_and(|it| it.merges >= 3);
+    script.until(script.now() + ms(1_000), "a merge has taken some steps", has_begun)?;
+    ensure!(script.storage(node)?.table_layers > 6, "{LOST_TRACK}");
+    script.cluster.crash(node);
+    script.cluster.start(node);
     script.finish()
 }
 
