@@ -23,8 +23,9 @@ pub struct Leadership {
     timer: ElectionTimer,
     /// The term for which the owner was last told to lead, until it is told to yield.
     reign: Option<u64>,
-    /// For how long a checkpoint has left no room in the table.
+    /// For how long one checkpoint has left no room in the table, and how many had ended before it.
     overfull_ticks: u32,
+    checkpoints: u64,
     draining: bool,
     /// The term that the owner wants to see ended.
     unwanted_term: Option<u64>,
@@ -41,6 +42,7 @@ impl Leadership {
             timer,
             reign: None,
             overfull_ticks: 0,
+            checkpoints: 0,
             draining: false,
             unwanted_term: None,
             wanted,
@@ -168,7 +170,9 @@ impl Replica {
 
     /// For how long the disk has been holding up the log: with one write, or with a checkpoint.
     pub fn disk_wait(&self) -> Duration {
-        self.write_age().max(TICK * self.leadership.overfull_ticks)
+        // A burst fills the leader's table first, and any leader would wait a moment for room.
+        let overfull = Some(TICK * self.leadership.overfull_ticks).filter(|&wait| wait >= STALL);
+        self.write_age().max(overfull.unwrap_or_default())
     }
 
     /// As that member last said, unless it has fallen silent.
@@ -235,8 +239,11 @@ impl Replica {
                 link.fitness = Fitness::Unfit;
             }
         }
-        let overfull_ticks = self.leadership.overfull_ticks.saturating_add(1);
-        self.leadership.overfull_ticks = if self.is_table_overfull() { overfull_ticks } else { 0 };
+        let is_stuck =
+            self.is_table_overfull() && self.leadership.checkpoints == self.stats.checkpoints;
+        let Leadership { overfull_ticks, checkpoints, .. } = &mut self.leadership;
+        *overfull_ticks = if is_stuck { overfull_ticks.saturating_add(1) } else { 0 };
+        *checkpoints = self.stats.checkpoints;
         if self.is_raft_leader() {
             self.tick_as_leader(is_late);
         } else if !self.standing.is_suspect() {
