@@ -59,6 +59,13 @@ One difference is not the machine's. On seed 5, a sold-out counter with refunds,
 The median was back within two seconds, but the p99 stayed at seconds. Each refund stops the counter's queue for two commits. We suspect that a
 newcomer who is turned away in that moment waits in its client behind the whole burst, and have not proved it.
 
+**Answers that nobody heard.** A buyer who has no answer asks again each second, and abandons the previous call. If that call had just
+left the client's gate, its outcome was thrown away, and the commit was encoded and sent again. With answers taking most of a second, a buyer
+could give up on a purchase that had long been made. Any application with a short timeout would do the same, so the fix is in the
+client: the outcome goes to the next call with the same id and the same bytes. In a burst of 50,000 a second for 3 s on `small`, that answered 46,000
+to 54,000 of 174,000 ids. Without it 26,000, 53,000 and 19,000 buyers gave up, and with it 32,000, 15,000 and none, in pairs run at the same
+time with half the cores withheld. The count of spared commits is solid; the gain in purchases is within the noise.
+
 ## A wrong guess
 
 That cores of its own would shield a run from the rest of the machine. They do not shield it from the machine's host. While

@@ -236,8 +236,11 @@ impl Driver {
         pass.iter().for_each(|pass| pass.note(signal, self.now));
         // Otherwise it is dropped after the caller has heard, who can then call off any repeats.
         let kept = pass.take_if(|_| matches!(response, Some(Response::Unavailable(_))));
-        // The caller may have lost interest.
-        let _ = caller.send(Ending { response, sends, pass: kept });
+        if let Err(unheard) = caller.send(Ending { response, sends, pass: kept })
+            && let (Some(Response::Outcome(outcome)), Some(pass)) = (unheard.response, &mut pass)
+        {
+            pass.hand_on(request, outcome);
+        }
     }
 }
 

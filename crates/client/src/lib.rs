@@ -358,6 +358,9 @@ impl Client {
         pass: Option<Pass>,
         deadline: Instant,
     ) -> Ending {
+        if let Some(outcome) = pass.as_ref().and_then(|pass| pass.outcome_of(&request)) {
+            return Ending { response: Some(Response::Outcome(outcome)), sends: 0, pass: None };
+        }
         let route = self.via.map_or(route, Route::Via);
         let ending = self.send(request.clone(), route, pass, deadline).await;
         if !matches!(ending.response, Some(Response::Unavailable(_))) {

@@ -8,13 +8,16 @@
 //! Age is counted from when the gate first saw the id, so an id's own date plays no part.
 //!
 //! An id has one call out at a time. An application that asks again and again keeps its place in
-//! the backlog, and adds nothing to the load.
+//! the backlog, and adds nothing to the load. If it abandons the call that is out, that call's outcome
+//! goes to the next one. Otherwise an application whose timeout is shorter than an overloaded cluster's
+//! answers would send each commit again and again, and never hear that it had committed.
 
 mod pace;
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use ledgerline_proto::{Encoded, pb};
 use tokio::{sync::oneshot, time::Instant};
 
 pub use self::pace::Signal;
@@ -39,6 +42,13 @@ struct Entry {
     serial: u64,
     /// Some may have lost interest.
     waiters: VecDeque<oneshot::Sender<Pass>>,
+    unheard: Option<Box<Unheard>>,
+}
+
+/// An outcome that came after its caller had left.
+struct Unheard {
+    request: Encoded,
+    outcome: pb::Outcome,
 }
 
 /// Leave to have one call out. Dropping it makes room for another.
@@ -46,6 +56,7 @@ pub struct Pass {
     gate: Gate,
     key: Key,
     lane: Lane,
+    unheard: Option<Box<Unheard>>,
 }
 
 impl Gate {
@@ -62,11 +73,19 @@ impl Gate {
             hash_map::Entry::Occupied(entry) => entry.into_mut(),
             hash_map::Entry::Vacant(vacancy) => {
                 *next_serial += 1;
-                let entry =
-                    vacancy.insert(Entry { serial: *next_serial, waiters: VecDeque::new() });
+                let entry = vacancy.insert(Entry {
+                    serial: *next_serial,
+                    waiters: VecDeque::new(),
+                    unheard: None,
+                });
                 if pace.has_room(Lane::Newcomers) {
                     pace.take(Lane::Newcomers);
-                    return Ok(Pass { gate: self.clone(), key, lane: Lane::Newcomers });
+                    return Ok(Pass {
+                        gate: self.clone(),
+                        key,
+                        lane: Lane::Newcomers,
+                        unheard: None,
+                    });
                 }
                 backlog.insert(entry.serial, key);
                 entry
@@ -84,11 +103,13 @@ impl Gate {
         while state.pace.has_room(Lane::Backlog)
             && let Some((_, key)) = state.backlog.pop_first()
         {
-            let waiters = &mut state.entries.get_mut(&key).expect("it was in the backlog").waiters;
-            waiters.retain(|waiter| !waiter.is_closed());
-            if let Some(waiter) = waiters.pop_front() {
+            let entry = state.entries.get_mut(&key).expect("it was in the backlog");
+            entry.waiters.retain(|waiter| !waiter.is_closed());
+            if let Some(waiter) = entry.waiters.pop_front() {
+                let unheard = entry.unheard.take();
                 state.pace.take(Lane::Backlog);
-                chosen.push((waiter, Pass { gate: self.clone(), key, lane: Lane::Backlog }));
+                chosen
+                    .push((waiter, Pass { gate: self.clone(), key, lane: Lane::Backlog, unheard }));
             } else {
                 state.entries.remove(&key);
             }
@@ -108,6 +129,17 @@ impl Pass {
         self.gate.lock().pace.note(self.lane, signal, now);
     }
 
+    /// Keeps the outcome for the calls that wait with the same key.
+    pub fn hand_on(&mut self, request: Encoded, outcome: pb::Outcome) {
+        self.unheard = Some(Box::new(Unheard { request, outcome }));
+    }
+
+    /// The outcome of an earlier call, if that sent the very same request. Another transaction under
+    /// the same id must go to the cluster, which will reject it.
+    pub fn outcome_of(&self, request: &Encoded) -> Option<pb::Outcome> {
+        self.unheard.as_ref().filter(|it| it.request == *request).map(|it| it.outcome.clone())
+    }
+
     /// Waits for another pass, in the place that its key had.
     pub fn queue_again(self) -> oneshot::Receiver<Pass> {
         self.gate.enter(self.key).err().expect("a key has one pass at a time")
@@ -119,10 +151,11 @@ impl Drop for Pass {
         let mut guard = self.gate.lock();
         let State { pace, entries, backlog, .. } = &mut *guard;
         pace.give_back(self.lane);
-        if let hash_map::Entry::Occupied(entry) = entries.entry(self.key) {
+        if let hash_map::Entry::Occupied(mut entry) = entries.entry(self.key) {
             if entry.get().waiters.is_empty() {
                 entry.remove();
             } else {
+                entry.get_mut().unheard = self.unheard.take();
                 backlog.insert(entry.get().serial, self.key);
             }
         }
@@ -138,6 +171,22 @@ mod tests {
     fn fill(gate: &Gate) -> Vec<Pass> {
         let enter = |key| gate.enter(key).or_else(|mut turn| turn.try_recv()).ok();
         (1_000_000..).map_while(enter).collect()
+    }
+
+    #[test]
+    fn an_outcome_that_nobody_heard_answers_a_repeat_and_nothing_else() {
+        let gate = Gate::new();
+        let (same, other) = (Encoded::Commit("same".into()), Encoded::Commit("other".into()));
+        let outcome = pb::Outcome { id: vec![7], ..Default::default() };
+        let mut first = gate.enter(7).ok().unwrap();
+        let mut repeat = gate.enter(7).err().unwrap();
+        first.hand_on(same.clone(), outcome.clone());
+        drop(first);
+
+        let repeat = repeat.try_recv().unwrap();
+        assert_eq!([&same, &other].map(|it| repeat.outcome_of(it)), [Some(outcome), None]);
+        drop(repeat);
+        assert!(gate.lock().entries.is_empty(), "it is kept only while somebody waits");
     }
 
     #[test]
