@@ -17,6 +17,9 @@ Levelled compaction needs as little room as steps do, but rewrites each row seve
 **A wrong guess.** We took "the inputs are removed after each step" for granted. But removal waits for a checkpoint's sync and is another lane's job. In the first script
 that filled a disk, steps outran removals and used up a fifth of it in a tenth of a second. A step now waits for the removals of the one before. That bug is planted as `merges-outrun-removals`.
 
+**What random seeds miss.** A checkpoint must record how far a merge has got, or a restart brings deleted keys back. With that mistake planted
+(`half-merged-keys-reappear`), about 330 random runs did not notice. A script that restarts a replica between two steps does.
+
 **Refusing.** A group refuses when it has no majority of live replicas with room, not when one disk is short: one full disk should cost no more than one dead machine.
 A shard aborts as `disk_full`. A decision group gives no outcome at all, since an abort would need room too.
 
