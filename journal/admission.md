@@ -52,13 +52,18 @@ The backlog leaves oldest first, and has three speeds:
 
 | answers take | the backlog gets | why |
 |---|---|---|
-| up to twice the usual time and 10 ms | a window that keeps growing | There is capacity to spare. At the peak's usual 8.5 ms that is 27 ms, which should leave the p99 near its goal of 50. |
+| up to twice the usual time and 10 ms | a window that keeps growing, unless a newcomer was turned away in the last second | There is capacity to spare. At the peak's usual 8.5 ms that is 27 ms, which should leave the p99 near its goal of 50. |
 | up to twice the usual time and 100 ms | at least 0.6 of what newcomers have out | After 6 s without service, that serves everybody within the 10 s that buyers wait. |
 | longer | at least 0.25 | The cluster is saturated. With 0.6 here too, newcomers in the model still waited 103 ms a second after a surge, against under 40. |
 
 These constants come from that arithmetic, and from the model in `crates/client/src/gate/pace.rs`. **They have not been
 tuned on a cluster**: the host was losing 30 to 50% of its cores to other machines, and one comparison with the
 first design was decided by a stall, probably of the disk, that stopped both clusters for about 8 s.
+
+One run without a majority in one shard for 10 s (`medium`, a tenth of the peak, 38% of the cores lost, and a p99 of
+about a second before the fault) did not jam: no lock was older than 4.3 s, and the backlog shrank by about 0.8 s in
+every second. But newcomers were still waiting in it 19 s after the restart. We infer that the usual time was so long that the
+backlog kept growing at their expense, and added the exception in the table's first line. That has not been run on a cluster.
 
 **The price.** Where the spare capacity is less than a quarter of the load, a backlog keeps the cluster saturated until
 it is served or gives up, and newcomers wait with it. The first design would have starved it instead. Clients in other

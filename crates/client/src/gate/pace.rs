@@ -110,7 +110,8 @@ impl Pace {
                 self.usual.note(took, now);
                 let delay =
                     self.usual.get().map_or(Duration::ZERO, |it| took.saturating_sub(2 * it));
-                if delay <= SLACK || self.newcomers.out == 0.0 {
+                // On a cluster that is always slow, prompt answers are no proof of spare capacity.
+                if self.is_calm(now) && (delay <= SLACK || self.newcomers.out == 0.0) {
                     self.backlog.grow(BACKLOG_STEP, LEAST_WINDOW);
                 } else {
                     self.backlog.shrink(BACKLOG_STEP);
@@ -125,9 +126,12 @@ impl Pace {
     }
 
     fn widen_for_newcomers(&mut self, now: Instant) {
-        let is_calm = self.last_shed.is_none_or(|at| now - at >= CALM);
-        let gain = if is_calm { 1.0 } else { 1.0 / ANSWERS_PER_SHED };
+        let gain = if self.is_calm(now) { 1.0 } else { 1.0 / ANSWERS_PER_SHED };
         self.newcomers.grow(gain, FIRST_WINDOW);
+    }
+
+    fn is_calm(&self, now: Instant) -> bool {
+        self.last_shed.is_none_or(|at| now - at >= CALM)
     }
 
     fn narrow_for_newcomers(&mut self, by: f32, now: Instant) {
@@ -292,6 +296,16 @@ mod tests {
         (model.round_trip, model.backlog) = (50 * MS, 100_000);
         let slow = model.run(20, 5_000);
         assert!(slow.held_back == 0 && model.backlog < 45_000, "{} are left", model.backlog);
+    }
+
+    #[test]
+    fn a_backlog_gives_way_to_newcomers_that_are_turned_away_however_slow_answers_usually_are() {
+        let (mut pace, now) = (Pace::new(), Instant::now());
+        (0..1_000).for_each(|_| pace.take(Lane::Backlog));
+        (0..100).for_each(|_| pace.take(Lane::Newcomers));
+        pace.note(Lane::Newcomers, Signal::Overloaded, now);
+        (0..10_000).for_each(|_| pace.note(Lane::Backlog, Signal::Answered(500 * MS), now));
+        assert!(!pace.has_room(Lane::Backlog));
     }
 
     #[test]
