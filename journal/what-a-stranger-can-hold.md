@@ -46,6 +46,9 @@ A route cannot now be written without its rule, and the rule is checked before t
 has its own table of every route against nine kinds of token. It fails if a route, a method or an RPC
 of the `.proto` file is missing from that table.
 
+Refusing so early had a flaw, which showed only on a busy machine. If the answer leaves before the body has arrived, HTTP/2 resets
+the stream, and `curl` lost the refusal of `Describe` in three runs of four. A body of up to 1 KiB is now waited for, and thrown away: none of eight lost it.
+
 Writing the table showed one more wrong answer. An operator with an `admin` token who resolved a shop's id
 without naming the shop cancelled an id of the operator's own, and was told "aborted" about a completed
 sale. The command guarded against that only for the root token. A token that has no permission on any store must now

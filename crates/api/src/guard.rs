@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::{HeaderName, Method, uri::Authority};
@@ -20,7 +20,7 @@ const OPEN_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 const FETCH_DESTINATION: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
-/// For routes that need a caller. The body of one who may not use the route is never read.
+/// For routes that need a caller. Nothing is kept of the body of one who may not use the route.
 pub async fn admit(
     State((api, need)): State<(Api, Need)>,
     mut request: Request,
@@ -29,7 +29,10 @@ pub async fn admit(
     let bearer = Bearer::of(request.headers());
     let caller = match api.keyring.identify(&bearer).and_then(|it| it.may(need).map(|()| it)) {
         Ok(caller) => caller,
-        Err(denial) => return deny(&request, denial),
+        Err(denial) => {
+            discard_if_small(std::mem::take(request.body_mut())).await;
+            return deny(&request, denial);
+        }
     };
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(bearer);
@@ -44,6 +47,14 @@ pub async fn limit(mut request: Request, next: Next) -> Response {
         Ok(Ok(bytes)) => next.run(request.map(|_| Body::from(bytes))).await,
         Ok(Err(invalid)) => deny(&request, invalid.into()),
         Err(_) => deny(&request, Invalid::new("body", "took too long to arrive").into()),
+    }
+}
+
+/// To answer before the body has arrived resets an HTTP/2 stream, and some clients, `curl` among
+/// them, then lose the answer. A body of unknown length may never end, so it is not waited for.
+async fn discard_if_small(body: Body) {
+    if body.size_hint().exact().is_some_and(|bytes| bytes <= OPEN_BODY_BYTES as u64) {
+        let _ = tokio::time::timeout(OPEN_BODY_TIMEOUT, read_small(body)).await;
     }
 }
 

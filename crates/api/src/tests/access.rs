@@ -16,7 +16,7 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::{TOPOLOGY, trust::api};
-use crate::{Api, caller::Denial, grpc::stream, keyring::Bearer, router, routes};
+use crate::{Api, caller::Denial, grpc::stream, held::holding, keyring::Bearer, router, routes};
 
 /// The kinds of token, each with a letter: an application's `r`ead and `w`rite, `s`craping with the
 /// cluster file's token and `S` with one made later, `m`onitor, `a`dmin, `R`oot, one with no
@@ -170,5 +170,18 @@ async fn a_call_on_a_stream_needs_what_the_method_of_its_name_needs() {
             let is_forbidden = matches!(planned, Err(Denial::Rejected(Rejection::Forbidden(_))));
             assert_eq!(is_forbidden, !allowed.contains(*kind), "{encoded:?} by {kind}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_waits_for_a_small_body_so_that_the_stream_need_not_be_reset() {
+    let router = router(coordinator().await.0);
+    for (bytes, is_awaited) in [(5, true), (2_000, false)] {
+        let was_read = Arc::new(AtomicBool::new(false));
+        let reading = was_read.clone();
+        let body = holding(Body::from(vec![0; bytes]), move |_| reading.store(true, Relaxed));
+        let request = request("POST /v1/reads", &Token::generate()).body(body).unwrap();
+        assert_eq!(router.clone().oneshot(request).await.unwrap().status(), 401);
+        assert_eq!(was_read.load(Relaxed), is_awaited);
     }
 }
