@@ -97,8 +97,11 @@ impl State {
             }
             // A leader has applied every earlier term's entries, and proposes once for each id.
             Record::Decide { txn, decided, sequence, branches } => {
-                debug_assert!(!matches!(find(table, txn), Ok(Some(_))), "one outcome for each id");
                 work::charge(cost::STEP);
+                debug_assert!(
+                    !matches!(work::unmetered(|| find(table, txn)), Ok(Some(_))),
+                    "one outcome for each id"
+                );
                 table.push(&key(txn), |row| codec::encode_into(&decided, row));
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {

@@ -32,6 +32,13 @@ pub fn spent() -> Work {
     SPENT.get()
 }
 
+/// Runs a check that only debug builds make, so that they are charged the same as release builds.
+pub fn unmetered<T>(check: impl FnOnce() -> T) -> T {
+    let (before, result) = (spent(), check());
+    SPENT.set(before);
+    result
+}
+
 /// Leave to do so much work, counted from when the allowance was made.
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
