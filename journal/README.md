@@ -54,7 +54,7 @@ One page for each key decision: the problem, the options with their numbers, and
 
 **Testing**
 
-- [Simulating the whole cluster](simulating-the-whole-cluster.md)
+- [Simulating the whole cluster](simulating-the-whole-cluster.md), and [why it missed two wrong answers](limits-in-the-simulator.md)
 - [Searching for collapses](searching-for-collapses.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md) and [on real processes](bugs-found-by-chaos.md)
 - [Were the corrected checks as strict?](corrected-checks.md)

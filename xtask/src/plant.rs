@@ -28,6 +28,8 @@ struct Mistake {
 enum Catcher {
     /// One of the simulator's seeds from 0 up to this.
     Seeds(u64),
+    /// The same for its `rush` story, which is told only on request.
+    RushSeeds(u64),
     /// The simulator's scripted test of this name.
     Test(String),
 }
@@ -113,6 +115,9 @@ impl Catcher {
     fn run(&self, tree: &Path) -> Result<Option<String>> {
         let (words, rest) = match self {
             Self::Seeds(count) => ("run", format!("-- --first 0 --seeds {count} --failures 1")),
+            Self::RushSeeds(count) => {
+                ("run", format!("-- --first 0 --seeds {count} --failures 1 --story rush"))
+            }
             Self::Test(name) => ("test", format!("--test scripted -- --exact {name}")),
         };
         let output = Command::new(crate::cargo_program())
@@ -126,7 +131,9 @@ impl Catcher {
         let printed = String::from_utf8_lossy(&output.stdout);
         let between = |start, end| printed.split_once(start)?.1.split(end).next();
         let failure = match self {
-            Self::Seeds(_) => between("\nseed ", "\n\n").map(|it| format!("seed {it}")),
+            Self::Seeds(_) | Self::RushSeeds(_) => {
+                between("\nseed ", "\n\n").map(|it| format!("seed {it}"))
+            }
             Self::Test(name) => {
                 between(" stdout ----", "\nfailures:").map(|it| format!("{name}: {it}"))
             }

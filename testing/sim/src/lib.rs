@@ -1,7 +1,7 @@
 //! The whole cluster in one thread, from one seed, under every fault.
 //!
 //! The nodes are the production [`Node`](ledgerline_node::Node)s. Only what the server owns is
-//! replaced: sockets, files and clocks. Each seed tells every [`Story`]; scripted tests drive a
+//! replaced: sockets, files and clocks. Each seed can tell every [`Story`]; scripted tests drive a
 //! [`Sim`] by hand. `docs/testing.md` says how to use both.
 
 mod agenda;

@@ -24,7 +24,7 @@ struct Args {
     #[arg(long, conflicts_with_all = ["seeds", "first"])]
     seed: Option<u64>,
     /// The stories that each seed tells.
-    #[arg(long, value_delimiter = ',', default_values_t = Story::ALL)]
+    #[arg(long, value_delimiter = ',', default_values_t = Story::ROUTINE)]
     story: Vec<Story>,
     /// Print every message, job and fault of that seed.
     #[arg(long, requires = "seed")]
@@ -97,7 +97,8 @@ fn run_many(args: &Args) -> Result<()> {
         report.failures.is_empty(),
         "replay one with `cargo xtask sim --seed N --story S --trace`"
     );
-    let is_thorough = args.seeds >= SEEDS_FOR_ALL_PROBES && args.story == Story::ALL;
+    let is_thorough = args.seeds >= SEEDS_FOR_ALL_PROBES
+        && Story::ROUTINE.iter().all(|story| args.story.contains(story));
     ensure!(unreached.is_empty() || !is_thorough, "a probe was not reached");
     Ok(())
 }

@@ -105,28 +105,24 @@ impl Setup {
         self
     }
 
-    /// Gives every queue its length in production.
-    pub fn with_long_queues(self) -> Self {
-        let Tuning {
-            backlog_bytes,
-            waiters,
-            replay_work,
-            attempts,
-            transactions,
-            transaction_bytes,
-            requests,
-            feed_bytes,
-            ..
-        } = Tuning::default();
+    /// Sizes queues and checkpoints as in production, in proportion to the machine's speed, so that
+    /// each takes as long to fill or to drain as it would there.
+    pub fn in_proportion(self) -> Self {
+        let (usual, slowdown) = (Tuning::default(), self.pace.slowdown as usize);
         let tuning = Tuning {
-            backlog_bytes,
-            waiters,
-            replay_work,
-            attempts,
-            transactions,
-            transaction_bytes,
-            requests,
-            feed_bytes,
+            checkpoint_log_bytes: usual.checkpoint_log_bytes / slowdown as u64,
+            checkpoint_table_bytes: usual.checkpoint_table_bytes / slowdown,
+            catch_up_bytes: usual.catch_up_bytes / slowdown,
+            merge_runs: usual.merge_runs,
+            run_bytes: usual.run_bytes / slowdown as u64,
+            index_cache_bytes: usual.index_cache_bytes / slowdown,
+            backlog_bytes: usual.backlog_bytes / slowdown,
+            waiters: usual.waiters / slowdown,
+            attempts: usual.attempts / slowdown,
+            transactions: usual.transactions / slowdown,
+            transaction_bytes: usual.transaction_bytes / slowdown,
+            feed_bytes: usual.feed_bytes / slowdown,
+            requests: usual.requests / slowdown,
             ..self.tuning
         };
         Self { tuning, ..self }

@@ -174,13 +174,14 @@ impl Sim {
     /// Follows every cursor, and splits a request that is too large.
     fn read_everything(&mut self) -> Result<()> {
         let topology = self.setup.topology.clone();
+        // A second is plenty at full speed, and a slow machine has the same work to do.
+        let timeout = ms(1_000).max(ms(250) * self.setup.pace.slowdown as u32);
         let mut requests =
             Vec::from_iter(self.everything().chunks(topology.limits().reads).map(Vec::from));
         while let Some(mut reads) = requests.pop() {
             let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
             let read =
-                |sim: &mut Self| match sim.call(topology.coordinators()[0], ask.clone(), ms(1_000))
-                {
+                |sim: &mut Self| match sim.call(topology.coordinators()[0], ask.clone(), timeout) {
                     Some(Response::Read(response)) => Ok(Some(response.results)),
                     Some(Response::Rejected(Rejection::Invalid(it)))
                         if it.too_large && reads.len() > 1 =>

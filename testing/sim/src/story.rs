@@ -1,4 +1,4 @@
-//! What happens in a run. Each seed tells every story, on a cluster of its own.
+//! What happens in a run. A seed tells each story on a cluster of its own.
 
 use std::{collections::BTreeSet, fmt};
 
@@ -19,11 +19,13 @@ pub enum Story {
     Limits,
     /// As much load as slow machines can bear, and more, with or without an outage.
     Rush,
+    /// The same as `limits`, on machines so slow that large requests stay half done for a while.
+    Slog,
 }
 
 impl Story {
-    /// `Rush` is told only on request, until a shard's turns are bounded.
-    pub const ALL: [Self; 2] = [Self::Storm, Self::Limits];
+    /// `Rush` is told only on request, because about one seed in 500 still fails: see `docs/testing.md`.
+    pub const ROUTINE: [Self; 3] = [Self::Storm, Self::Limits, Self::Slog];
 
     /// Forms a random cluster, loads it, demands that it recovers from whatever was done to it, and
     /// checks everything that its clients were told.
@@ -34,7 +36,8 @@ impl Story {
         let setup = match self {
             Self::Storm => setup,
             Self::Limits => setup.with_small_limits(&mut dice),
-            Self::Rush => setup.with_long_queues().with_slow_machines(&mut dice),
+            Self::Slog => setup.with_small_limits(&mut dice).with_slow_machines(&mut dice),
+            Self::Rush => setup.with_slow_machines(&mut dice).in_proportion(),
         };
         trace!(Time::ZERO, "{setup:?}");
         let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
@@ -43,9 +46,11 @@ impl Story {
                 let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
                 storm(&mut sim, &mut clients, &mut dice)?;
             }
-            Self::Limits => limits(&mut sim, &mut dice)?,
+            Self::Limits | Self::Slog => limits(&mut sim, &mut dice)?,
             Self::Rush => rush(&mut sim, &mut dice)?,
         }
+        // The last checks ask for digests, for which a replica copies its newest rows in one turn.
+        sim.cluster.checks_turns = false;
         sim.finish()?;
         Ok(sim)
     }
@@ -84,6 +89,9 @@ fn limits(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
 }
 
 fn rush(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
+    // A group that was formed under another leader than the preferred one is handed over meanwhile.
+    sim.run_for(ms(5_000));
+    sim.cluster.checks_turns = true;
     let mut clients = Clients::new(sim, Crowd::new, dice.fork()).curious();
     let (start, lasts) = (sim.now(), dice.span(ms(2_000), ms(12_000)));
     let has_faults = dice.bool();

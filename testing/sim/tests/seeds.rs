@@ -2,9 +2,12 @@
 
 use ledgerline_sim::{Story, runner, seeds_of_both_sizes};
 
-fn assert_all_pass(seeds: &[u64]) {
+/// A run on slow machines costs several times as much as these.
+const QUICK: [Story; 2] = [Story::Storm, Story::Limits];
+
+fn assert_all_pass(seeds: &[u64], stories: &[Story]) {
     let threads = std::thread::available_parallelism().unwrap();
-    let report = runner::run_seeds(seeds, &Story::ALL, threads, 5);
+    let report = runner::run_seeds(seeds, stories, threads, 5);
     let replay = "replay one with `cargo xtask sim --seed N --story S --trace`";
     assert!(report.failures.is_empty(), "{replay}: {:#?}", report.failures);
 }
@@ -13,10 +16,15 @@ fn assert_all_pass(seeds: &[u64]) {
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("regressions.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap());
-    assert_all_pass(&Vec::from_iter(seeds));
+    assert_all_pass(&Vec::from_iter(seeds), &QUICK);
 }
 
 #[test]
 fn ordinary_seeds_pass() {
-    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_200));
+    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_200), &QUICK);
+}
+
+#[test]
+fn ordinary_seeds_pass_on_slow_machines() {
+    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_030), &[Story::Rush, Story::Slog]);
 }

@@ -43,10 +43,8 @@ pub fn check(history: &History, order: &Order, model: &Model) -> Result<()> {
         let mut states = order.states_between(call.sent, heard).map(|state| state.max(snapshot));
         let differs = |state| any_differs(model, reads, &expected, snapshot, state);
         if response.stale {
-            // Reads that have outgrown the limit could no longer be the basis of a transaction.
-            let is_stale = |at| differs(at) || sizes::may_examine_too_much(model, reads, at);
             let was_written = |it: &Read| model.was_written(&it.query, snapshot, Timestamp::MAX);
-            let has_cause = reads.iter().any(was_written) && states.any(is_stale);
+            let has_cause = reads.iter().any(was_written) && states.any(differs);
             ensure!(has_cause, "called stale, though nothing changed: {call:?}");
             probe!("a read is stale");
         } else {

@@ -5,21 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{Query, Read, Timestamp, Transaction, ledger, limits};
+use ledgerline_model::{Read, Timestamp, Transaction};
 
 use super::model::{Cost, Model, Reading, claim_bytes};
 
 pub fn may_examine_too_much(model: &Model, reads: &[Read], at: Timestamp) -> bool {
-    let shares = reads
-        .iter()
-        .map(|read| (&read.store, model.read(&read.query, at).examined + balance_row(read)));
+    let shares = reads.iter().map(|read| (&read.store, model.read(&read.query, at).examined));
     largest_sum(shares) > model.limits.examined_bytes
 }
 
 pub fn may_return_too_much(model: &Model, reads: &[Read], at: Timestamp) -> bool {
-    let shares = reads
-        .iter()
-        .map(|read| (&read.store, model.read(&read.query, at).returned + balance_row(read)));
+    let shares = reads.iter().map(|read| (&read.store, model.read(&read.query, at).returned));
     largest_sum(shares) > model.limits.answer_bytes
 }
 
@@ -46,12 +42,6 @@ pub fn cost_of_operations(model: &Model, transaction: &Transaction, state: Times
         examined: largest_sum(shares().map(|(store, cost)| (store, cost.examined))),
         written: largest_sum(shares().map(|(store, cost)| (store, cost.written)).chain(holds)),
     }
-}
-
-/// A page of entries may count the account's balance too.
-fn balance_row(read: &Read) -> usize {
-    let is_entries = matches!(read.query, Query::Ledger(ledger::Query::Entries { .. }));
-    if is_entries { limits::row_bytes(0, limits::COUNTER_BYTES) } else { 0 }
 }
 
 fn by_partition(reads: &[Read], bytes: impl Iterator<Item = usize>) -> usize {

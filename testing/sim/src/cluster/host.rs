@@ -10,6 +10,7 @@ use ledgerline_storage::{Fault, Job, Lane};
 
 use super::drive::Drive;
 use super::inbox::{Inbox, Input};
+use crate::growth::Intake;
 use crate::{Time, unix_ms};
 
 #[derive(Default)]
@@ -86,6 +87,7 @@ impl Clocks {
 pub(super) struct Process {
     node: Node,
     pub inbox: Inbox,
+    pub intake: Intake,
     /// When its next turn is on the agenda.
     pub wake_at: Time,
     /// A turn takes time, and what arrives meanwhile makes a batch for the next.
@@ -111,6 +113,7 @@ impl Process {
         Self {
             node,
             inbox,
+            intake: Intake::default(),
             wake_at: Time::MAX,
             busy_until: Time::ZERO,
             worked_until: Time::ZERO,
@@ -121,7 +124,10 @@ impl Process {
 
     pub fn turn(&mut self, now: Time, clock: Clock, output: &mut Output) -> Result<Moment, Fault> {
         self.node.set_clock(clock);
-        for input in self.inbox.take() {
+        let inputs = self.inbox.take();
+        self.intake.latest = inputs.len() as u64;
+        self.intake.fullest = self.intake.fullest.max(self.intake.latest);
+        for input in inputs {
             match input {
                 Input::Message(from, message) => self.node.handle_message(from, message)?,
                 Input::Request(id, request, timeout) => {

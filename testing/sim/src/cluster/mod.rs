@@ -26,7 +26,7 @@ use self::host::Process;
 pub use self::host::{Doubt, Host};
 use self::inbox::Input;
 use self::network::{Link, Network};
-use crate::{Agenda, Dice, Pace, Setup, Time, trace, us};
+use crate::{Agenda, Dice, Pace, Setup, Time, growth, trace, us};
 
 pub struct Cluster {
     pub topology: Arc<Topology>,
@@ -43,6 +43,9 @@ pub struct Cluster {
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
     pub urgent_checkpoints: u64,
+    /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
+    /// one lookup may then have hundreds of them to search.
+    pub checks_turns: bool,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,
     pub held: Vec<(Link, Vec<u8>)>,
@@ -92,6 +95,7 @@ impl Cluster {
             harmed_groups: BTreeSet::new(),
             has_lost_data: false,
             urgent_checkpoints: 0,
+            checks_turns: false,
             hold: None,
             held: Vec::new(),
             now: Time::ZERO,
@@ -231,6 +235,14 @@ impl Cluster {
         let (probes, spent) = (probe::count(), work::spent());
         let result = process.turn(self.now, host.clocks.read(self.now), &mut output);
         let work = work::spent() - spent;
+        if self.checks_turns {
+            let (intake, now) = (process.intake, self.now);
+            let most = growth::most_work(&self.topology, &self.tuning, node, intake);
+            assert!(
+                work <= most,
+                "at {now:?}, a turn of {node} did {work} of {most}, with {intake:?}"
+            );
+        }
         let took = us(work * self.pace.slowdown / work::MICROSECOND);
         if took > self.pace.turn {
             trace!(self.now, "{node} does {work} units of work, which take {took:?}");

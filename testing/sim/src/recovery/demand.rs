@@ -41,6 +41,8 @@ pub struct Demand {
     window: usize,
     is_throttled: bool,
     resolving: BTreeMap<RequestId, TxnId>,
+    /// The ids among those.
+    asked: BTreeSet<TxnId>,
     canary: Option<RequestId>,
     /// Every id under which the new transaction has been tried.
     canaries: Vec<TxnId>,
@@ -77,6 +79,7 @@ impl Demand {
             window,
             is_throttled: sim.unsettled.len() > window,
             resolving: BTreeMap::new(),
+            asked: BTreeSet::new(),
             canary: None,
             canaries: Vec::new(),
             has_served: false,
@@ -281,11 +284,11 @@ impl Demand {
     fn ask(&mut self, sim: &mut Sim) {
         let node = self.coordinators[0];
         let canary = self.canary.and_then(|call| sim.history.call(call).ask.id());
-        let is_asked =
-            |id: &&TxnId| Some(**id) == canary || self.resolving.values().any(|it| it == *id);
-        let unasked = sim.unsettled.iter().filter(|id| !is_asked(id)).copied();
+        let unasked = sim.unsettled.difference(&self.asked).copied();
+        let unasked = unasked.filter(|&id| Some(id) != canary);
         for id in Vec::from_iter(unasked.take(self.window - self.resolving.len())) {
             self.resolving.insert(sim.send(node, Ask::Resolve(id), TIMEOUT), id);
+            self.asked.insert(id);
         }
         if !self.has_served && self.canary.is_none() {
             let id = sim.new_id(0);
@@ -301,7 +304,9 @@ impl Demand {
         let response = sim.response(call);
         if self.canary.take_if(|canary| *canary == call).is_some() {
             self.has_served = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
-        } else if self.resolving.remove(&call).is_none() {
+        } else if let Some(id) = self.resolving.remove(&call) {
+            self.asked.remove(&id);
+        } else {
             return false;
         }
         let is_answered = matches!(response, Some(Response::Decided(_) | Response::Rejected(_)));

@@ -1,7 +1,7 @@
-//! The five-second bound while new requests keep coming. Nothing is excused here: the queues are as
-//! long as in production, and no disk has been harmed.
+//! The five-second bound while new requests keep coming. Nothing is excused here: the queues are in
+//! proportion to production, and no disk has been harmed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
@@ -13,6 +13,9 @@ use super::demand::{BOUND, POLL, TIMEOUT, locks_of, write_everywhere};
 use super::heal_a_majority;
 use crate::clients::Clients;
 use crate::{Dice, Sim, Time, ms};
+
+/// For an election without a wait, and a takeover, on the slowest of networks and disks.
+const HANDOVER: Duration = ms(300);
 
 /// Heals a majority of each group. Within five seconds, the ids that were left in doubt must have
 /// their outcomes, no key may still be held from before, and a new transaction must have committed
@@ -53,10 +56,20 @@ pub fn within_five_seconds_under_load(
     keys_keep_clearing(sim, clients, deadline + ms(1_000))
 }
 
-/// From now until `end`, every shard has a leader, and none has held a key for five seconds.
+/// From now until `end`, no shard has held a key for five seconds. Each must have a leader, but for
+/// the moment that it takes to hand the shard back to its preferred one.
 pub fn keys_keep_clearing(sim: &mut Sim, clients: &mut Clients, end: Time) -> Result<()> {
     while sim.now() < end {
         for shard in sim.setup.topology.clone().shards() {
+            if sim.cluster.leader(shard.id).is_none() {
+                clients.run_until(sim, sim.now() + HANDOVER);
+                let leader = sim.cluster.leader(shard.id);
+                ensure!(
+                    leader == Some(shard.members[0]),
+                    "{} lost its leader, and has {leader:?}",
+                    shard.name
+                );
+            }
             let mut locks = locks_of(sim, shard.id)?.into_iter();
             let old = locks.find(|it| it.state != LockState::Waiting && ms(it.age_ms) >= BOUND);
             ensure!(old.is_none(), "at {:?}, {} has {old:?}", sim.now(), shard.name);
