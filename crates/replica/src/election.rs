@@ -30,6 +30,7 @@ const PATIENT_TICKS: Range<usize> = 22..34;
 const HEAD_START_TICKS: usize = 8;
 
 pub struct ElectionTimer {
+    is_preferred: bool,
     term: u64,
     /// Whether the term has changed since there was last a leader.
     is_electing: bool,
@@ -43,9 +44,17 @@ pub struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    pub fn new(term: u64, mut rng: fastrand::Rng) -> Self {
+    pub fn new(is_preferred: bool, term: u64, mut rng: fastrand::Rng) -> Self {
         let ticks_left = rng.usize(PATIENT_TICKS);
-        Self { term, is_electing: false, silent_ticks: 0, caution: 0, ticks_left, rng }
+        Self {
+            is_preferred,
+            term,
+            is_electing: false,
+            silent_ticks: 0,
+            caution: 0,
+            ticks_left,
+            rng,
+        }
     }
 
     /// A tick with a leader. Returns whether that has been silent for too long.
@@ -80,7 +89,12 @@ impl ElectionTimer {
     pub fn tick(&mut self, term: u64) -> bool {
         if term != self.term {
             let allowed = if self.is_electing { PATIENT_TICKS } else { FIRST_ELECTION_TICKS };
-            (self.term, self.is_electing, self.ticks_left) = (term, true, self.rng.usize(allowed));
+            // The preferred leader tries again first, which saves handing the group back to it.
+            self.ticks_left = match self.is_preferred {
+                true => allowed.start,
+                false => self.rng.usize(allowed.start + STAGGER_TICKS..allowed.end),
+            };
+            (self.term, self.is_electing) = (term, true);
         }
         self.ticks_left -= 1;
         let is_due = self.ticks_left == 0;
@@ -102,7 +116,7 @@ mod tests {
     #[test]
     fn followers_that_lose_their_leader_stand_one_after_another_and_then_again() {
         for rank in 0..4 {
-            let mut timer = ElectionTimer::new(7, fastrand::Rng::with_seed(rank as u64));
+            let mut timer = ElectionTimer::new(false, 7, fastrand::Rng::with_seed(rank as u64));
             assert!(!timer.tick_with_leader(7, LEASE_TICKS - 1));
             assert!(timer.tick_with_leader(7, LEASE_TICKS));
             timer.lose_leader(7, rank);
@@ -113,7 +127,7 @@ mod tests {
 
     #[test]
     fn a_leader_that_has_stumbled_is_given_longer_for_a_while_and_a_dead_ones_successor_is_not() {
-        let mut timer = ElectionTimer::new(7, fastrand::Rng::with_seed(0));
+        let mut timer = ElectionTimer::new(false, 7, fastrand::Rng::with_seed(0));
         let lease =
             |timer: &mut ElectionTimer, term| (1..).find(|&it| timer.tick_with_leader(term, it));
         assert_eq!(lease(&mut timer, 7), Some(LEASE_TICKS));
@@ -125,7 +139,7 @@ mod tests {
 
     #[test]
     fn an_election_that_has_begun_is_given_time_and_the_next_one_more() {
-        let mut timer = ElectionTimer::new(7, fastrand::Rng::with_seed(0));
+        let mut timer = ElectionTimer::new(false, 7, fastrand::Rng::with_seed(0));
         timer.lose_leader(7, 0);
         assert!(FIRST_ELECTION_TICKS.contains(&ticks_until_it_stands(&mut timer, 8)));
         assert!(PATIENT_TICKS.contains(&ticks_until_it_stands(&mut timer, 9)));

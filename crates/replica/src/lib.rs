@@ -199,7 +199,8 @@ impl Replica {
 
         let applied = found.checkpoint.position;
         let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));
-        let timer = election::ElectionTimer::new(found.entries.recovered.term, rng.fork());
+        let timer =
+            election::ElectionTimer::new(me == Seat(0), found.entries.recovered.term, rng.fork());
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut replica = Self {
             persistence: persist::Persistence::new(found.entries.end(), found.provenance),
