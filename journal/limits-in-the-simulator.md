@@ -54,6 +54,10 @@ Most of what the story found after that was in the coordinators:
 | A decision leader spent 4 to 16 µs on each *fresh* id, not 0.8, and never caught up | Outcomes had no filters, only each file's range of dates. The clients date a few ids an hour ahead, which is presumably what stretched those ranges until every new id read a block. | Every file has a filter. With filters alone, failures fell from 18 to 4 of 200. |
 | Followers' turns of up to 9 ms | A debug assertion looked each id up, and was charged for it. | `work::unmetered` |
 
+A `limits` seed also found a deadlock in leader placement. A decision leader's disk had stalled, and it alone could reach
+one shard's leader. It stayed because its followers reached less, and the shard's leader stayed because it reached the
+decision leader. Reach no longer keeps a leader whose disk has stalled.
+
 No seed has found a wrong answer in the resumable shard, but that is weak evidence. For a while it ignored holders
 beyond a page's end, and so let a transaction commit while the row that gave its page a cursor was being deleted.
 A review found that, and 6,400 runs of `limits` and `slog` on the faulty code did not.

@@ -186,14 +186,16 @@ impl Policy {
         let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps;
         let is_crowded = theirs.contention >= CROWDED;
         let avoidable_ms = if is_crowded { mine.disk_ms.into() } else { mine.delay_ms() };
-        let is_quicker = theirs.gaps.leaders <= mine.gaps.leaders
+        // What a leader reaches is no reason to keep it once its disk has stalled: it serves nobody.
+        let has_stalled = mine.disk_ms >= STALLED_DISK_MS;
+        let is_quicker = (has_stalled || theirs.gaps.leaders <= mine.gaps.leaders)
             && avoidable_ms > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
         // A shard's new leader can do nothing at all until it has heard from every decision group,
         // so one that is still of some use stays.
         let would_stop = matches!(self.kind, GroupKind::Shard { .. })
             && theirs.gaps.leaders > 0
             && mine.gaps.leaders < self.needed
-            && mine.disk_ms < STALLED_DISK_MS;
+            && !has_stalled;
         (follower.health, follower.is_better) =
             (theirs, (reaches_more || is_quicker) && !would_stop);
 

@@ -175,3 +175,10 @@ fn an_unfit_leader_goes_at_once_to_the_fittest_heir_that_is_fitter_than_itself()
     assert_eq!(heir(Unfit, [Unfit, Hollow]), None);
     assert_eq!(heir(Hollow, [Unfit, Hollow]), Some(PREFERRED));
 }
+
+#[test]
+fn a_leader_whose_disk_has_stalled_moves_though_it_reaches_more_than_its_follower() {
+    let (cut_off, leader) = (lacking(1, waiting(1)), || Leader::of(GroupKind::Decision));
+    assert_eq!(leader().against(disk(STALLED_DISK_MS - 1), cut_off), None);
+    assert_eq!(leader().against(disk(STALLED_DISK_MS), cut_off), Some(4));
+}
