@@ -1,15 +1,16 @@
-"""`ledgerline bench` on the same cluster, for more load than these clients can make.
-
-It uses keys of its own, through gRPC, and audits them itself. It must outlast the faults.
-"""
+"""Programs that load the same cluster, on keys of their own, and judge their own records."""
 
 import asyncio
 import json
+import sys
+from pathlib import Path
 
 from cluster import Stuck
 
 
 class Bench:
+    """`ledgerline bench`, for more load than these clients can make. It must outlast the faults."""
+
     def __init__(self, cluster, binary, arguments):
         self.client, self.report = cluster.client, cluster.directory / "bench.json"
         self.command = [binary, "bench", *arguments, "--json", self.report]
@@ -32,3 +33,26 @@ class Bench:
         phase = json.loads(self.report.read_text())["phases"][-1] if self.report.exists() else {}
         numbers = {name: phase.get(name) for name in ("bought_per_s", "gave_up")}
         self.client.mark("bench", code=code, output=output[-3000:], **numbers)
+
+
+class Limits:
+    """The clients of `limits.py`."""
+
+    def __init__(self, cluster, seed):
+        self.client, self.process = cluster.client, None
+        program = Path(__file__).with_name("limits.py")
+        self.command = [sys.executable, program, cluster.directory, str(seed)]
+
+    async def start(self):
+        self.process = await asyncio.create_subprocess_exec(
+            *self.command, stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
+        )
+        if not await self.process.stdout.readline():
+            raise Stuck("the clients at the limits ended before they ran")
+
+    async def finish(self):
+        self.process.stdin.close()
+        output = await self.process.stdout.read()
+        if await self.process.wait():
+            raise Stuck("the clients at the limits failed")
+        self.client.mark("limits", **json.loads(output))

@@ -17,18 +17,21 @@ import tempfile
 from pathlib import Path
 
 import firewall
+import limit_selftest
 import probes
 import report
 import selftest
 from ambushes import Ambushes
-from beside import Bench
+from beside import Bench, Limits
 from checkers import judge
 from client import Client
 from cluster import Cluster, Stuck
+from fives import Fives
 from harder import HarderWorkload
 from history import History
 from machines import Machines, faketime
 from operators import Operators
+from outages import Outages
 from tunnels import Tunnels
 from volume import enter_own_mounts
 
@@ -37,6 +40,8 @@ SUITES = {
     "failures": (Ambushes, "faults"),
     "operators": (Operators, "later faults"),
     "machines": (Machines, "later faults"),
+    "outages": (Outages, "outages"),
+    "fives": (Fives, "fives"),
 }
 
 
@@ -48,6 +53,9 @@ async def exercise(cluster, options):
     workload = HarderWorkload(cluster, random.Random(f"load {options.seed}"), groups)
     await workload.set_up()
     forbidden = await probes.forbidden_requests(cluster) if options.secure else []
+    limits = options.limits and Limits(cluster, options.seed)
+    if limits:
+        await limits.start()
     bench = options.bench and Bench(cluster, options.binary, options.bench.split())
     if bench:
         await bench.start()
@@ -71,6 +79,8 @@ async def exercise(cluster, options):
         workload.stopping = True
         await load
     await workload.settle_the_rest()
+    if limits:
+        await limits.finish()
     if bench:
         await bench.finish()
     await cluster.kill(cluster.all)
@@ -90,7 +100,10 @@ def make_record(options, directory):
     if options.suite == "machines":
         faketime()  # Complains now, rather than in the middle of the run.
         enter_own_mounts()
-    cluster = Cluster(options.binary, directory / "cluster", options.shape, options.secure)
+    replicas = 5 if options.suite == "fives" else 3
+    cluster = Cluster(
+        options.binary, directory / "cluster", options.shape, options.secure, replicas
+    )
     tunnels = Tunnels(cluster.ca_file) if options.secure else None
     with (directory / "record.jsonl").open("w") as record:
         cluster.client = Client(record, token=cluster.token, tunnels=tunnels)
@@ -117,6 +130,7 @@ def parse_options():
     add("--secure", action="store_true", help="with TLS and tokens")
     add("--firewall", action="store_true", help="cut links with nftables, on any shape; needs root")
     add("--bench", metavar="ARGUMENTS", help="run `ledgerline bench` beside the usual clients")
+    add("--limits", action="store_true", help="add clients that work at the API's limits")
     add("--keep", action="store_true", help="keep the record even if all is well")
     add("--record", type=Path, help="check this record instead of making one")
     options = parser.parse_args()
@@ -127,6 +141,7 @@ def parse_options():
 def main():
     options = parse_options()
     selftest.run()
+    limit_selftest.run()
     directory = None
     if not options.record:
         directory = Path(tempfile.mkdtemp(prefix="ledgerline-independent-"))

@@ -343,6 +343,23 @@ def bench_is_clean(history):
         yield unless(mark["code"] == 0, f"the benchmark failed: {mark['output'][-250:]}")
 
 
+def limits_hold(history):
+    """The clients at the limits, if there were any, had cases for each checker and no violation."""
+    for mark in history.lines["limits"]:
+        for name, (cases, violations) in mark["verdicts"].items():
+            yield unless(cases, f"{name} had nothing to judge")
+            yield from (f"{name}: {violation}" for violation in violations)
+
+
+def ids_avoid_lost_groups(history):
+    """Two seconds after a decision group has lost its majority, coordinators make no id for it."""
+    for mark in history.lines["ids_drawn"]:
+        yield unless(mark["ids"], "no coordinator made an id")
+        for txn_id in mark["ids"]:
+            is_lost = hash_of(txn_id) % mark["groups"] == mark["lost"]
+            yield unless(not is_lost, f"{txn_id} was made for a group with no majority")
+
+
 def turned_away(history):
     """Invalid and forbidden requests get their documented problem, and change nothing."""
     for call in history.lines["probe"]:
@@ -388,6 +405,8 @@ CHECKERS = [
     never_halts,
     replicas_agree,
     bench_is_clean,
+    limits_hold,
+    ids_avoid_lost_groups,
     deadlines.takeover_waits,
     deadlines.hand_backs_wait,
     deadlines.leaders_return,

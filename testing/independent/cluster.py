@@ -80,6 +80,10 @@ class Node:
     def wipe_disk(self):
         shutil.rmtree(self.data_dir)
 
+    def delete_logs(self):
+        for path in list(self.data_dir.rglob("log-*")):
+            path.unlink()
+
     def corrupt_disk(self):
         """Flips a bit in every 4 KiB, beyond the first, of each log and table."""
         for path in self.data_dir.rglob("*"):
@@ -111,12 +115,13 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, directory, shape, secure):
+    def __init__(self, binary, directory, shape, secure, replicas=3):
         self.directory, self.nodes, self.links, self.client = directory, {}, None, None
         self.binary, self.peer_ports, self.logs_read = binary, set(), Counter()
         self.witnesses = Path(tempfile.mkdtemp(prefix="ledgerline-independent-", dir="/dev/shm"))
         os.environ["LEDGERLINE_RUNTIME_DIR"] = str(self.witnesses)
         command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
+        command += ["--coordinator-replicas", str(replicas)] if replicas != 3 else []
         self.dev = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
         )

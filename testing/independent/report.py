@@ -77,6 +77,11 @@ def describe(history, verdicts):
             f"- `bench`: {m['bought_per_s'] or 0:,.0f} bought a second, {m['gave_up']} gave up"
             for m in history.lines["bench"]
         ),
+        *(
+            f"- At the limits: {mark['outcomes']}. Cases: "
+            + ", ".join(f"`{name}` {cases:,}" for name, (cases, _) in mark["verdicts"].items())
+            for mark in history.lines["limits"]
+        ),
         "",
         "| checker | cases | violations |",
         "|---|--:|--:|",

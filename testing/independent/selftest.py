@@ -4,8 +4,11 @@
 import json
 
 from checkers import CHECKERS, judge
+from client import hash_of
 from history import History
 from workload import CANARY, doc, kv, ledger, transfer
+
+ID = "01a3185c-5000-7cc3-98c4-dc0c0c07398f"
 
 
 def call(kind, sent, status, answer, request=None, **notes):
@@ -108,6 +111,8 @@ def correct_record():
         "halt": {"kind": "halt", "at": 5.9, "shard": "s", "line": "halted"},
         "digests": {"kind": "digests", "group": "s", "answers": [DIGEST] * 3},
         "bench": {"kind": "bench", "code": 0, "output": ""},
+        "limits": {"kind": "limits", "verdicts": {"exact_pages": [1, []]}},
+        "drawn": {"kind": "ids_drawn", "ids": [ID], "groups": 2, "lost": 1 - hash_of(ID) % 2},
         "hand_back": {"kind": "hand_back_blocked", "since": 86, "at": 92, "shards": ["kept"]},
         "returned": {"kind": "leaders_returned", "at": 99, "seconds": 1, "restarted": True},
         "no_catalog": {"kind": "no_catalog", "since": 4.9, "at": 15},
@@ -247,6 +252,9 @@ DOCTORINGS = [
     ("a replica that stays behind", "replicas_agree", {"digests/answers/1/applied_index": 6}),
     ("no digests", "replicas_agree", {"digests/answers": [{}] * 3}),
     ("a failed audit", "bench_is_clean", {"bench/code": 1}),
+    ("a violation at the limits", "limits_hold", {"limits/verdicts/exact_pages/1": ["wrong"]}),
+    ("nothing judged at the limits", "limits_hold", {"limits/verdicts/exact_pages/0": 0}),
+    ("an id for a lost group", "ids_avoid_lost_groups", {"drawn/lost": hash_of(ID) % 2}),
     ("a hand-back that stops a shard", "hand_backs_wait", {"hand_back/at": 95.2}),
     ("a leader that stays away", "leaders_return", {"returned/seconds": 2.1}),
     ("one never back", "leaders_return", {"returned/seconds": 33.1, "returned/restarted": False}),
@@ -280,8 +288,8 @@ DOCTORINGS = [
 ]
 
 
-def doctored(changes):
-    record = correct_record()
+def doctored(changes, make_record=correct_record):
+    record = make_record()
     for path, value in changes.items():
         *parents, last = [int(step) if step.isdigit() else step for step in path.split("/")]
         place = record
