@@ -58,6 +58,9 @@ A `limits` seed also found a deadlock in leader placement. A decision leader's d
 one shard's leader. It stayed because its followers reached less, and the shard's leader stayed because it reached the
 decision leader. Reach no longer keeps a leader whose disk has stalled.
 
+With slices of a single entry, a gateway fell behind when hundreds of calls timed out together, and answered them late.
+A turn now has room for 64 of those, whatever its slices are.
+
 No seed has found a wrong answer in the resumable shard, but that is weak evidence. For a while it ignored holders
 beyond a page's end, and so let a transaction commit while the row that gave its page a cursor was being deleted.
 A review found that, and 6,400 runs of `limits` and `slog` on the faulty code did not.

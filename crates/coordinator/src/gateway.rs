@@ -30,6 +30,9 @@ const RESEND_PERIOD: Duration = Duration::from_millis(20);
 /// cannot hold keys through one leader after another while it waits for a store that is away.
 const RESENT_PATIENCE: Duration = Duration::from_secs(4);
 const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
+/// Calls that came together time out together, and their answers are owed on time. So however short
+/// its slices are, a turn has room to answer 64 of them.
+const LEAST_TIMER_WORK: work::Work = 64 * (cost::VISIT + cost::MESSAGE);
 
 pub struct Gateway {
     calls: BTreeMap<u64, Box<Call>>,
@@ -270,7 +273,7 @@ impl Gateway {
     }
 
     fn check_timers(&mut self, shared: &mut Shared) {
-        let (now, slice) = (shared.clock.now, shared.budget.slice());
+        let (now, slice) = (shared.clock.now, shared.budget.slice().at_least(LEAST_TIMER_WORK));
         while shared.budget.allows(slice)
             && let Some(number) = self.timers.pop_due(now)
         {
