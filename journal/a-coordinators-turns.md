@@ -41,7 +41,7 @@ turns, which is why a small backlog looks dear.
 
 ## Wrong guesses
 
-Both were found by the simulator's `rush` story, in which work takes time.
+The first two were found by the simulator's `rush` story, in which work takes time.
 
 - **A fixed slice is enough.** Messages are handled as they come, and each may add to a queue. Under a flood they
   added more in a turn than a slice took out, and requests were not even told that they had timed out: in at least 7 of 69 runs.
@@ -49,6 +49,11 @@ Both were found by the simulator's `rush` story, in which work takes time.
 - **Entries can have a fixed size.** Only three are under way at a time, so a leader with long turns logged about
   twenty a second, and fell ever further behind. An entry may now match the work that has arrived since the last.
   It at most doubles each time, so a single stall still makes no large one.
+- **A backlog that has stopped growing can be left to drain in small entries.** Each entry costs a sync, whatever its
+  size. In about one `storm` seed in 600, a tiny allowance made entries of one record, 150 a second, and a shard's new
+  leader waited over 4.5 s for its fence behind a burst of cancellations. A fence must not overtake commits. An entry
+  now takes at least a 32nd of the backlog's peak, so no record waits for more than 32. Doubling for as long as there is
+  a backlog was not built: it would put half of any backlog into one entry, and so into one turn.
 
 ## What is still done in one turn
 

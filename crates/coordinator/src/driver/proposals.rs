@@ -3,6 +3,9 @@
 //! An entry grows for as long as the log is busy, which is what batches the syncs. But every replica
 //! applies an entry in one go, so after a stall the records are split over several.
 //! Only if records keep coming faster than that do the entries grow, or the log would fall behind.
+//!
+//! Nothing may overtake here, and a shard's new leader cannot serve until its fence is through. So
+//! however small the entries are meant to be, a backlog is never split into more than a few dozen.
 
 use std::{collections::VecDeque, mem};
 
@@ -14,11 +17,17 @@ use crate::outcomes::Record;
 /// An entry may take this many turns' worth of work to apply, which is about 1,200 checkouts. Three
 /// may be under way, so that carries a decision group's share of the peak over a round trip of 150 ms.
 const ENTRY_TURNS: Work = 2;
+/// No record waits for more than this many entries, each of which takes a sync of the log. With the
+/// default tuning, a driver that is full of checkouts has about as many entries of the usual size.
+const MOST_ENTRIES: Work = 32;
 
 pub struct Proposals {
     entry_work: Work,
     /// Each entry, and the work of applying it. Only the last may still grow.
     entries: VecDeque<(Vec<u8>, Work)>,
+    /// The work of all those entries, and the most that it has been since there were none.
+    backlog: Work,
+    peak_backlog: Work,
     /// The next entry is likely to be much like the last.
     last_bytes: usize,
     /// The work that has arrived since the last entry was taken, and how much that one could have.
@@ -28,8 +37,9 @@ pub struct Proposals {
 
 impl Proposals {
     pub fn new(turn_work: Work) -> Self {
-        let (entries, last_bytes, intake, last_limit) = Default::default();
-        Self { entry_work: ENTRY_TURNS * turn_work, entries, last_bytes, intake, last_limit }
+        let entry_work = ENTRY_TURNS * turn_work;
+        let (entries, backlog, peak_backlog, last_bytes, intake, last_limit) = Default::default();
+        Self { entry_work, entries, backlog, peak_backlog, last_bytes, intake, last_limit }
     }
 
     /// `work` is what applying the record takes, besides unpacking its bytes.
@@ -40,7 +50,10 @@ impl Proposals {
         let (entry, total) = self.entries.back_mut().expect("there is one by now");
         let before = entry.len();
         codec::encode_into(record, entry);
-        *total += work + (entry.len() - before) as Work;
+        let work = work + (entry.len() - before) as Work;
+        *total += work;
+        self.backlog += work;
+        self.peak_backlog = self.peak_backlog.max(self.backlog);
     }
 
     pub fn note_intake(&mut self, work: Work) {
@@ -48,14 +61,20 @@ impl Proposals {
     }
 
     /// The next entry. It takes in those after it to match what has arrived since the last, but it
-    /// at most doubles each time, so one stall makes no large entry.
+    /// at most doubles each time, so one stall makes no large entry. In any case it takes its share
+    /// of the backlog. That is a share of the peak: shares of what is left would dwindle.
     pub fn pop(&mut self) -> Option<Vec<u8>> {
         let (mut entry, mut total) = self.entries.pop_front()?;
         let limit = mem::take(&mut self.intake).min(2 * self.last_limit);
         self.last_limit = limit.max(self.entry_work);
+        let limit = limit.max(self.peak_backlog.div_ceil(MOST_ENTRIES));
         while let Some((next, work)) = self.entries.pop_front_if(|_| total < limit) {
             entry.extend(next);
             total += work;
+        }
+        self.backlog -= total;
+        if self.is_empty() {
+            self.peak_backlog = 0;
         }
         self.last_bytes = entry.len();
         Some(entry)
@@ -86,5 +105,15 @@ mod tests {
             places(proposals.pop().expect("there are more"))
         });
         assert_eq!(entries, [0..10, 10..30, 30..40, 40..60, 60..100].map(Vec::from_iter));
+    }
+
+    #[test]
+    fn a_burst_of_any_size_drains_in_a_few_entries_and_leaves_the_next_ones_small() {
+        let mut proposals = Proposals::new(500);
+        let entries = [32_000, 320, 5].map(|records| {
+            (0..records).for_each(|_| proposals.push(&Record::Logged(GroupId(2), Place(1)), 1_000));
+            std::iter::from_fn(|| proposals.pop()).count() as Work
+        });
+        assert_eq!(entries, [MOST_ENTRIES, MOST_ENTRIES, 5]);
     }
 }

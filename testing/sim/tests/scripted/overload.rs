@@ -141,3 +141,20 @@ fn a_transaction_that_runs_out_of_time_in_a_lane_is_dropped_without_an_outcome()
     ensure!(matches!(response, Some(Response::Undecided)), "it came to {response:?}");
     script.finish()
 }
+
+/// Entries are as small as they can be, and nothing arrives after the burst to make them grow.
+#[test]
+fn a_new_leaders_fence_does_not_wait_long_behind_a_burst_of_cancellations() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    (setup.tuning.turn_work, setup.pace.log) = (1_000, ms(15));
+    let mut script = Script::with(setup);
+    for _ in 0..3_000 {
+        let id = script.new_id(0);
+        script.send(C2, Ask::Resolve(id), ms(5_000));
+    }
+    script.cluster.crash(SEATS[0]);
+    let seats = script.group_of(SEATS[0]);
+    script.await_leader(seats)?;
+    script.commit(C2, vec![ops::put("block", "1", "")])?;
+    script.finish()
+}
