@@ -43,6 +43,9 @@ CPU's caches, where they are up to five times too low.
 - We first reserved a memtable's whole buffer when it was made. A test that counts a node's allocations rightly objected.
 - Asking a layer for a missing key first took 225 ns, against 70 before. We had added a comparison with an empty bound, and a look at the run's
   last key. Making the bound optional and comparing families first took it back to 70.
+- We gave a merge steps of one size however far behind it was. One `slog` run in about 14,000 had runs of 363 bytes and a step every 75 ms. Its layers reached
+  the limit, and writes stood still for over a second at a time, until a merge ended. Merges that are behind now take steps eight times as long. That saves only
+  the fixed cost of a step, so it matters less with real sizes (not measured): a disk that is too slow still holds writes back for a whole merge.
 
 **Argued, not built.** Indexing on followers too would need no slices. But it costs a cache miss for each row on two replicas of three, which
 [we had just saved](cache-misses.md).

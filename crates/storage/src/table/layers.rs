@@ -99,7 +99,8 @@ impl Layers {
             sizes.insert(inputs.start, LayerSize { bytes: 0, largest_run_bytes: 0 });
             self.merges.push(inputs.start + 1..inputs.end + 1);
         }
-        let (inputs, run_bytes) = (self.merges.last()?.clone(), policy.run_bytes(&sizes));
+        let (inputs, run_bytes) =
+            (self.merges.last()?.clone(), policy.run_bytes(&sizes, room_bytes));
         if room_bytes < merging::total(&sizes[inputs.clone()]).min(run_bytes) {
             return None;
         }

@@ -45,8 +45,15 @@ impl Policy {
     }
 
     /// The size at which a merge ends one run and begins the next.
-    pub fn run_bytes(self, layers: &[LayerSize]) -> u64 {
+    ///
+    /// Between two steps a checkpoint is synced and files are removed, whatever their size. Merges
+    /// that have fallen behind cannot afford that so often, since writes may be waiting for one to
+    /// end. So they take the longest steps, if the disk has room for all that those could need.
+    pub fn run_bytes(self, layers: &[LayerSize], room_bytes: u64) -> u64 {
         let largest = self.run_bytes * LARGEST_RUN_FACTOR;
+        if self.is_urgent(layers.len()) && room_bytes >= total(layers) {
+            return largest;
+        }
         (total(layers) / RUNS_IN_A_LARGE_TABLE).clamp(self.run_bytes, largest)
     }
 
@@ -70,7 +77,7 @@ impl Policy {
             }
             _ => like_sized(&layers[first..], enough).map(|it| first + it.start..first + it.end)?,
         };
-        let run_bytes = self.run_bytes(layers);
+        let run_bytes = self.run_bytes(layers, room_bytes);
         let starts = wanted.start..wanted.end - 1;
         let mut candidates = starts.map(|start| start..wanted.end);
         candidates.find(|inputs| room_needed(&layers[inputs.clone()], run_bytes) <= room_bytes)
@@ -128,6 +135,12 @@ mod tests {
         assert_eq!(POLICY.choose(&table, 0, false, PLENTY), None);
         assert_eq!(POLICY.choose(&table, 0, false, 500), Some(1..4));
         assert_eq!(POLICY.choose(&layers(&[1_000, 300]), 0, false, 500), Some(0..2));
+    }
+
+    #[test]
+    fn merges_that_are_behind_take_longer_steps_unless_the_disk_is_cramped() {
+        let run_bytes = |count, room| POLICY.run_bytes(&layers(&vec![10; count]), room);
+        assert_eq!([run_bytes(53, PLENTY), run_bytes(54, 540), run_bytes(54, 539)], [10, 80, 10]);
     }
 
     #[test]
