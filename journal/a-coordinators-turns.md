@@ -52,7 +52,8 @@ The first two were found by the simulator's `rush` story, in which work takes ti
 - **A backlog that has stopped growing can be left to drain in small entries.** Each entry costs a sync, whatever its
   size. In about one `storm` seed in 600, a tiny allowance made entries of one record, 150 a second, and a shard's new
   leader waited over 4.5 s for its fence behind a burst of cancellations. A fence must not overtake commits. An entry
-  now takes at least a 32nd of the backlog's peak, so no record waits for more than 32. Doubling for as long as there is
+  now takes at least an eighth of the backlog's peak, so no record waits for more than eight. We first allowed 32
+  (`3f01f14`), but where each entry had to wait for a checkpoint, those took about 3.5 s. Doubling for as long as there is
   a backlog was not built: it would put half of any backlog into one entry, and so into one turn.
 
 ## What is still done in one turn

@@ -5,7 +5,7 @@
 //! Only if records keep coming faster than that do the entries grow, or the log would fall behind.
 //!
 //! Nothing may overtake here, and a shard's new leader cannot serve until its fence is through. So
-//! however small the entries are meant to be, a backlog is never split into more than a few dozen.
+//! however small the entries are meant to be, a backlog is never split into more than a few.
 
 use std::{collections::VecDeque, mem};
 
@@ -17,9 +17,10 @@ use crate::outcomes::Record;
 /// An entry may take this many turns' worth of work to apply, which is about 1,200 checkouts. Three
 /// may be under way, so that carries a decision group's share of the peak over a round trip of 150 ms.
 const ENTRY_TURNS: Work = 2;
-/// No record waits for more than this many entries, each of which takes a sync of the log. With the
-/// default tuning, a driver that is full of checkouts has about as many entries of the usual size.
-const MOST_ENTRIES: Work = 32;
+/// No record waits for more than this many entries. Each takes a sync of the log, and a whole checkpoint
+/// if the table is overfull: 32 of those used up most of the five seconds in the simulator. With the
+/// default tuning, a full window of checkouts makes about as many entries of the usual size.
+const MOST_ENTRIES: Work = 8;
 
 pub struct Proposals {
     entry_work: Work,
@@ -95,12 +96,16 @@ mod tests {
     #[test]
     fn records_keep_their_order_in_entries_that_are_small_unless_work_keeps_coming() {
         let mut proposals = Proposals::new(5_000);
-        (0..200).for_each(|n| proposals.push(&Record::Logged(GroupId(2), Place(n)), 1_000));
+        let mut numbers = 0..;
         let places = |entry: Vec<u8>| {
             let place = |record| if let Ok(Record::Logged(_, it)) = record { it.0 } else { 99 };
             Vec::from_iter(codec::decode_each(&entry).map(place))
         };
         let entries = [0, 999_999, 0, 999_999, 999_999].map(|intake| {
+            while proposals.backlog < 70_000 {
+                let place = Place(numbers.next().expect("endless"));
+                proposals.push(&Record::Logged(GroupId(2), place), 1_000);
+            }
             proposals.note_intake(intake);
             places(proposals.pop().expect("there are more"))
         });
