@@ -5,6 +5,8 @@
 //!
 //! A *newcomer* goes straight through if there is room. Otherwise, or if the cluster turns it away,
 //! it joins the *backlog*, which leaves oldest first at the [`Pace`] that the cluster can bear.
+//! But for a moment it may still take a newcomer's place that comes free, newest first. Otherwise a
+//! call that met a full window would wait behind a whole crowd, though the next one went through.
 //! Age is counted from when the gate first saw the id, so an id's own date plays no part.
 //!
 //! An id has one call out at a time. An application that asks again and again keeps its place in
@@ -16,12 +18,16 @@ mod pace;
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use ledgerline_proto::{Encoded, pb};
 use tokio::{sync::oneshot, time::Instant};
 
 pub use self::pace::Signal;
 use self::pace::{Lane, Pace};
+
+/// How long a call that has been held back still counts as a newcomer. Not tuned.
+const NEW_FOR: Duration = Duration::from_millis(500);
 
 /// A transaction's id, or a random number for a read.
 pub type Key = u128;
@@ -40,6 +46,7 @@ struct State {
 
 struct Entry {
     serial: u64,
+    since: Instant,
     /// Some may have lost interest.
     waiters: VecDeque<oneshot::Sender<Pass>>,
     unheard: Option<Box<Unheard>>,
@@ -75,6 +82,7 @@ impl Gate {
                 *next_serial += 1;
                 let entry = vacancy.insert(Entry {
                     serial: *next_serial,
+                    since: Instant::now(),
                     waiters: VecDeque::new(),
                     unheard: None,
                 });
@@ -100,16 +108,13 @@ impl Gate {
 
     fn let_backlog_through(&self, mut state: MutexGuard<State>) {
         let mut chosen = Vec::new();
-        while state.pace.has_room(Lane::Backlog)
-            && let Some((_, key)) = state.backlog.pop_first()
-        {
+        while let Some((key, lane)) = state.next_to_leave() {
             let entry = state.entries.get_mut(&key).expect("it was in the backlog");
             entry.waiters.retain(|waiter| !waiter.is_closed());
             if let Some(waiter) = entry.waiters.pop_front() {
                 let unheard = entry.unheard.take();
-                state.pace.take(Lane::Backlog);
-                chosen
-                    .push((waiter, Pass { gate: self.clone(), key, lane: Lane::Backlog, unheard }));
+                state.pace.take(lane);
+                chosen.push((waiter, Pass { gate: self.clone(), key, lane, unheard }));
             } else {
                 state.entries.remove(&key);
             }
@@ -121,6 +126,20 @@ impl Gate {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("a gate does not panic")
+    }
+}
+
+impl State {
+    /// Takes a key out of the backlog, if one of the lanes has room for it.
+    fn next_to_leave(&mut self) -> Option<(Key, Lane)> {
+        let newest = self.backlog.last_entry()?;
+        if self.pace.has_room(Lane::Newcomers)
+            && self.entries[newest.get()].since.elapsed() < NEW_FOR
+        {
+            return Some((newest.remove(), Lane::Newcomers));
+        }
+        let oldest = self.pace.has_room(Lane::Backlog).then(|| self.backlog.pop_first())??;
+        Some((oldest.1, Lane::Backlog))
     }
 }
 
@@ -223,7 +242,13 @@ mod tests {
         let gate = Gate::new();
         let mut passes = fill(&gate);
         let _waiting = gate.enter(1);
+        gate.lock().entries.values_mut().for_each(|entry| entry.since -= NEW_FOR);
         passes.swap_remove(0);
-        assert!(gate.enter(2).is_ok());
+        passes.push(gate.enter(2).ok().unwrap());
+
+        // Nor if it comes a moment before there is room.
+        let mut early = gate.enter(3).err().unwrap();
+        passes.swap_remove(1);
+        assert!(early.try_recv().is_ok());
     }
 }

@@ -1,9 +1,12 @@
 //! How many calls a gate has out at once, of its newcomers and of its backlog.
 //!
-//! Newcomers are limited only when the cluster says that it is overloaded, or takes most of a second
-//! over every call, so a long round trip never holds them back. The backlog takes the capacity that they leave. It grows for as long as
-//! answers come about as promptly as usual, much as LEDBAT (RFC 6817) fills a link without delaying
-//! anyone. `journal/admission.md` says where the constants come from.
+//! Newcomers are limited only once the cluster has said that it is overloaded, or has taken most of a
+//! second over every call, so a long round trip never holds them back. For as long as that overload
+//! lasts, they are limited to what is answered soon, because long queues waste a cluster's capacity.
+//!
+//! The backlog takes the capacity that they leave. It grows for as long as answers come about as
+//! promptly as usual, much as LEDBAT (RFC 6817) fills a link without delaying anyone.
+//! `journal/admission.md` says where the constants come from.
 
 use std::time::Duration;
 
@@ -18,15 +21,19 @@ const ANSWERS_PER_SHED: f32 = 16.0;
 /// If even the latest call to be answered has taken this long, calls are queueing somewhere before
 /// the coordinator's admission. A commit takes four round trips, which may be 150 ms each within it.
 const TOO_SLOW: Duration = Duration::from_millis(600);
+/// If calls are still slow with so few newcomers out, the delay is not of this client's making.
+const SHORT_QUEUE: f32 = 256.0;
 /// An overload is over once nothing has been shed for this long.
 const CALM: Duration = Duration::from_secs(1);
 /// Even if answers are not prompt, the backlog may have this much out for each newcomer that is. After
 /// 6 s without service, that is the least which serves everybody within 10 s: 6 / 0.6 = 10.
 const BACKLOG_SHARE: f32 = 0.6;
-/// The same once answers are this much slower. The cluster then has no capacity to spare, and a larger
-/// share would only take the newcomers' places and keep its queues from draining.
-const SATURATED_SHARE: f32 = 0.25;
-const SATURATED_SLACK: Duration = Duration::from_millis(100);
+/// The same once answers are this much slower on average. The cluster then has no capacity to spare,
+/// and a larger share would only take the newcomers' places and keep its queues from draining.
+const SATURATED_SHARE: f32 = 0.2;
+const SATURATED_SLACK: Duration = Duration::from_millis(40);
+/// That average is over about this many answers.
+const AVERAGED_ANSWERS: u32 = 256;
 /// How much each answer widens the backlog's window if it is prompt, or narrows it if not.
 const BACKLOG_STEP: f32 = 0.25;
 /// An answer is prompt if it takes no more than twice the usual time, and this.
@@ -57,6 +64,8 @@ pub struct Pace {
     /// When the latest call that has been answered was sent.
     latest: Option<Instant>,
     usual: UsualTime,
+    /// By how much recent answers have taken longer than twice the usual time.
+    mean_delay: Duration,
 }
 
 struct Window {
@@ -77,7 +86,14 @@ impl Pace {
     pub fn new() -> Self {
         let [newcomers, backlog] =
             [FIRST_WINDOW, LEAST_WINDOW].map(|size| Window { size, out: 0.0 });
-        Self { newcomers, backlog, last_shed: None, latest: None, usual: UsualTime::default() }
+        Self {
+            newcomers,
+            backlog,
+            last_shed: None,
+            latest: None,
+            usual: UsualTime::default(),
+            mean_delay: Duration::ZERO,
+        }
     }
 
     pub fn has_room(&self, lane: Lane) -> bool {
@@ -100,23 +116,34 @@ impl Pace {
             (Signal::Answered(took), _) => {
                 let is_latest = self.latest <= Some(now - took);
                 self.latest = self.latest.max(Some(now - took));
-                if took < TOO_SLOW {
+                self.usual.note(took, now);
+                let delay =
+                    self.usual.get().map_or(Duration::ZERO, |it| took.saturating_sub(2 * it));
+                self.mean_delay =
+                    (self.mean_delay * (AVERAGED_ANSWERS - 1) + delay) / AVERAGED_ANSWERS;
+                let is_saturated = self.mean_delay >= SATURATED_SLACK;
+
+                let is_queueing =
+                    is_saturated && !self.is_calm(now) && self.newcomers.size > SHORT_QUEUE;
+                if took < TOO_SLOW && !is_queueing {
                     self.widen_for_newcomers(now);
                 } else if is_latest {
                     // So a whole window of slow answers halves it.
                     self.narrow_for_newcomers(0.5, now);
                 }
 
-                self.usual.note(took, now);
-                let delay =
-                    self.usual.get().map_or(Duration::ZERO, |it| took.saturating_sub(2 * it));
                 // On a cluster that is always slow, prompt answers are no proof of spare capacity.
                 if self.is_calm(now) && (delay <= SLACK || self.newcomers.out == 0.0) {
                     self.backlog.grow(BACKLOG_STEP, LEAST_WINDOW);
                 } else {
                     self.backlog.shrink(BACKLOG_STEP);
                 }
-                let share = if delay < SATURATED_SLACK { BACKLOG_SHARE } else { SATURATED_SHARE };
+                let share = match (self.is_calm(now), is_saturated) {
+                    // While newcomers are held back, any share would come out of theirs.
+                    (false, _) => 0.0,
+                    (true, true) => SATURATED_SHARE,
+                    (true, false) => BACKLOG_SHARE,
+                };
                 self.backlog.size = self.backlog.size.max(share * self.newcomers.out);
             }
             (Signal::Overloaded, Lane::Newcomers) => self.narrow_for_newcomers(1.0, now),
@@ -268,6 +295,7 @@ mod tests {
         let surge = model.run(120, 4_000);
         assert_eq!(surge.answered, CAPACITY * 4_000);
         assert!(surge.shed < surge.answered / 10, "{surge:?}");
+        assert!(model.run(120, 2_000).longest < 100 * MS, "its queue is kept short");
     }
 
     #[test]
