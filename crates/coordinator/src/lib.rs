@@ -20,6 +20,7 @@ mod gateway;
 mod horizon;
 mod occupancy;
 mod outcomes;
+mod pacer;
 mod questions;
 mod roll_call;
 mod stamper;
