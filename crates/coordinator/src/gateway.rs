@@ -3,8 +3,7 @@
 //! Most go on to the leader of a group, and go again when that changes or stays silent. Reads are
 //! carried out here: one timestamp from the catalog, then one question to each shard.
 //!
-//! What the calls hold, reads' answers included, is bounded by an [`Occupancy`]. How many lookups
-//! and resolves are in front of a decision leader is bounded by a [`Pacer`].
+//! What the calls hold, reads' answers included, is bounded by an [`Occupancy`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
@@ -18,7 +17,7 @@ use ledgerline_protocol::{
 
 use crate::occupancy::{self, Occupancy};
 use crate::timers::{Timers, Walk};
-use crate::{Shared, budget::cost, pacer::Pacer, stamper::Purpose};
+use crate::{Shared, budget::cost, stamper::Purpose};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
 /// At most this many calls go again in each period. After an outage there may be a hundred times as
@@ -34,17 +33,11 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
 /// Calls that came together time out together, and their answers are owed on time. So however short
 /// its slices are, a turn has room to answer 64 of them.
 const LEAST_TIMER_WORK: work::Work = 64 * (cost::VISIT + cost::MESSAGE);
-/// A gateway may have this part of a driver's room taken by lookups and resolves, or else the least.
-/// That is 3,750 by default, which a leader works off in tens of milliseconds.
-const PACED_PART: usize = 16;
-const LEAST_PACED: usize = 32;
 
 pub struct Gateway {
     calls: BTreeMap<u64, Box<Call>>,
     next_number: u64,
     occupancy: Occupancy,
-    /// One for each decision group.
-    pacers: BTreeMap<GroupId, Pacer>,
     /// One for each call: when to see whether it is late, or has run out of time.
     timers: Timers,
     /// Over the calls, after a group has changed its leader.
@@ -64,7 +57,7 @@ struct Call {
     client: RequestId,
     began: Moment,
     deadline: Moment,
-    /// `None` while it is among the late, or waits in a pacer.
+    /// `None` while it is among the late.
     resend_at: Option<Moment>,
     /// The gateway's count of elections when this was last sent.
     sent_after: u64,
@@ -117,12 +110,10 @@ pub fn from_the_future() -> Response {
 
 impl Gateway {
     pub fn new(first_number: u64, topology: &Topology, tuning: &Tuning) -> Self {
-        let pacer = || Pacer::new((tuning.transactions / PACED_PART).max(LEAST_PACED));
         Self {
             calls: BTreeMap::new(),
             next_number: first_number,
             occupancy: Occupancy::new(tuning.requests, topology.groups().len()),
-            pacers: topology.decision_groups().iter().map(|it| (it.id, pacer())).collect(),
             timers: Timers::default(),
             rerouting: Walk::default(),
             elections: 0,
@@ -177,9 +168,6 @@ impl Gateway {
         response: Response,
         shared: &mut Shared,
     ) {
-        if shared.topology.is_coordinator(from) {
-            self.pacers.values_mut().for_each(|pacer| pacer.note_answer(id.0));
-        }
         let Some(call) = self.calls.get(&id.0) else { return };
         let response = match (&call.work, response) {
             (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
@@ -264,14 +252,12 @@ impl Gateway {
         self.elections += 1;
         self.last_election[usize::from(group.0)] = self.elections;
         self.rerouting.request();
-        self.pacers.get_mut(&group).into_iter().for_each(Pacer::reopen);
     }
 
     pub fn turn(&mut self, shared: &mut Shared) {
         self.check_timers(shared);
         self.reroute(shared);
         self.resend(shared);
-        self.send_paced(shared);
     }
 
     fn check_room(&self, work: &Work, topology: &Topology) -> Result<(), Unavailable> {
@@ -329,22 +315,6 @@ impl Gateway {
             let is_wanted = |call: &&mut Box<Call>| call.resend_at.is_none() && now < call.deadline;
             if let Some(call) = self.calls.get_mut(&number).filter(is_wanted) {
                 self.resends_left -= 1;
-                let pacer = call.work.pacer(&mut self.pacers, &shared.topology);
-                if pacer.is_none_or(|pacer| pacer.offer(number, now)) {
-                    call.send(number, self.elections, shared);
-                }
-            }
-        }
-    }
-
-    fn send_paced(&mut self, shared: &mut Shared) {
-        let now = shared.clock.now;
-        for pacer in self.pacers.values_mut().filter(|pacer| pacer.is_ready(now)) {
-            let slice = shared.budget.slice().at_least(LEAST_TIMER_WORK);
-            while shared.budget.allows(slice)
-                && let Some(number) = pacer.poll(now)
-            {
-                let call = self.calls.get_mut(&number).expect("one that ends is withdrawn");
                 call.send(number, self.elections, shared);
             }
         }
@@ -352,10 +322,7 @@ impl Gateway {
 
     fn begin(&mut self, mut call: Box<Call>, shared: &mut Shared) {
         self.next_number += 1;
-        let pacer = call.work.pacer(&mut self.pacers, &shared.topology);
-        if pacer.is_none_or(|pacer| pacer.offer(self.next_number, shared.clock.now)) {
-            call.send(self.next_number, self.elections, shared);
-        }
+        call.send(self.next_number, self.elections, shared);
         self.timers.set(call.next_timer(shared.clock.now), self.next_number);
         self.calls.insert(self.next_number, call);
     }
@@ -370,9 +337,6 @@ impl Gateway {
         let call = self.calls.remove(&number).expect("it is under way");
         for group in call.work.groups(&shared.topology) {
             self.occupancy.stop_awaiting(group, call.places);
-        }
-        if let Some(pacer) = call.work.pacer(&mut self.pacers, &shared.topology) {
-            pacer.withdraw(number);
         }
         self.occupancy.give_back(call.places + call.answer_places);
         if matches!(response, Response::Gathered(_)) {
@@ -392,16 +356,6 @@ impl Work {
             Self::Read { plan, .. } => (None, &plan.parts[..]),
         };
         group.into_iter().chain(parts.iter().map(|part| part.shard))
-    }
-
-    /// The one that it must pass, if any. Commits are paced by their clients, and by admission.
-    fn pacer<'a>(
-        &self,
-        pacers: &'a mut BTreeMap<GroupId, Pacer>,
-        topology: &Topology,
-    ) -> Option<&'a mut Pacer> {
-        let Self::Forward(Request::Lookup(txn) | Request::Resolve(txn)) = self else { return None };
-        pacers.get_mut(&topology.decision_group_of(txn.id))
     }
 
     fn bytes(&self) -> usize {

@@ -20,7 +20,6 @@ mod gateway;
 mod horizon;
 mod occupancy;
 mod outcomes;
-mod pacer;
 mod questions;
 mod roll_call;
 mod stamper;
