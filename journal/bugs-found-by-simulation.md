@@ -170,6 +170,10 @@ code, so these may no longer reach the same states.
   to any follower that keeps up. The seed drifts, so a script and the planted `slow-leader-stays` hold this.
 - **A shard was handed back to a leader that was cut off from the coordinators** (40791548411, one of two failures
   in 100,000). The checks before a hand-back were made by the wrong node. The heir makes them now.
+- **A shard's fence waited over 4.5 s behind cancellations** (7000582), which drained one tiny entry at a time.
+  [A backlog now takes eight entries at most](a-coordinators-turns.md#wrong-guesses).
+- **A decision group stood still for over a second while a merge ended** (731000800732, `slog`).
+  [Merges that are behind take longer steps](a-table-without-stalls.md).
 
 ## By scripts that put a whole group on old disks
 

@@ -85,8 +85,21 @@ of 128, and clients that sent 4,000 to 6,000 `resolve`s a second with a timeout 
 leader was busy all the time, and at most a few hundred a second got an answer. As far as the traces show, a gateway
 frees a call's place when it times out, though the forwarded request is still in front of the leader, and the leader
 looks every request up as it arrives, however late. So nothing bounds that backlog, and the work is done for
-nobody. A window from each gateway to each decision leader should cure it. It has not been built, and the test has not been
-weakened: until then the story is not among those that CI runs on fresh seeds.
+nobody. The leader cannot drop what is late, because it does not know how long a request has waited in a socket.
+
+We guessed that a window from each gateway to each decision leader would cure it, and built one for lookups and resolves
+(`cd0d2f1`). Calls waited at the gateway, newest first, where a timeout removed them. To see more than one failure, we also ran 160 seeds with
+the story's dice forced to its hardest corner: a slowdown of 112 or more, 6,000 arrivals or more, always an outage, and every id asked about.
+
+| | without the window | with it |
+|---|--:|--:|
+| seed 30716: ids without an outcome after five seconds | 1,671 | 8 |
+| runs of the 160 that failed | 39 | 20 |
+
+That is a help and no cure, and we took it out again. Commits went round the window and filled the leader's queue, so in
+one run that we traced, often fewer than ten resolves got through in half a second, beside about 170 commits: the wrong way round. In two more the leader
+was saturated, with its own gateway turning away thousands of calls a second. A window for every kind of request, with resolves first, is the next thing to try,
+but it changes the path of every checkout. The test has not been weakened: until then the story is not among those that CI runs on fresh seeds.
 
 ### What it cannot see
 
