@@ -24,7 +24,7 @@ pub enum Story {
 }
 
 impl Story {
-    /// `Rush` is told only on request, because about one seed in 500 still fails: see `docs/testing.md`.
+    /// `Rush` is told only on request, because about one seed in 300 still fails: see `docs/testing.md`.
     pub const ROUTINE: [Self; 3] = [Self::Storm, Self::Limits, Self::Slog];
 
     /// Forms a random cluster, loads it, demands that it recovers from whatever was done to it, and

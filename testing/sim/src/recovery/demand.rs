@@ -25,6 +25,8 @@ pub const POLL: Duration = ms(100);
 pub const TIMEOUT: Duration = ms(400);
 /// For an attempt that nothing holds up: 150 ms, and the poll by which its keys may be dated early.
 const ONE_ATTEMPT: Duration = ms(250);
+/// For an election without a wait, and a takeover, on the slowest of networks and disks.
+pub const HANDOVER: Duration = ms(300);
 
 pub enum Verdict {
     Met,
@@ -51,6 +53,8 @@ pub struct Demand {
     /// Those of them that lost their leader to damage, and when.
     beheaded: BTreeMap<GroupId, Time>,
     holdings: BTreeMap<GroupId, Holdings>,
+    /// Shards that had recovered, and at the deadline were on their way back to their preferred leaders.
+    returning: BTreeSet<GroupId>,
     /// Keys that were excused at the deadline, and when their own five seconds end.
     reprieved: BTreeSet<(Time, GroupId, TxnId)>,
 }
@@ -59,6 +63,8 @@ pub struct Demand {
 /// counts as having held them since it was last seen not to, or else since the healing.
 struct Holdings {
     seen_at: Time,
+    /// Who led then. `None` if it has not been seen since the healing.
+    leader: Option<NodeId>,
     since: BTreeMap<TxnId, Time>,
 }
 
@@ -73,7 +79,7 @@ impl Demand {
         let mut coordinators = sim.setup.topology.coordinators().to_vec();
         coordinators.retain(|node| !minority.contains(node));
         let window = sim.setup.tuning.transactions.min(sim.setup.tuning.requests) - 1;
-        let unseen = || Holdings { seen_at: sim.now(), since: BTreeMap::new() };
+        let unseen = || Holdings { seen_at: sim.now(), leader: None, since: BTreeMap::new() };
         Self {
             coordinators,
             window,
@@ -86,6 +92,7 @@ impl Demand {
             stuck: BTreeSet::new(),
             beheaded: BTreeMap::new(),
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
+            returning: BTreeSet::new(),
             reprieved: BTreeSet::new(),
         }
     }
@@ -154,7 +161,20 @@ impl Demand {
         let is_excused = self.is_undecidable(sim, canary) || self.cannot_commit(sim, canary);
         ensure!(self.has_served || is_excused, "no new transaction has committed");
 
+        let shards = self.holdings.keys().copied();
+        self.returning = shards.filter(|&shard| self.may_be_returning(sim, shard)).collect();
         let all = self.watch_keys(sim)?;
+        for &shard in &self.returning {
+            for (&id, &since) in &self.holdings[&shard].since {
+                if !self.is_undecidable(sim, id) {
+                    ensure!(
+                        since + BOUND > sim.now(),
+                        "{id} has held keys of {shard} since {since:?}"
+                    );
+                    self.reprieved.insert((since + BOUND, shard, id));
+                }
+            }
+        }
         for (shard, lock) in &all {
             let id = lock.transaction;
             if self.is_undecidable(sim, id) {
@@ -184,6 +204,38 @@ impl Demand {
         Ok(())
     }
 
+    /// Whether a stand-in served the shard at the last poll, with no keys held but those that wait for
+    /// a stuck group. If the shard has no leader now, that must prove to be a planned handover.
+    fn may_be_returning(&self, sim: &Sim, shard: GroupId) -> bool {
+        let (seen, preferred) =
+            (&self.holdings[&shard], sim.setup.topology.group(shard).members[0]);
+        !self.stuck.contains(&shard)
+            && sim.now() <= seen.seen_at + POLL
+            && seen.leader.is_some_and(|leader| leader != preferred)
+            && seen.since.keys().all(|id| {
+                self.is_undecidable(sim, *id)
+                    || self.canaries.contains(id) && self.cannot_commit(sim, *id)
+            })
+    }
+
+    fn await_preferred_leaders(&mut self, sim: &mut Sim) -> Result<()> {
+        for shard in std::mem::take(&mut self.returning) {
+            let (until, group) =
+                (self.holdings[&shard].seen_at + HANDOVER, sim.setup.topology.group(shard).clone());
+            while sim.cluster.leader(shard) != Some(group.members[0]) {
+                ensure!(
+                    sim.now() < until,
+                    "{} lost its leader, and not to the preferred one",
+                    group.name
+                );
+                if let Some(call) = self.run_until(sim, until.min(sim.now() + ms(10)))? {
+                    self.note_end(sim, call);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// A queue of two cannot pass hundreds of questions in the time. Those left over must show that
     /// their answers were there to be had: each gets one try at each coordinator.
     fn try_leftovers(&mut self, sim: &mut Sim) -> Result<()> {
@@ -193,6 +245,7 @@ impl Demand {
         if let Some(id) = leftovers.iter().find(|id| !self.is_throttled && !may_be_late(id)) {
             bail!("{id} has no outcome");
         }
+        self.await_preferred_leaders(sim)?;
         self.await_new_leaders(sim)?;
         // Our own last questions must be out of that queue first.
         let until = sim.now() + TIMEOUT;
@@ -268,13 +321,15 @@ impl Demand {
     fn watch_keys(&mut self, sim: &mut Sim) -> Result<Vec<(GroupId, LockHolder)>> {
         let (mut all, mut silence) = (Vec::new(), Ok(()));
         for (&shard, holdings) in self.holdings.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
-            match locks_of(sim, shard) {
-                Ok(locks) => {
+            match leader_and_locks_of(sim, shard) {
+                Ok((leader, locks)) => {
+                    self.returning.remove(&shard);
                     let ids = locks.iter().map(|lock| lock.transaction);
                     let since = ids.map(|id| (id, holdings.since(id))).collect();
-                    *holdings = Holdings { seen_at: sim.now(), since };
+                    *holdings = Holdings { seen_at: sim.now(), leader: Some(leader), since };
                     all.extend(locks.into_iter().map(|lock| (shard, lock)));
                 }
+                Err(_) if self.returning.contains(&shard) => {}
                 Err(error) => silence = Err(error),
             }
         }
@@ -340,9 +395,14 @@ fn awaits_only(sim: &mut Sim, shard: GroupId, groups: &BTreeSet<GroupId>) -> boo
 }
 
 pub fn locks_of(sim: &mut Sim, shard: GroupId) -> Result<Vec<LockHolder>> {
+    Ok(leader_and_locks_of(sim, shard)?.1)
+}
+
+fn leader_and_locks_of(sim: &mut Sim, shard: GroupId) -> Result<(NodeId, Vec<LockHolder>)> {
     let leader = sim.cluster.leader(shard);
-    match leader.and_then(|leader| sim.cluster.admin(leader, Admin::Locks { limit: u32::MAX })) {
-        Some(Response::Locks(locks)) => Ok(locks),
+    let locks = leader.and_then(|it| sim.cluster.admin(it, Admin::Locks { limit: u32::MAX }));
+    match leader.zip(locks) {
+        Some((leader, Response::Locks(locks))) => Ok((leader, locks)),
         _ => bail!("{} has no leader that lists its keys", sim.setup.topology.group(shard).name),
     }
 }

@@ -1,7 +1,7 @@
 //! The five-second bound while new requests keep coming. Nothing is excused here: the queues are in
 //! proportion to production, and no disk has been harmed.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
@@ -9,13 +9,10 @@ use ledgerline_model::status::LockState;
 use ledgerline_model::{NodeId, Outcome, Transaction, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 
-use super::demand::{BOUND, POLL, TIMEOUT, locks_of, write_everywhere};
+use super::demand::{BOUND, HANDOVER, POLL, TIMEOUT, locks_of, write_everywhere};
 use super::heal_a_majority;
 use crate::clients::Clients;
 use crate::{Dice, Sim, Time, ms};
-
-/// For an election without a wait, and a takeover, on the slowest of networks and disks.
-const HANDOVER: Duration = ms(300);
 
 /// Heals a majority of each group. Within five seconds, the ids that were left in doubt must have
 /// their outcomes, no key may still be held from before, and a new transaction must have committed
