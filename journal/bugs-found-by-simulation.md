@@ -174,6 +174,10 @@ code, so these may no longer reach the same states.
   [A backlog now takes eight entries at most](a-coordinators-turns.md#wrong-guesses).
 - **A decision group stood still for over a second while a merge ended** (731000800732, `slog`).
   [Merges that are behind take longer steps](a-table-without-stalls.md).
+- **A leader with a stalled disk won its group back from its heir** (5734000900007, one in 56,300). In a group of five, the news of
+  a restart renews the links between followers, and the heir's requests for votes were dropped for naming the old ends. Greeting a peer
+  whenever its link is renewed did not cure it: the news itself may first come with a vote, and void the others. A candidate of five now asks
+  again in each tick. What remains: a leader whose checkpoints alone have stalled is not noticed until its table is overfull.
 
 ## By scripts that put a whole group on old disks
 

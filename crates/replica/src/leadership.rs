@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ledgerline_model::{NodeId, Term};
 use ledgerline_protocol::probe;
+use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::election::{ElectionTimer, HEARTBEAT_TICKS};
@@ -29,6 +30,8 @@ pub struct Leadership {
     draining: bool,
     /// The term that the owner wants to see ended.
     unwanted_term: Option<u64>,
+    /// This replica's latest request for a vote.
+    vote_request: Option<eraftpb::Message>,
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
     wanted: Round,
     sent: Round,
@@ -45,6 +48,7 @@ impl Leadership {
             checkpoints: 0,
             draining: false,
             unwanted_term: None,
+            vote_request: None,
             wanted,
             sent,
             confirmed,
@@ -261,6 +265,32 @@ impl Replica {
             }
         } else if timer.tick(raft.term) && self.standing.is_sound() {
             self.raft.campaign().expect("a member may stand");
+        } else if self.may_go_unasked() {
+            self.ask_again_for_votes();
+        }
+    }
+
+    pub(crate) fn note_outgoing(&mut self, message: &eraftpb::Message) {
+        if message.msg_type == MessageType::MsgRequestVote {
+            self.leadership.vote_request = Some(message.clone());
+        }
+    }
+
+    /// Raft asks each voter once. But where a replica can rejoin without asking everyone, the news of
+    /// that renews links (see `hearsay`), and followers say so little to each other that it is often an
+    /// election which brings it. The requests and votes that are dropped then would fail a handover.
+    fn ask_again_for_votes(&mut self) {
+        let (voters, raft) = (self.peers().map(Seat::raft_id), &mut self.raft.raft);
+        let request = self.leadership.vote_request.as_ref();
+        let Some(request) =
+            request.filter(|it| raft.state == raft::StateRole::Candidate && it.term == raft.term)
+        else {
+            return;
+        };
+        for to in voters {
+            if !raft.prs().votes().contains_key(&to) {
+                raft.msgs.push(eraftpb::Message { to, ..request.clone() });
+            }
         }
     }
 

@@ -102,6 +102,7 @@ impl Replica {
         }
         let mut messages = Vec::new();
         for message in ready.take_persisted_messages() {
+            self.note_outgoing(&message);
             // It promises nothing, and a slow disk here should not depose the leader.
             if message.msg_type == MessageType::MsgHeartbeatResponse {
                 self.send_raft(message);

@@ -205,3 +205,24 @@ fn a_candidate_does_not_win_by_a_forgotten_vote() -> Result<()> {
     script.cluster.hold = None;
     script.finish()
 }
+
+/// The news of a rejoining renews the links between followers too. They have nothing to say to each
+/// other until an election, so it is requests for votes, and the votes, that are dropped.
+#[test]
+fn a_handover_succeeds_at_its_first_election_after_a_replica_has_rejoined() -> Result<()> {
+    for restarted in [D, E, FORGETTER, THIRD] {
+        let mut script = Script::of_five();
+        script.cluster.crash(restarted);
+        script.cluster.start(restarted);
+        script.run_for(ms(1_000));
+        let term = |it: &mut Script, node| Some(it.cluster.replica(node, DECISION)?.term.0);
+        let before = term(&mut script, LEADER).context("it is down")?;
+        script.cluster.drain(LEADER);
+        script.run_for(ms(100));
+        let heir = script.await_leader(DECISION)?;
+        let after = term(&mut script, heir);
+        ensure!(heir != LEADER && after == Some(before + 1), "{heir} leads, in term {after:?}");
+        script.finish()?;
+    }
+    Ok(())
+}
