@@ -177,7 +177,10 @@ code, so these may no longer reach the same states.
 - **A leader with a stalled disk won its group back from its heir** (5734000900007, one in 56,300). In a group of five, the news of
   a restart renews the links between followers, and the heir's requests for votes were dropped for naming the old ends. Greeting a peer
   whenever its link is renewed did not cure it: the news itself may first come with a vote, and void the others. A candidate of five now asks
-  again in each tick. What remains: a leader whose checkpoints alone have stalled is not noticed until its table is overfull.
+  again in each tick.
+- **A leader whose merges had hung served for six seconds, and then stopped dead** (734000802264), when its table was overfull. The placement
+  policy began to collect evidence only then, which took over a second. Now a replica is unfit at once if its table is overfull and the job that it waits for
+  has been with the disk for three seconds. We did not move it sooner, since a slow merge that holds nothing up is no reason for an election.
 
 ## By scripts that put a whole group on old disks
 

@@ -158,6 +158,10 @@ impl Replica {
                 || is_full && !self.table.has_too_many_layers())
     }
 
+    pub(crate) fn is_flushing(&self) -> bool {
+        matches!(self.checkpoints.taking, Some(Taking { step: Step::Flushing { .. }, .. }))
+    }
+
     /// The disk is not keeping up with checkpoints, so the leader must stop taking work.
     pub(crate) fn is_table_overfull(&self) -> bool {
         self.table.unflushed_bytes() > 4 * self.tuning.checkpoint_table_bytes

@@ -19,14 +19,19 @@ const QUORUM_CHECK_TICKS: usize = 20;
 const SILENCE_TICKS: u32 = 9;
 /// Nor is one whose disk has held up its log for this long: its own vote would come too late.
 const STALL: Duration = Duration::from_millis(500);
+/// A checkpoint or a step of a merge that takes this long has hung. It is a guess, on the safe side:
+/// a checkpoint writes tens of megabytes, and a step a few hundred at most.
+const HUNG: Duration = Duration::from_secs(3);
 
 pub struct Leadership {
     timer: ElectionTimer,
     /// The term for which the owner was last told to lead, until it is told to yield.
     reign: Option<u64>,
-    /// For how long one checkpoint has left no room in the table, and how many had ended before it.
-    overfull_ticks: u32,
-    checkpoints: u64,
+    /// For how long one checkpoint has left no room in the table.
+    overfull: Wait,
+    /// For how long one checkpoint, and one step of a merge, have been with the disk.
+    flushing: Wait,
+    merging: Wait,
     draining: bool,
     /// The term that the owner wants to see ended.
     unwanted_term: Option<u64>,
@@ -44,8 +49,9 @@ impl Leadership {
         Self {
             timer,
             reign: None,
-            overfull_ticks: 0,
-            checkpoints: 0,
+            overfull: Wait::default(),
+            flushing: Wait::default(),
+            merging: Wait::default(),
             draining: false,
             unwanted_term: None,
             vote_request: None,
@@ -56,13 +62,28 @@ impl Leadership {
     }
 }
 
+/// How long something has gone on since a job last ended.
+#[derive(Default)]
+struct Wait {
+    length: Duration,
+    jobs_ended: u64,
+}
+
+impl Wait {
+    fn tick(&mut self, goes_on: bool, jobs_ended: u64) {
+        let is_same = goes_on && jobs_ended == self.jobs_ended;
+        *self =
+            Self { length: if is_same { self.length + TICK } else { Duration::ZERO }, jobs_ended };
+    }
+}
+
 /// Whether a replica can lead at all. How well it would is for its owner to measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fitness {
     /// It has no table to serve from.
     Hollow,
     /// It is not sound, is draining or has not been heard from. Or it follows with a stalled disk, or
-    /// leads in a term that should end.
+    /// leads in a term that should end, or has no room in its table because a job has hung.
     Unfit,
     Fit,
 }
@@ -175,8 +196,17 @@ impl Replica {
     /// For how long the disk has been holding up the log: with one write, or with a checkpoint.
     pub fn disk_wait(&self) -> Duration {
         // A burst fills the leader's table first, and any leader would wait a moment for room.
-        let overfull = Some(TICK * self.leadership.overfull_ticks).filter(|&wait| wait >= STALL);
+        let overfull = Some(self.leadership.overfull.length).filter(|&wait| wait >= STALL);
         self.write_age().max(overfull.unwrap_or_default())
+    }
+
+    /// A leader serves as usual while a checkpoint or a merge hangs, until its table is overfull. Then it
+    /// stops dead, and to collect evidence against it only from then on would take another second.
+    fn is_stopped_by_a_hung_job(&self) -> bool {
+        let Leadership { flushing, merging, .. } = &self.leadership;
+        self.is_table_overfull()
+            && (flushing.length >= HUNG
+                || merging.length >= HUNG && self.table.has_too_many_layers())
     }
 
     /// As that member last said, unless it has fallen silent.
@@ -196,7 +226,7 @@ impl Replica {
         let is_unfit = match self.is_raft_leader() {
             true => self.leadership.unwanted_term == Some(self.raft.raft.term),
             false => self.disk_wait() >= STALL,
-        };
+        } || self.is_stopped_by_a_hung_job();
         if self.is_hollow() {
             Fitness::Hollow
         } else if is_unfit || self.leadership.draining || !self.standing.is_sound() {
@@ -243,11 +273,9 @@ impl Replica {
                 link.fitness = Fitness::Unfit;
             }
         }
-        let is_stuck =
-            self.is_table_overfull() && self.leadership.checkpoints == self.stats.checkpoints;
-        let Leadership { overfull_ticks, checkpoints, .. } = &mut self.leadership;
-        *overfull_ticks = if is_stuck { overfull_ticks.saturating_add(1) } else { 0 };
-        *checkpoints = self.stats.checkpoints;
+        self.leadership.overfull.tick(self.is_table_overfull(), self.stats.checkpoints);
+        self.leadership.flushing.tick(self.is_flushing(), self.stats.checkpoints);
+        self.leadership.merging.tick(self.table.is_merging(), self.stats.merges);
         if self.is_raft_leader() {
             self.tick_as_leader(is_late);
         } else if !self.standing.is_suspect() {

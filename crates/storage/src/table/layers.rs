@@ -70,6 +70,10 @@ impl Layers {
         self.layers.len()
     }
 
+    pub fn is_stepping(&self) -> bool {
+        self.is_stepping
+    }
+
     pub fn cache_bytes(&self) -> usize {
         self.cache_size.get()
     }

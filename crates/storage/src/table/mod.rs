@@ -293,6 +293,11 @@ impl Table {
         self.layers.iter().map(Layer::info)
     }
 
+    /// Whether a step of a merge has been handed out, and its result has not been adopted.
+    pub fn is_merging(&self) -> bool {
+        self.layers.is_stepping()
+    }
+
     /// Whether merges are so far behind that the owner should flush nothing more for now.
     pub fn has_too_many_layers(&self) -> bool {
         self.policy.is_overrun(self.layers.len())

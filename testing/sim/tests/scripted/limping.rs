@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{NodeId, Term};
+use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Limp;
 use ledgerline_sim::{Setup, Shape, Time, ms};
+use ledgerline_storage::Lane;
 
-use crate::{C0, C1, C2, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 /// The leaders of the catalog, of the decision group and of a shard. Each leads one group.
 const LEADERS: [NodeId; 3] = [C0, C2, SEATS[0]];
@@ -185,6 +187,32 @@ fn a_leader_that_falls_silent_holds_up_a_commit_for_under_half_a_second() -> Res
         script.commit_unlogged(C1, vec![ops::put("other", "1", "")])?;
         let took = script.now() - began;
         ensure!(took < ms(500), "without {leader}, it took {took:?}");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// The leader serves as usual until its table is overfull. By then it has long had the evidence.
+#[test]
+fn a_leader_whose_checkpoints_or_merges_have_long_stalled_goes_as_soon_as_that_stops_it()
+-> Result<()> {
+    for (lane, pause) in [(Lane::Checkpoint, ms(250)), (Lane::Merge, ms(20))] {
+        let mut setup = Setup::steady(Shape::default());
+        (setup.tuning.checkpoint_table_bytes, setup.tuning.merge_runs) = (512, 2);
+        let mut script = Script::with(setup);
+        script.cluster.stall(C2, &[lane]);
+        let (decision, stalled_at) = (script.setup.topology.decision_groups()[0].id, script.now());
+        while script.cluster.leader(decision) == Some(C2) {
+            ensure!(script.now() < stalled_at + ms(60_000), "{LOST_TRACK}");
+            let ask = script.transaction(vec![ops::put("block", "1", "")]);
+            let response = script.call(C1, ask, ms(300));
+            let took = script.now() - stalled_at;
+            ensure!(
+                matches!(response, Some(Response::Decided(_))),
+                "after {took:?} without {lane:?}, {response:?}"
+            );
+            script.run_for(pause);
+        }
         script.finish()?;
     }
     Ok(())
