@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 from pathlib import Path
 
@@ -16,12 +17,14 @@ class Bench:
         self.command = [binary, "bench", *arguments, "--json", self.report]
         self.command += ["--cluster", cluster.directory / "cluster.toml"]
         self.process = self.output = None
+        self.companions = cluster.companions
 
     async def start(self):
         """Returns once it has loaded its accounts."""
         self.process = await asyncio.create_subprocess_exec(
             *self.command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
         )
+        self.companions.append(os.pidfd_open(self.process.pid))
         async for line in self.process.stdout:
             if line.startswith(b"running"):
                 self.output = asyncio.create_task(self.process.stdout.read())
@@ -39,7 +42,7 @@ class Limits:
     """The clients of `limits.py`."""
 
     def __init__(self, cluster, seed):
-        self.client, self.process = cluster.client, None
+        self.client, self.companions, self.process = cluster.client, cluster.companions, None
         program = Path(__file__).with_name("limits.py")
         self.command = [sys.executable, program, cluster.directory, str(seed)]
 
@@ -47,6 +50,7 @@ class Limits:
         self.process = await asyncio.create_subprocess_exec(
             *self.command, stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
         )
+        self.companions.append(os.pidfd_open(self.process.pid))
         if not await self.process.stdout.readline():
             raise Stuck("the clients at the limits ended before they ran")
 

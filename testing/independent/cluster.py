@@ -118,6 +118,7 @@ class Cluster:
     def __init__(self, binary, directory, shape, secure, replicas=3):
         self.directory, self.nodes, self.links, self.client = directory, {}, None, None
         self.binary, self.peer_ports, self.logs_read = binary, set(), Counter()
+        self.companions = []  # A pidfd for each program that loads it, and must not outlive it.
         self.witnesses = Path(tempfile.mkdtemp(prefix="ledgerline-independent-", dir="/dev/shm"))
         os.environ["LEDGERLINE_RUNTIME_DIR"] = str(self.witnesses)
         command = [binary, "dev", "--dir", directory, "--shape", shape] + ["--secure"] * secure
@@ -139,6 +140,9 @@ class Cluster:
         )
 
     def close(self):
+        for pidfd in self.companions:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(pidfd, signal.SIGKILL)
         for node in self.all:
             node.send(signal.SIGKILL)
         self.dev.terminate()
