@@ -51,7 +51,10 @@ fn main() -> Result<()> {
             // Arguments pick out some of the Rust tests.
             rust.and(if rest.arguments.is_empty() { python::test(&[]) } else { Ok(()) })
         }
-        Task::Pytest(rest) => python::test(&rest.arguments),
+        Task::Pytest(rest) => {
+            cargo("build --quiet", &[])?;
+            python::test(&rest.arguments)
+        }
         Task::Setup => python::set_up(),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
         Task::Chaos(rest) => {

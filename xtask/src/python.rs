@@ -4,7 +4,7 @@ use std::{env, path::PathBuf, process::Command};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, root};
+use crate::root;
 
 pub fn set_up() -> Result<()> {
     run(&mut Command::new("python3"), "-m venv .venv")?;
@@ -14,11 +14,11 @@ pub fn set_up() -> Result<()> {
     )
 }
 
+/// Tests the `ledgerline` that was built last. `cargo test` builds one too.
 pub fn test(arguments: &[String]) -> Result<()> {
     if !is_set_up("tests of the Python client, the console, the alerts and the documents")? {
         return Ok(());
     }
-    cargo("build --quiet", &[])?;
     let mut pytest = Command::new(python());
     pytest.env("LEDGERLINE_BINARY", env::current_exe()?.with_file_name("ledgerline"));
     run(pytest.args(["-m", "pytest"]).args(arguments), "")
