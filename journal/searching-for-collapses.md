@@ -66,6 +66,32 @@ client: the outcome goes to the next call with the same id and the same bytes. I
 to 54,000 of 174,000 ids. Without it 26,000, 53,000 and 19,000 buyers gave up, and with it 32,000, 15,000 and none, in pairs run at the same
 time with half the cores withheld. The count of spared commits is solid; the gain in purchases is within the noise.
 
+## Two hundred runs, of which 53 failed
+
+Seeds 1 to 200 on `deac78f`, once each. They ran on 20 virtual machines of eight cores, one run at a time on each, and
+those machines were not equally fast. The host withheld at most 1% of the cores in 156 runs, and 11% in the worst. The burst
+overloaded 191.
+
+| outcome | runs | seeds |
+|---|--:|---|
+| passed | 147 | |
+| a failed audit, or no report | 0 | |
+| an election without a fault | 11 | 19, 28, 31, 67, 71, 77, 109, 145, 155, 182, 196 |
+| no recovery within 5 s | 46 | 2, 4, 6, 14, 15, 22, 31, 36, 39, 42, 45, 46, 61, 75, 78, 80, 83, 101, 103, 104, 109, 113, 116, 117, 121, 124, 127, 129, 132, 139, 141, 145, 152, 155, 157, 159, 160, 165, 166, 172, 183, 184, 185, 187, 188, 191 |
+
+Four runs failed in both ways. So no answer was wrong, but **the search does not pass**.
+
+**What fails to recover is mostly the tail.** Of the 46, 16 recovered in 6 to 8 s, and 30 had not when the run ended, 9 s after the
+burst. In 32 the median checkout took under 250 ms in each of the last four seconds, while in 30 the p99 of reads was still above a
+second in one of them. On seed 83 the last second had a p99 of 70 ms for checkouts, and 2 s for reads. We suspect that a newcomer whom the
+cluster turns away waits in its client's gate behind the whole crowd, and have not proved it. The generator, which holds that crowd,
+took a median of 1.4 of the four cores after the burst in these runs.
+
+**The elections did not feed on themselves.** No run had more than three, hand-backs included. In two runs a leader handed over to a follower
+that seemed to do better, on the same four cores. In the other nine the logs show no such handover. The longest turns of the
+eleven took 160 to 1,180 ms by the clock, and in nine of them under 100 ms of CPU, so we suspect leaders that were kept from a core for
+longer than their followers wait.
+
 ## A wrong guess
 
 That cores of its own would shield a run from the rest of the machine. They do not shield it from the machine's host. While
