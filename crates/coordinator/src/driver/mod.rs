@@ -135,7 +135,11 @@ impl Driver {
             Request::Lookup(txn) | Request::Resolve(txn) => (*txn, None),
             _ => return Ok(()),
         };
-        let response = match (known(txn, digest, cx)?, request) {
+        // A leader that is behind is asked about the same ids again and again. The table cannot have
+        // an outcome that is still pending, and a search of all its layers would put the leader further behind.
+        let is_pending = self.pending.contains_key(&txn) && !cx.state.has_expired(txn);
+        let known = if is_pending { None } else { known(txn, digest, cx)? };
+        let response = match (known, request) {
             (Some(response), _) => Some(response),
             (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
             (None, Request::Resolve(_)) => self.cancel(caller, txn, cx).err(),
