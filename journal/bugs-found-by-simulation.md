@@ -181,6 +181,15 @@ code, so these may no longer reach the same states.
 - **A leader whose merges had hung served for six seconds, and then stopped dead** (734000802264), when its table was overfull. The placement
   policy began to collect evidence only then, which took over a second. Now a replica is unfit at once if its table is overfull and the job that it waits for
   has been with the disk for three seconds. We did not move it sooner, since a slow merge that holds nothing up is no reason for an election.
+- **The preferred leader stood for election for ever** (736002201177, `slog`). One peer had a longer log and refused it, and the other took 587 ms to sync
+  its vote. It tried again every 550 ms, and each new term set back the timer of the one replica that could have won. From a second failed election on,
+  a replica that has not voted now stands first.
+- **A decision leader whose syncs took 360 ms stayed** (736002300257, `slog`), because it alone reached one shard's leader. That was overruled only
+  for delays of 500 ms. It is now from 200.
+- **A slow decision leader drowned in repeated `resolve`s** (735001800146, 735000301317 and 735000303252, all `slog` with a slowdown of 128). It searched the table for each,
+  though most of the ids were pending. Now it does not, and those three pass. That gives it some room, and is [no cure for a larger flood](limits-in-the-simulator.md#still-open).
+- **Not fixed** (735000101882): a decision leader was cut off from a shard and from one follower, and the other follower was still copying a table of many tiny files, one at a time,
+  when the five seconds ended. Nobody could take over.
 
 ## By scripts that put a whole group on old disks
 

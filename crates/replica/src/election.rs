@@ -34,6 +34,8 @@ pub struct ElectionTimer {
     term: u64,
     /// Whether the term has changed since there was last a leader.
     is_electing: bool,
+    /// The latest term in which this replica has turned a candidate down, or not voted at all.
+    abstained_term: Option<u64>,
     /// The leader's silence as of the last tick with one.
     silent_ticks: usize,
     /// The lease that its earlier silences call for, times `FORGETTING_TICKS`.
@@ -50,6 +52,7 @@ impl ElectionTimer {
             is_preferred,
             term,
             is_electing: false,
+            abstained_term: None,
             silent_ticks: 0,
             caution: 0,
             ticks_left,
@@ -85,12 +88,21 @@ impl ElectionTimer {
         };
     }
 
+    /// This replica is in that term, and has voted for nobody: probably its log is longer than the candidate's.
+    pub fn note_abstention(&mut self, term: u64) {
+        self.abstained_term = Some(term);
+    }
+
     /// A tick without a leader. Returns whether it is time to stand.
     pub fn tick(&mut self, term: u64) -> bool {
         if term != self.term {
             let allowed = if self.is_electing { PATIENT_TICKS } else { FIRST_ELECTION_TICKS };
             // The preferred leader tries again first, which saves handing the group back to it.
+            // But a candidate that keeps failing sets every timer back. So from its second try, one that
+            // would not vote for it goes before it, or might never get to stand.
+            let goes_first = self.is_electing && self.abstained_term == Some(term);
             self.ticks_left = match self.is_preferred {
+                _ if goes_first => allowed.start - STAGGER_TICKS,
                 true => allowed.start,
                 false => self.rng.usize(allowed.start + STAGGER_TICKS..allowed.end),
             };
@@ -135,6 +147,20 @@ mod tests {
         assert_eq!(lease(&mut timer, 8), Some(28));
         (0..500).for_each(|_| assert!(!timer.tick_with_leader(8, 1)));
         assert_eq!(lease(&mut timer, 8), Some(LEASE_TICKS));
+    }
+
+    #[test]
+    fn a_replica_that_refuses_the_preferred_leader_again_stands_before_it() {
+        let [preferred, other] = [true, false].map(|is_preferred| {
+            let mut timer = ElectionTimer::new(is_preferred, 7, fastrand::Rng::with_seed(0));
+            [8, 9].map(|term| {
+                if !is_preferred {
+                    timer.note_abstention(term);
+                }
+                ticks_until_it_stands(&mut timer, term)
+            })
+        });
+        assert!(preferred[0] < other[0] && other[1] < preferred[1]);
     }
 
     #[test]

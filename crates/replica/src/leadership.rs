@@ -287,6 +287,9 @@ impl Replica {
         let (raft, timer) = (&mut self.raft.raft, &mut self.leadership.timer);
         // Raft sets this back whenever the leader speaks.
         raft.election_elapsed += 1;
+        if raft.vote == raft::INVALID_ID {
+            timer.note_abstention(raft.term);
+        }
         if let Some(leader) = Seat::from_raft(raft.leader_id) {
             if timer.tick_with_leader(raft.term, raft.election_elapsed) {
                 self.lose_leader(leader);

@@ -25,8 +25,9 @@ const ENOUGH_EVIDENCE: u32 = 9;
 /// A follower that queues for a core twice as long as it works has a crowded machine. Round trips from
 /// there vary by hundreds of milliseconds, so they are not compared, and all else takes twice as long to prove.
 const CROWDED: u16 = 200;
-/// A disk with this delay has stalled, and will soon stop its group.
-const STALLED_DISK_MS: u16 = 500;
+/// A disk with this delay has as good as stalled. A decision waits for two syncs, and so outlasts a
+/// client's timeout of 400 ms. Other groups' delays are divided by three, so theirs takes 600 ms to sync.
+const STALLED_DISK_MS: u16 = 200;
 /// The preferred leader gets its group back after this many good rounds. It is sent an entry a little
 /// earlier, because in an idle group nobody would know that its disk is slow.
 const PROBATION_ROUNDS: u32 = 10;
