@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, Term};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
@@ -216,4 +217,26 @@ fn a_leader_whose_checkpoints_or_merges_have_long_stalled_goes_as_soon_as_that_s
         script.finish()?;
     }
     Ok(())
+}
+
+/// The preferred leader tries again just before a slow voter's answer comes. Each try is a new term.
+#[test]
+fn a_candidate_that_keeps_failing_does_not_hold_back_the_replica_with_the_longest_log() -> Result<()>
+{
+    let mut script = Script::new();
+    let decision = script.setup.topology.decision_groups()[0].id;
+    script.cluster.crash(C2);
+    let longest = script.await_leader(decision)?;
+    let slow = if longest == C0 { C1 } else { C0 };
+    script.cluster.start(C2);
+    script.run_for(ms(500));
+    script.cut(&[longest], &[slow, C2]);
+    script.cluster.host(slow).disk_delay = ms(590);
+    let id = script.new_id(0);
+    script.call(longest, Ask::Resolve(id), ms(50));
+    script.run_for(ms(1_500));
+    script.cluster.heal();
+    script.cluster.host(slow).disk_delay = ms(590);
+    ensure!(script.await_leader(decision)? == longest, "{LOST_TRACK}");
+    script.finish()
 }
