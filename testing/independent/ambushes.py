@@ -259,7 +259,9 @@ class Ambushes(Strikes):
                 yield self.workload.commit_steadily([put], role="old_disks")
                 yield self.client.read(self.workload.anywhere(), [get_of(put)], role="old_disks")
 
+        self.client.mark("outage")  # Whole shards are paused for as long as the copying takes.
         await self.save_disks(nodes)
+        self.client.mark("connected")
         async with self.repeating(0.2, probes):
             await asyncio.sleep(4 * OUTAGE_S)  # Until the feeds have let newer commits go.
             async with self.outage():

@@ -79,13 +79,16 @@ def resend_waits(history):
 
 
 def last_seen_holding_nothing(history, txn, shard):
-    """When the id was first sent, unless it was stranded in a cut-off or paused coordinator.
+    """When the id was first sent, unless it was stranded in a cut-off or paused coordinator, or
+    was turned away and sent again.
 
-    That needs two proofs: the coordinator served nobody, and a complete list of locks lacked the
-    id, as did all before it. Then the last such list counts instead.
+    That needs two proofs: the coordinator served nobody, or had answered 503 before the resend, and
+    a complete list of locks lacked the id, as did all before it. Then the last such list counts.
     """
-    sends = (call for call in txn.calls if call["kind"] == "commit")
-    stranded_until = min(history.next_served(call["url"], call["sent"]) for call in sends)
+    sends = [call for call in txn.calls if call["kind"] == "commit"]
+    last_sent = max(call["sent"] for call in sends)
+    live = (call for call in sends if call["status"] != 503 or call["done"] > last_sent)
+    stranded_until = min(history.next_served(call["url"], call["sent"]) for call in live)
     since = txn.sent
     for call in history.lines["locks"]:
         locks = call["answer"].get("locks", [])

@@ -227,6 +227,11 @@ DOCTORINGS = [
     ("a late outcome", "outcomes_in_time", {"resolve/done": 10.1}),
     ("a lock that stays", "locks_in_time", {"locks/sent": 10.1}),
     ("a late lock from a working coordinator", "locks_in_time", {"stranded_resolved/sent": 30.5}),
+    (
+        "a lock of an id that was turned away, and not sent again",
+        "locks_in_time",
+        {"stranded/status": 503, "stranded_resolved/sent": 30.5},
+    ),
     ("a lock that came back", "locks_in_time", {"list_before/answer/locks": [LATE_LOCK]}),
     ("a lock behind a silence", "locks_in_time", {"list_without/answer/silent": ["seats-0"]}),
     ("a lock beyond the list", "locks_in_time", {"list_without/answer/locks": [OTHER_LOCK] * 30}),

@@ -269,7 +269,7 @@ class Workload:
         reads += [ledger("balance", account) for account in self.accounts]
         snapshot = None
         while reads:
-            batch, reads = reads[:100], reads[100:]
+            batch, reads = reads[:3], reads[3:]  # Three full pages are within the limit of 4 MiB.
             call = await self.client.read(self.anywhere(), batch, snapshot, 20_000, last=True)
             if call["status"] != 200:
                 raise Stuck(f"the last read failed: {call['status']} {call['answer']}")
