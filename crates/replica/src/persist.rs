@@ -176,7 +176,7 @@ impl Replica {
     }
 
     /// For how long the frame that is being written has been on its way.
-    pub(crate) fn write_age(&self) -> Duration {
+    pub fn write_age(&self) -> Duration {
         if self.log.is_writing() { self.now - self.persistence.write_began } else { Duration::ZERO }
     }
 

@@ -85,9 +85,32 @@ pub struct Placement {
 struct Watched {
     policy: Policy,
     asked: Option<Asked>,
-    /// The sum and the count of this round's samples of the disk, and what the last round's came to.
-    disk_samples: (Duration, u32),
-    disk_ms: u16,
+    /// What the disk would cost this replica as a leader, and what it costs whoever it follows. A
+    /// follower goes on logging when its table is overfull, so only its writes to the log hold others up.
+    disk: DiskDelay,
+    log: DiskDelay,
+}
+
+/// The sum and the count of this round's samples of a wait, and what the last round's came to.
+#[derive(Default)]
+struct DiskDelay {
+    sum: Duration,
+    count: u32,
+    ms: u16,
+}
+
+impl DiskDelay {
+    fn sample(&mut self, wait: Duration) {
+        (self.sum, self.count) = (self.sum + wait, self.count + 1);
+    }
+
+    fn end_round(&mut self, kind: GroupKind) {
+        // On average, a sample finds a write half done.
+        let delay = 2 * self.sum / self.count.max(1);
+        let is_decision = matches!(kind, GroupKind::Decision);
+        let ms = whole_ms(delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY });
+        *self = Self { ms, ..Self::default() };
+    }
 }
 
 /// The leader has had this follower measure.
@@ -110,8 +133,8 @@ impl Placement {
         let watch = |group: &Group| {
             let needed = prober::needed_by(group, &topology).count() as u16;
             let policy = Policy::new(group.kind, group.members[0], needed);
-            let (disk_samples, disk_ms) = Default::default();
-            (group.id, Watched { policy, asked: None, disk_samples, disk_ms })
+            let (disk, log) = Default::default();
+            (group.id, Watched { policy, asked: None, disk, log })
         };
         Self {
             replicas: topology.groups_of(me).map(watch).collect(),
@@ -172,7 +195,7 @@ impl Placement {
             // One that doubts its disk is of no use to anyone.
             (Signal::Ping(sent), Some(replica)) if replica.term().is_some() => {
                 let (held_ms, leads) = (whole_ms(self.cpu.longest_hold()), replica.is_serving());
-                let disk_ms = self.replicas[&id].disk_ms;
+                let disk_ms = self.replicas[&id].log.ms;
                 self.signals.push((from, id, Signal::Pong { sent, held_ms, disk_ms, leads }));
             }
             (Signal::Pong { sent, held_ms, disk_ms, leads }, _) => {
@@ -260,8 +283,9 @@ impl Placement {
 
     fn tick(&mut self, replica: &mut Replica) {
         let (now, preferred) = (self.now, self.topology.group(replica.group()).members[0]);
-        let Watched { policy, disk_samples: (sum, count), .. } = self.watched(replica.group());
-        (*sum, *count) = (*sum + replica.disk_wait(), *count + 1);
+        let Watched { policy, disk, log, .. } = self.watched(replica.group());
+        disk.sample(replica.disk_wait());
+        log.sample(replica.write_age());
         if !replica.is_leader() {
             return policy.step_down(now);
         }
@@ -275,12 +299,8 @@ impl Placement {
         let (topology, now) = (self.topology.clone(), self.now);
         let group = topology.group(replica.group());
         let watched = self.watched(group.id);
-        let (sum, count) = std::mem::take(&mut watched.disk_samples);
-        // On average, a sample finds a write half done.
-        let delay = 2 * sum / count.max(1);
-        let is_decision = matches!(group.kind, GroupKind::Decision);
-        watched.disk_ms =
-            whole_ms(delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY });
+        watched.disk.end_round(group.kind);
+        watched.log.end_round(group.kind);
 
         let mine = self.health(group, FRESH_ROUNDS);
         let Watched { policy, asked, .. } = self.watched(group.id);
@@ -315,7 +335,7 @@ impl Placement {
             gaps: self.prober.gaps(group, &self.topology, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + cpu.stalls),
             // A leader applies only what it has synced itself.
-            disk_ms: watched.disk_ms.max(self.prober.disks_of_majority_ms(group)),
+            disk_ms: watched.disk.ms.max(self.prober.disks_of_majority_ms(group)),
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,
             is_resting: watched.policy.is_resting(self.now),

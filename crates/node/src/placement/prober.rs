@@ -42,7 +42,7 @@ struct Echo {
 pub struct Pong {
     pub leads: bool,
     pub took: Duration,
-    /// The delay of its own disk.
+    /// The delay of its own log.
     pub disk_ms: u16,
 }
 
