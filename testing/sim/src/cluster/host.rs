@@ -32,7 +32,7 @@ pub struct Host {
     /// The groups that it led when it was last asked.
     pub(super) led: BTreeSet<GroupId>,
     /// Jobs in these lanes make no progress.
-    pub(super) stalled: Vec<Lane>,
+    pub stalled: Vec<Lane>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

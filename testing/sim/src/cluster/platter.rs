@@ -147,7 +147,9 @@ impl Directory {
             (name.clone(), Inode(Arc::new(Mutex::new(content))))
         };
         let files: BTreeMap<_, _> = self.files.iter().map(copy).collect();
-        Self { synced: files.clone(), files, ..Self::default() }
+        let rotten = files.values().filter(|file| !file.content().rot.is_empty());
+        let rotted = rotten.map(|file| Arc::downgrade(&file.0)).collect();
+        Self { synced: files.clone(), files, rotted, ..Self::default() }
     }
 
     /// Flips a bit, most likely one that means something: log files are mostly padding.
@@ -195,6 +197,25 @@ mod tests {
         assert_eq!(survivors(&content), [vec![1, 1]].into());
         content.write(0, &[2; 2 * SECTOR_BYTES]);
         assert_eq!(survivors(&content), [vec![1, 1], vec![1, 2], vec![2, 1], vec![2, 2]].into());
+    }
+
+    #[test]
+    fn a_flipped_bit_outlives_a_power_loss_and_its_file_name_while_the_file_is_open() {
+        let (mut directory, mut dice, file) =
+            (Directory::default(), Dice::new(0), Inode::default());
+        file.content().write(0, &[1; 8]);
+        file.content().sync();
+        directory.edit(Edit { remove: None, add: Some(("run".into(), file)) });
+        directory.sync();
+        directory.rot(&mut dice);
+        directory.lose_power(&mut dice);
+
+        let open = directory.files["run"].clone();
+        directory.edit(Edit { remove: Some("run".into()), add: None });
+        directory.sync();
+        assert!(directory.is_rotten());
+        drop(open);
+        assert!(!directory.is_rotten());
     }
 
     #[test]

@@ -14,6 +14,7 @@ use ledgerline_model::{
     AppId, GroupId, NodeId, Op, Outcome, StoreKind, Topology, Transaction, TxnId, doc,
 };
 use ledgerline_protocol::{Admin, CommitPlan, RequestId, Response};
+use ledgerline_storage::Lane;
 
 use super::awaiting_a_vouch;
 use crate::clients::{self, ops};
@@ -125,18 +126,20 @@ impl Demand {
         Ok(Verdict::MetElsewhere { rest_by: self.next_deadline(sim) })
     }
 
-    /// A shard that loses its leader to damage after the deadline is as stuck as one that did before,
-    /// once its new leader holds no keys and awaits nothing but groups that have needed an operator
-    /// since then.
+    /// A shard that loses its leader after the deadline, to damage or to a log that has stalled, is as
+    /// stuck as one that did before, once its new leader holds no keys and awaits nothing but groups
+    /// that have needed an operator since then. An idle leader finds a stall only at its next write.
     fn note_late_takeovers(&mut self, sim: &mut Sim, deadline: Time) {
         let waiting = &self.stuck & &stuck_groups(sim);
-        let mut late = sim.cluster.beheaded.clone();
-        late.retain(|&group, since| {
-            *since > deadline
-                && sim.cluster.leader(group).is_none()
-                && awaits_only(sim, group, &waiting)
-        });
-        self.stuck.extend(late.into_keys());
+        let beheaded = sim.cluster.beheaded.iter().filter(|(_, since)| **since > deadline);
+        let mut late = BTreeSet::from_iter(beheaded.map(|(&group, _)| group));
+        for (&shard, seen) in self.holdings.iter().filter(|(_, seen)| seen.seen_at >= deadline) {
+            if seen.leader.is_some_and(|node| sim.cluster.host(node).stalled.contains(&Lane::Log)) {
+                late.insert(shard);
+            }
+        }
+        late.retain(|&it| sim.cluster.leader(it).is_none() && awaits_only(sim, it, &waiting));
+        self.stuck.extend(late);
     }
 
     /// Five seconds from the operator's word, or else from the last stop. If this demand's own
