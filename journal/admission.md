@@ -47,24 +47,53 @@ cut short then looked like a new burst, and filled again. It now stays short unt
 
 The gate has two lanes. *Newcomers* are limited only by an `OVERLOADED`, or by answers that all take over
 600 ms. Whoever does not get through joins the *backlog*, unencoded, and an id that is committed again keeps its place.
+Once that has happened, and until a second has passed without it, newcomers are also limited to what is answered within twice the usual time
+and 40 ms. A call that is under 500 ms old may still take a newcomer's place that comes free.
 
 The backlog leaves oldest first, and has three speeds:
 
 | answers take | the backlog gets | why |
 |---|---|---|
 | up to twice the usual time and 10 ms | a window that keeps growing, unless a newcomer was turned away in the last second | There is capacity to spare. At the peak's usual 8.5 ms that is 27 ms, which should leave the p99 near its goal of 50. |
-| up to twice the usual time and 100 ms | at least 0.6 of what newcomers have out | After 6 s without service, that serves everybody within the 10 s that buyers wait. |
-| longer | at least 0.25 | The cluster is saturated. With 0.6 here too, newcomers in the model still waited 103 ms a second after a surge, against under 40. |
+| up to twice the usual time and 40 ms, on average | at least 0.6 of what newcomers have out | After 6 s without service, that serves everybody within the 10 s that buyers wait. |
+| longer | at least 0.2, or no share while newcomers are being limited | The cluster is saturated. With 0.6 here too, newcomers in the model still waited 103 ms a second after a surge. |
 
-These constants come from that arithmetic, and from the model in `crates/client/src/gate/pace.rs`. **They have not been
-tuned on a cluster**: the host was losing 30 to 50% of its cores to other machines, and one comparison with the
-first design was decided by a stall, probably of the disk, that stopped both clusters for about 8 s.
+These constants come from that arithmetic, from the model in `crates/client/src/gate/pace.rs`, and from [the runs below](#measured-in-a-surge).
 
 One run without a majority in one shard for 10 s (`medium`, a tenth of the peak, 38% of the cores lost, and a p99 of
 about a second before the fault) did not jam: no lock was older than 4.3 s, and the backlog shrank by about 0.8 s in
 every second. But newcomers were still waiting in it 19 s after the restart. We infer that the usual time was so long that the
-backlog kept growing at their expense, and added the exception in the table's first line. That has not been run on a cluster.
+backlog kept growing at their expense, and added the exception in the table's first line.
 
 **The price.** Where the spare capacity is less than a quarter of the load, a backlog keeps the cluster saturated until
 it is served or gives up, and newcomers wait with it. The first design would have starved it instead. Clients in other
 languages have no gate: their repeats compete with new calls, and are shed at random.
+
+## Measured in a surge
+
+**The surge's goal is missed.** These are single runs on `brambleway`, of `surge.toml` with 3 million accounts and its phases cut to 4, 6, 8, 5 and 12 s.
+The variants were throwaway patches to the constants and rules in `pace.rs`. The host took 3 to 14% of the cores, so small differences mean nothing.
+
+| newcomers are limited at | the backlog's share | host | bought/s in the surge | last phase: p50, ms | gave up | elections |
+|---|---|--:|--:|--:|--:|--:|
+| 600 ms, our first guess | 0.25 to 0.6 | 14% | 67,000 | 1,498 | 244,832 | 1 |
+| twice the usual and 200 ms | for 2 s | 3% | 110,000 | 276 | 41,705 | 2 |
+| and 100 ms | for 3 s | 6% | 116,000 | 295 | 19,082 | 1 |
+| and 100 ms | none | 10% | 92,000 | 153 | 40,939 | 1 |
+| and 40 ms | for 3 s | 4% | 133,000 | 188 | 2 | 0 |
+| and 40 ms | none | 6% | 108,000 | 48 | 1,120 | 0 |
+| 600 ms and then 40, and young calls first | 0.2 to 0.6 | 3% | 135,000 | 51 | 0 | 1 |
+| the same | none | 3% | 136,000 | 23 | 0 | 0 |
+| the last but one, against `b30e4a1`'s nodes | 0.2 to 0.6 | 4% | 94,000 | 42 | 6,475 | 0 |
+
+What we kept, in `deac78f`, lies between the seventh and the eighth line. The first line also failed its audit, with a lock 7.5 s old.
+
+**Wrong guess.** We thought that a queue of 600 ms would cost only time. It costs about half of the capacity, probably because shards begin to ask about
+their locks and buyers to ask again.
+
+**At full size it went worse**, in the one run that we made of `deac78f`: 68,000 a second in the surge, and 35,731 gave up in the last phase, with no election.
+The generator ran 1.5 s late. In the shorter runs it took 7 to 10 of the 32 cores during and after the surge, about half of them for a million waiting buyers who ask again every second. Its lateness looks to
+the client like a slow cluster. So we do not know what the servers would do with the load on other machines.
+
+**A likely second cause, not yet tested.** A read has no id. One that times out in the backlog and is repeated comes back as a newcomer, so a crowd of
+readers never yields to fresh ones. In [the search](searching-for-collapses.md), slow reads are the commonest reason for a late recovery.
