@@ -190,6 +190,7 @@ code, so these may no longer reach the same states.
   though most of the ids were pending. Now it does not, and those three pass. That gives it some room, and is [no cure for a larger flood](limits-in-the-simulator.md#still-open).
 - **Not fixed** (735000101882): a decision leader was cut off from a shard and from one follower, and the other follower was still copying a table of many tiny files, one at a time,
   when the five seconds ended. Nobody could take over.
+  Seed 5738001701036 looks the same, with two replicas of five still copying. And the flood of `resolve`s still fails `slog` for 737000601493 and 736000901425.
 - **A decision leader on a stalled disk stayed, though one follower was well** (736002101293). The other follower was copying a table, and
   its own had become overfull. It reported that wait as its disk's delay, so the good follower seemed to have no quick majority either. But a follower
   with an overfull table goes on logging. A replica now tells others only the delay of its log.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{NodeId, Term};
+use ledgerline_model::{NodeId, Term, status::Standing};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::cluster::network::Limp;
+use ledgerline_sim::cluster::network::{Limp, both_ways};
 use ledgerline_sim::{Setup, Shape, Time, ms};
 use ledgerline_storage::Lane;
 
@@ -238,5 +238,26 @@ fn a_candidate_that_keeps_failing_does_not_hold_back_the_replica_with_the_longes
     script.cluster.heal();
     script.cluster.host(slow).disk_delay = ms(590);
     ensure!(script.await_leader(decision)? == longest, "{LOST_TRACK}");
+    script.finish()
+}
+
+/// A hollow replica takes no checkpoints, so its old table stays as full as it was. Its log is sound.
+#[test]
+fn a_hollow_replicas_full_table_does_not_keep_a_leader_whose_log_has_stalled() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    (setup.tuning.checkpoint_table_bytes, setup.tuning.catch_up_bytes) = (512, 1);
+    let mut script = Script::with(setup);
+    let decision = script.setup.topology.decision_groups()[0].id;
+    script.cluster.stall(C0, &[Lane::Checkpoint]);
+    script.trade_for(ms(1_000), |_| ());
+    script.cut(&[C0], &[C1, C2]);
+    script.trade_for(ms(2_000), |_| ());
+    script.cluster.network.mend(&both_ways(&[C0], &[C1, C2]));
+    script.trade_for(ms(1_000), |_| ());
+    let standing = script.cluster.replica(C0, decision).map(|it| it.standing);
+    ensure!(matches!(standing, Some(Standing::Copying)), "{LOST_TRACK}: {standing:?}");
+
+    script.cluster.stall(C2, &[Lane::Log]);
+    script.commit_unlogged(C1, vec![ops::put("block", "last", "")])?;
     script.finish()
 }
