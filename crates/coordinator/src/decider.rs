@@ -230,6 +230,7 @@ impl Decider {
                 Applied::Decided(txn, decided) => driver.handle_decided(txn, decided, &mut cx),
                 Applied::Fenced(fence) => self.ask(fence.asker, Question::Fence(fence)),
                 Applied::Dropped(shard, bytes) => driver.room.give_back(shard, bytes),
+                Applied::Probed(id) => driver.handle_probed(id.group, id, cx.now),
                 Applied::Nothing => {}
             }
         }

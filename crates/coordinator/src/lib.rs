@@ -322,6 +322,11 @@ impl Coordinator {
                         driver.handle_stamp(attempt, timestamp, &mut cx);
                     }
                 }
+                Purpose::Probe(id) => {
+                    if let Some((driver, cx)) = self.driver_of(id.group) {
+                        driver.handle_probed(Topology::CATALOG, id, cx.now);
+                    }
+                }
             }
         }
     }

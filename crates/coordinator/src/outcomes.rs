@@ -8,7 +8,9 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
-use ledgerline_protocol::{ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work};
+use ledgerline_protocol::{
+    AttemptId, ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work,
+};
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Table};
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ pub enum Record<'a> {
     Logged(GroupId, Place),
     /// Moves the horizon. Ids dated before it can no longer get an outcome, or be asked about.
     Expire(Tick),
+    /// Changes nothing. It shows the leader that its log is moving.
+    Probe(AttemptId),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -56,6 +60,7 @@ pub enum Applied {
     Fenced(Fence),
     /// So many bytes have left the shard's feed.
     Dropped(GroupId, usize),
+    Probed(AttemptId),
     Nothing,
 }
 
@@ -121,6 +126,7 @@ impl State {
                 return Applied::Dropped(shard, self.feeds.of_mut(shard).drop_through(place));
             }
             Record::Expire(tick) => self.horizon.apply(tick),
+            Record::Probe(id) => return Applied::Probed(id),
         }
         Applied::Nothing
     }

@@ -23,6 +23,8 @@ pub const FORGET_AFTER: Duration = Duration::from_secs(3);
 pub enum Purpose {
     Commit(AttemptId),
     Read(u64),
+    /// Only to see whether the catalog answers.
+    Probe(AttemptId),
 }
 
 pub struct Stamper {

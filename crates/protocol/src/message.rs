@@ -55,6 +55,8 @@ pub enum ToShard {
     /// The answer to a [`Fence`] of an earlier term than this one, which is in force. Its leader has
     /// been deposed, or else the shard is on old disks, and would never get as far by itself.
     Superseded(Term),
+    /// Asks a leader that serves for a [`Reply::Probed`]. The attempt is only a number to echo.
+    Probe(AttemptId),
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
@@ -153,6 +155,8 @@ pub enum Reply {
     /// The branch waits for a key, and another reply will follow. This tells the coordinator that
     /// the delay is contention, and that the shard is neither overloaded nor away.
     Queued,
+    /// The answer to a [`ToShard::Probe`]. It says nothing about the branch.
+    Probed,
 }
 
 /// What became of these attempts?

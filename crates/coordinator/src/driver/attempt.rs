@@ -16,8 +16,7 @@ use ledgerline_protocol::{
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::admission::{self, Admission};
-use super::{Context, Driver, window::Mark};
+use super::{Context, Driver, admission::Admission};
 use crate::budget::cost;
 use crate::stamper::{self, Purpose};
 
@@ -60,7 +59,7 @@ enum Progress {
     /// Never sent, or turned away: the shard holds nothing.
     Idle,
     /// To or by the shard's leader of that term, and lost if that leader is.
-    Sent(Term, Mark),
+    Sent(Term),
     /// The hash is `None` for a branch whose `failure` counts as a vote.
     Voted(Term, Option<WritesHash>),
 }
@@ -70,15 +69,14 @@ enum Phase {
     /// Until the first reply.
     Validating,
     Voting,
-    /// With its mark in the catalog's window.
-    Stamping(Mark),
+    Stamping,
     /// Its commit record is on its way to the log. Only the log can end it now.
     Committing,
 }
 
 impl Progress {
     fn term(self) -> Option<Term> {
-        if let Self::Sent(term, _) | Self::Voted(term, _) = self { Some(term) } else { None }
+        if let Self::Sent(term) | Self::Voted(term, _) = self { Some(term) } else { None }
     }
 }
 
@@ -99,7 +97,7 @@ impl Attempt {
     /// The shards that have been sent a branch and have not voted.
     fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
         let branches = self.plan.branches.iter().zip(&self.progress);
-        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(..)));
+        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(_)));
         awaited.map(|(branch, _)| branch.shard)
     }
 
@@ -187,7 +185,7 @@ impl Attempt {
         let times = match self.phase {
             Phase::Validating => &mut cx.stats.validate,
             Phase::Voting => &mut cx.stats.vote,
-            Phase::Stamping(_) | Phase::Committing => &mut cx.stats.timestamp,
+            Phase::Stamping | Phase::Committing => &mut cx.stats.timestamp,
         };
         times.record(cx.now - self.phase_began);
         (self.phase, self.phase_began) = (phase, cx.now);
@@ -207,12 +205,11 @@ impl Attempt {
             let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
-                    let weight = admission::weight_of(branch.body.len());
-                    let mark = admission.window(branch.shard).note_sent(weight, cx.now);
-                    *progress = Progress::Sent(leader.term, mark);
+                    admission.sent(branch.shard, id.sequence, branch.body.len(), cx.now);
+                    *progress = Progress::Sent(leader.term);
                     leader.term
                 }
-                Progress::Sent(term, _) if again => term,
+                Progress::Sent(term) if again => term,
                 _ => continue,
             };
             let stage = Stage {
@@ -237,12 +234,6 @@ impl Driver {
         attempt.failure = None;
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
         work::charge(cost::STEP);
-        for branch in attempt.plan.branches.iter() {
-            if cx.shared.directory.leader_of(branch.shard).is_none() {
-                // Nothing can be sent there yet, but its window must fill all the same.
-                self.admission.window(branch.shard).note_sent(1, cx.now);
-            }
-        }
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
         attempt.send((self.attempt_id(sequence), self.floor()), false, &mut self.admission, cx);
         self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
@@ -252,7 +243,7 @@ impl Driver {
 
     pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
         let (floor, sequence) = (self.floor(), id.sequence);
-        if id.term != self.term {
+        if id.term != self.term || self.note_load(sequence, shard, reply, cx.now) {
             return;
         } else if reply == Reply::Freed {
             let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);
@@ -261,13 +252,7 @@ impl Driver {
         work::charge(cost::VISIT);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
         let Some(at) = attempt.branch_of(shard) else { return };
-        let Progress::Sent(term, mark) = attempt.progress[at] else { return };
-        self.admission.window(shard).note_answer(mark, cx.now);
-        if reply == Reply::Queued {
-            // However many wait for one key, they are no load on anybody.
-            let mark = self.pending[&attempt.plan.key].mark;
-            return self.admission.window(self.group).excuse(mark, cx.now);
-        }
+        let Progress::Sent(term) = attempt.progress[at] else { return };
         if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
             cx.shared.directory.doubt(shard);
@@ -290,8 +275,8 @@ impl Driver {
             _ => match attempt.failure {
                 // Only now, so that a read at a later timestamp finds every key already held.
                 None => {
-                    let mark = self.admission.window(Topology::CATALOG).note_sent(1, cx.now);
-                    attempt.enter(Phase::Stamping(mark), cx);
+                    self.admission.sent(Topology::CATALOG, sequence, 0, cx.now);
+                    attempt.enter(Phase::Stamping, cx);
                     cx.shared.stamper.request(Purpose::Commit(id), cx.now);
                 }
                 Some((reason, op)) => self.abort(sequence, reason, op, cx),
@@ -300,11 +285,11 @@ impl Driver {
     }
 
     pub fn handle_stamp(&mut self, id: AttemptId, at: Timestamp, cx: &mut Context) {
-        let attempt = self.attempts.get_mut(&id.sequence).filter(|_| id.term == self.term);
-        let Some(attempt) = attempt else { return };
-        if let Phase::Stamping(mark) = attempt.phase {
-            self.admission.window(Topology::CATALOG).note_answer(mark, cx.now);
+        if id.term != self.term {
+            return;
         }
+        self.admission.answered(Topology::CATALOG, id.sequence, cx.now);
+        let Some(attempt) = self.attempts.get_mut(&id.sequence) else { return };
         if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a vote is fenced before its commit");
             cx.shared.directory.doubt(shard);
@@ -323,7 +308,6 @@ impl Driver {
 
     pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
         if matches!(topology.group(group).kind, GroupKind::Shard { .. }) {
-            self.admission.window(group).reopen();
             self.rerouting.request();
         }
     }

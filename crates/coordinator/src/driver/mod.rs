@@ -1,8 +1,8 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
-//! `admission` says when it may, `proposals` has what waits for the log, and `collect` lets old
-//! records go.
+//! `admission` and `load` say when it may, `proposals` has what waits for the log, and `collect`
+//! lets old records go.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -10,8 +10,8 @@
 mod admission;
 mod attempt;
 mod collect;
+mod load;
 mod proposals;
-mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -26,8 +26,8 @@ use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
-use self::admission::{Admission, Applicant, Verdict};
-use self::{attempt::Attempt, proposals::Proposals, window::Mark};
+use self::admission::{Admission, Applicant};
+use self::{attempt::Attempt, proposals::Proposals};
 use crate::budget::cost;
 use crate::feeds::{self, Room};
 use crate::outcomes::{self, Decided, Record, State};
@@ -84,9 +84,8 @@ struct Pending {
     askers: SmallVec<[Asker; 1]>,
     bytes: usize,
     arrived: Moment,
-    /// In the decision group's window, once it has been admitted.
-    mark: Mark,
-    /// Its latest attempt, or zero before the first.
+    /// Its first attempt and its latest, or zero before it is admitted.
+    first_sequence: u64,
     sequence: u64,
     /// A shard has said that its snapshot is gone.
     is_outdated: bool,
@@ -159,7 +158,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.window(self.group).note_answer(pending.mark, cx.now);
+        self.admission.answered(self.group, pending.first_sequence, cx.now);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),
@@ -231,6 +230,7 @@ impl Driver {
         if self.chores.is_due(cx.now) {
             self.move_horizon(cx);
             self.survey(cx);
+            self.send_probes(cx);
         }
         self.reroute(cx);
         self.check_timers(cx);
@@ -287,43 +287,6 @@ impl Driver {
         Ok(())
     }
 
-    fn admit(&mut self, cx: &mut Context) {
-        let slice = cx.shared.budget.slice();
-        while cx.shared.budget.allows(slice)
-            && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)
-        {
-            let (Applicant { plan, deadline, .. }, refusal) = match verdict {
-                Verdict::Admitted(applicant) => (applicant, None),
-                Verdict::TurnedAway(applicant, cause) => (applicant, Some(cause)),
-                Verdict::Moved => continue,
-            };
-            let is_waiting = |it: &&mut Pending| it.sequence == 0 && it.proposed.is_none();
-            let Some(pending) = self.pending.get_mut(&plan.key).filter(is_waiting) else {
-                probe!("a transaction is cancelled before it is admitted");
-                continue;
-            };
-            if let Some(cause) = refusal {
-                // No shard has heard of it, so it can be forgotten without an outcome.
-                let Pending { askers, bytes, .. } = self.pending.remove(&plan.key).expect("here");
-                self.pending_bytes -= bytes;
-                let response = shed(cause, cx);
-                askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
-            } else {
-                let weight = admission::weight_of(pending.bytes);
-                pending.mark = self.admission.window(self.group).note_sent(weight, cx.now);
-                self.begin(Attempt::first(plan, deadline), cx);
-            }
-        }
-    }
-
-    /// Whether half of the driver's room is taken, so that the rest should be kept for
-    /// transactions that need not wait.
-    fn is_crowded(&self, cx: &Context) -> bool {
-        let tuning = &cx.shared.tuning;
-        self.pending.len() > tuning.transactions / 2
-            || self.pending_bytes > tuning.transaction_bytes / 2
-    }
-
     fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
         let asker = Asker { caller, digest: None };
         if !self.join(txn, asker) {
@@ -358,7 +321,7 @@ impl Driver {
             askers: [asker].into(),
             bytes,
             arrived: now,
-            mark: Mark::default(),
+            first_sequence: 0,
             sequence: 0,
             is_outdated: false,
             proposed: None,

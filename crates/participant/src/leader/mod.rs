@@ -141,6 +141,8 @@ impl Leader {
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx),
             ToShard::Read(read) => self.handle_read(from, read, cx)?,
             ToShard::Page(page) => self.handle_page(from, page, cx),
+            ToShard::Probe(_) if !self.is_serving() => {}
+            ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
             // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)

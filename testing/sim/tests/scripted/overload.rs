@@ -2,12 +2,13 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Op, Outcome, Transaction};
+use ledgerline_model::{Op, Outcome, Transaction, doc};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::network::Limp;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C2, LOST_TRACK, PAYMENTS, SEATS, Script};
+use crate::{C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 fn narrow() -> Script {
     let mut setup = Setup::steady(Shape::default());
@@ -123,6 +124,40 @@ fn a_window_opens_again_though_every_answer_was_lost() -> Result<()> {
     script.run_for(ms(5_000));
     script.lose_held();
     commits_promptly(&mut script, vec![ops::put("block", "last", "")])?;
+    script.finish()
+}
+
+/// Payments refuses each checkout before orders has voted, so every vote comes for an attempt that has ended.
+#[test]
+fn a_payer_who_keeps_being_refused_does_not_shut_a_distant_shards_window() -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C2, vec![ops::open("poor", false), ops::open("shop", false)])?;
+    script.cluster.network.limp(ORDERS[0], Limp { delay: ms(5), ..Limp::default() });
+    let order = |name: &str| ops::doc(name, "order", doc::Change::Delete, None);
+    for round in 0..8 {
+        trickle(&mut script, 50, |number| {
+            let name = format!("{round}-{number}");
+            let payment = ops::transfer("poor", "shop", 5, None);
+            vec![ops::take(&name, "1", "poor"), payment, order(&name)]
+        });
+    }
+    commits_promptly(&mut script, vec![order("other")])?;
+    script.finish()
+}
+
+/// The crowd needs payments too, but is refused its seats before anything is sent there.
+#[test]
+fn a_window_opens_after_an_outage_though_nobody_gets_as_far_as_its_shard() -> Result<()> {
+    let mut script = narrow();
+    script.commit(C2, vec![ops::take("block", "sold", "ann")])?;
+    let checkout = |seat: &str| vec![ops::take("block", seat, "bob"), ops::open(seat, false)];
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    trickle(&mut script, 10, |seat| checkout(&seat.to_string()));
+    script.run_for(ms(5_000));
+    trickle(&mut script, 100, |_| checkout("sold"));
+    script.lose_held();
+    trickle(&mut script, 500, |_| checkout("sold"));
+    commits_promptly(&mut script, vec![ops::open("cat", false)])?;
     script.finish()
 }
 

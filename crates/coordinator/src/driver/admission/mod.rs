@@ -8,13 +8,19 @@
 //! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst, but once it
 //! has a standing queue it is kept short, because a longer one would add delay and no throughput.
 //! A crowd that is larger than that waits in the clients, where it costs the cluster nothing.
+//!
+//! The driver says what it has [`sent`](Admission::sent), and what has been
+//! [`answered`](Admission::answered). It need not keep the two in balance: a window that is left
+//! shut probes its group.
+
+mod window;
 
 use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 
-use super::window::Window;
+use self::window::Window;
 
 /// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
 /// At most, that carries a decision group's share of the peak to one shard that is 190 ms away.
@@ -69,7 +75,7 @@ pub enum Verdict {
 }
 
 /// What a branch or a transaction of this size takes of a window or a lane.
-pub fn weight_of(bytes: usize) -> usize {
+fn weight_of(bytes: usize) -> usize {
     1 + bytes / WEIGHT_BYTES
 }
 
@@ -100,16 +106,36 @@ impl Admission {
         Self { own, lanes, occupied: VecDeque::new(), burst_weight }
     }
 
-    /// The driver notes there what it sends to the group, and what is answered.
-    pub fn window(&mut self, group: GroupId) -> &mut Window {
-        &mut self.lanes[usize::from(group.0)].window
+    /// The attempt of that sequence number has sent the group so many bytes.
+    pub fn sent(&mut self, group: GroupId, sequence: u64, bytes: usize, now: Moment) {
+        self.window(group).sent(sequence, weight_of(bytes), now);
+    }
+
+    /// The group has answered that attempt, whether or not the attempt is still under way.
+    pub fn answered(&mut self, group: GroupId, sequence: u64, now: Moment) {
+        self.window(group).answered(sequence, now);
+    }
+
+    /// The transaction that was admitted under that number waits for a key. However many do, they
+    /// are no load on the decision group.
+    pub fn queued(&mut self, sequence: u64) {
+        self.window(self.own).withdraw(sequence);
+    }
+
+    /// The groups to probe now, each with the number to give to [`probe_answered`](Self::probe_answered).
+    pub fn poll_probes(&mut self, now: Moment) -> impl Iterator<Item = (GroupId, u64)> {
+        let lanes = (0..).map(GroupId).zip(&mut self.lanes);
+        lanes.filter_map(move |(group, lane)| Some((group, lane.window.poll_probe(now)?)))
+    }
+
+    pub fn probe_answered(&mut self, group: GroupId, sequence: u64, now: Moment) {
+        self.window(group).probe_answered(sequence, now);
     }
 
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the driver
     /// `is_crowded`, lanes absorb only small bursts.
     pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {
-        let now = applicant.arrived;
-        let holds_up = |lane: &Lane| !lane.waiting.is_empty() || !lane.window.is_open(now);
+        let holds_up = |lane: &Lane| !lane.waiting.is_empty() || !lane.window.is_open();
         let group = self.find_lane(&applicant.plan, holds_up).unwrap_or(self.own);
         self.check_room(group, is_crowded)?;
         self.push(group, applicant);
@@ -122,8 +148,7 @@ impl Admission {
         if applicant.has_waited_enough(now) {
             return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));
         }
-        let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.window.is_open(now)) else {
-            needs(self.own, &applicant.plan).for_each(|it| self.window(it).note_admission(now));
+        let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.window.is_open()) else {
             return Some(Verdict::Admitted(applicant));
         };
         if let Err(cause) = self.check_room(closed, is_crowded) {
@@ -131,6 +156,10 @@ impl Admission {
         }
         self.push(closed, applicant);
         Some(Verdict::Moved)
+    }
+
+    fn window(&mut self, group: GroupId) -> &mut Window {
+        &mut self.lanes[usize::from(group.0)].window
     }
 
     fn lane(&self, group: GroupId) -> &Lane {
@@ -163,14 +192,14 @@ impl Admission {
     fn pop_ready(&mut self, now: Moment) -> Option<(GroupId, Applicant)> {
         let at = self.occupied.iter().position(|&group| {
             let Lane { window, waiting, .. } = self.lane(group);
-            window.is_open(now) || waiting[0].has_waited_enough(now)
+            window.is_open() || waiting[0].has_waited_enough(now)
         })?;
         let group = self.occupied.remove(at)?;
         let lane = &mut self.lanes[usize::from(group.0)];
         let applicant = lane.waiting.pop_front()?;
         lane.weight -= applicant.weight();
         let has_stood = applicant.has_waited_enough(now)
-            || lane.window.has_room() && now - applicant.arrived >= STANDING_AFTER;
+            || lane.window.is_open() && now - applicant.arrived >= STANDING_AFTER;
         lane.is_standing = !lane.waiting.is_empty() && (lane.is_standing || has_stood);
         if !lane.waiting.is_empty() {
             self.occupied.push_back(group);

@@ -1,7 +1,6 @@
 use ledgerline_model::{AppId, TxnId};
 use ledgerline_protocol::{Branch, TxnKey, codec};
 
-use super::super::window::Mark;
 use super::*;
 
 const OWN: GroupId = GroupId(1);
@@ -14,8 +13,9 @@ struct Model {
     now: Moment,
     capacity: [usize; 2],
     round_trip: Duration,
-    /// For each shard: when the transaction arrived, when it may be answered, and its two marks.
-    out: [VecDeque<(Moment, Moment, Mark, Mark)>; 2],
+    /// For each shard: when the transaction arrived, when it may be answered, and its number.
+    out: [VecDeque<(Moment, Moment, u64)>; 2],
+    admitted: u64,
     tallies: [Tally; 2],
 }
 
@@ -45,8 +45,8 @@ fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
 impl Model {
     fn new(capacity: [usize; 2], round_trip: Duration) -> Self {
         let admission = Admission::new(OWN, [false, false, true, true].into_iter(), ATTEMPTS);
-        let (now, out, tallies) = Default::default();
-        Self { admission, now, capacity, round_trip, out, tallies }
+        let (now, out, admitted, tallies) = Default::default();
+        Self { admission, now, capacity, round_trip, out, admitted, tallies }
     }
 
     /// Offers each shard so many transactions in every millisecond.
@@ -68,9 +68,9 @@ impl Model {
     fn answer(&mut self, at: usize) {
         for _ in 0..self.capacity[at] {
             let next = self.out[at].pop_front_if(|(_, due, ..)| *due <= self.now);
-            let Some((arrived, _, of_shard, of_own)) = next else { break };
-            self.admission.window(SHARDS[at]).note_answer(of_shard, self.now);
-            self.admission.window(OWN).note_answer(of_own, self.now);
+            let Some((arrived, _, sequence)) = next else { break };
+            self.admission.answered(SHARDS[at], sequence, self.now);
+            self.admission.answered(OWN, sequence, self.now);
             let tally = &mut self.tallies[at];
             tally.served += 1;
             tally.longest_wait = tally.longest_wait.max(self.now - arrived);
@@ -82,10 +82,12 @@ impl Model {
         while let Some(verdict) = self.admission.poll(false, self.now) {
             match verdict {
                 Verdict::Admitted(it) => {
-                    let [of_shard, of_own] = [SHARDS[at_of(&it)], OWN]
-                        .map(|it| self.admission.window(it).note_sent(1, self.now));
+                    self.admitted += 1;
+                    for group in [SHARDS[at_of(&it)], OWN] {
+                        self.admission.sent(group, self.admitted, 0, self.now);
+                    }
                     let due = self.now + self.round_trip;
-                    self.out[at_of(&it)].push_back((it.arrived, due, of_shard, of_own));
+                    self.out[at_of(&it)].push_back((it.arrived, due, self.admitted));
                 }
                 Verdict::TurnedAway(it, _) => self.tallies[at_of(&it)].turned_away += 1,
                 Verdict::Moved => {}
@@ -158,7 +160,7 @@ fn clients_are_told_to_slow_down_only_for_a_group_that_everybody_needs() {
         [(SHARDS[0], Unavailable::Stalled), (Topology::CATALOG, Unavailable::Overloaded)]
     {
         let Model { mut admission, now, .. } = Model::new([0, 0], ms(2));
-        admission.window(group).note_sent(ATTEMPTS, now);
+        admission.sent(group, 1, ATTEMPTS * WEIGHT_BYTES, now);
         let mut offers = (0..).map(|_| admission.offer(applicant(SHARDS[0], now, ms(9)), true));
         assert_eq!(offers.find_map(Result::err), Some(cause));
     }

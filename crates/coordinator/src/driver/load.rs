@@ -1,0 +1,104 @@
+//! What the driver does for [`Admission`](super::admission::Admission): it begins or sheds those
+//! whose wait is over, reports what the shards say about their load, and sends the probes.
+
+use ledgerline_model::{GroupId, Topology};
+use ledgerline_protocol::{AttemptId, CommitPlan, Moment, Reply, ToShard, probe};
+
+use super::admission::{Applicant, Verdict};
+use super::{Context, Driver, Pending, attempt::Attempt, shed};
+use crate::{budget::cost, outcomes::Record, stamper::Purpose};
+
+impl Driver {
+    pub(super) fn admit(&mut self, cx: &mut Context) {
+        let slice = cx.shared.budget.slice();
+        while cx.shared.budget.allows(slice)
+            && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)
+        {
+            let (Applicant { plan, deadline, .. }, refusal) = match verdict {
+                Verdict::Admitted(applicant) => (applicant, None),
+                Verdict::TurnedAway(applicant, cause) => (applicant, Some(cause)),
+                Verdict::Moved => continue,
+            };
+            let is_waiting = |it: &&mut Pending| it.sequence == 0 && it.proposed.is_none();
+            let Some(pending) = self.pending.get_mut(&plan.key).filter(is_waiting) else {
+                probe!("a transaction is cancelled before it is admitted");
+                continue;
+            };
+            if let Some(cause) = refusal {
+                // No shard has heard of it, so it can be forgotten without an outcome.
+                let Pending { askers, bytes, .. } = self.pending.remove(&plan.key).expect("here");
+                self.pending_bytes -= bytes;
+                let response = shed(cause, cx);
+                askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
+            } else {
+                pending.first_sequence = self.next_sequence;
+                self.note_admitted(&plan, cx);
+                self.begin(Attempt::first(plan, deadline), cx);
+            }
+        }
+    }
+
+    /// Whether half of the driver's room is taken, so that the rest should be kept for
+    /// transactions that need not wait.
+    pub(super) fn is_crowded(&self, cx: &Context) -> bool {
+        let tuning = &cx.shared.tuning;
+        self.pending.len() > tuning.transactions / 2
+            || self.pending_bytes > tuning.transaction_bytes / 2
+    }
+
+    /// Takes any reply of this term, and returns true if it was only about load.
+    pub(super) fn note_load(
+        &mut self,
+        sequence: u64,
+        shard: GroupId,
+        reply: Reply,
+        now: Moment,
+    ) -> bool {
+        match reply {
+            Reply::Probed => self.admission.probe_answered(shard, sequence, now),
+            // A finish overtakes the branches that wait for the shard's thread.
+            Reply::Freed => {}
+            _ => self.admission.answered(shard, sequence, now),
+        }
+        if reply == Reply::Queued
+            && let Some(attempt) = self.attempts.get(&sequence)
+        {
+            self.admission.queued(self.pending[&attempt.plan.key].first_sequence);
+        }
+        matches!(reply, Reply::Probed | Reply::Queued)
+    }
+
+    /// Each probe goes the way that the group's real work does.
+    pub(super) fn send_probes(&mut self, cx: &mut Context) {
+        for (group, sequence) in self.admission.poll_probes(cx.now) {
+            probe!("a shut window probes its group");
+            let id = AttemptId { group: self.group, term: self.term, sequence };
+            if group == self.group {
+                self.proposals.push(&Record::Probe(id), cost::VISIT);
+            } else if group == Topology::CATALOG {
+                cx.shared.stamper.request(Purpose::Probe(id), cx.now);
+            } else if let Some(leader) = cx.shared.directory.leader_of(group) {
+                cx.shared.directory.doubt(group);
+                cx.shared.send(leader.node, ToShard::Probe(id));
+            }
+        }
+    }
+
+    /// A probe has come back from the catalog, or from this group's own log.
+    pub fn handle_probed(&mut self, group: GroupId, id: AttemptId, now: Moment) {
+        if id.term == self.term {
+            self.admission.probe_answered(group, id.sequence, now);
+        }
+    }
+
+    /// A transaction is in its decision group's window from now until its outcome is replicated.
+    fn note_admitted(&mut self, plan: &CommitPlan, cx: &Context) {
+        self.admission.sent(self.group, self.next_sequence, plan.bytes(), cx.now);
+        for branch in plan.branches.iter() {
+            if cx.shared.directory.leader_of(branch.shard).is_none() {
+                // Nothing can be sent there yet, but its window must fill all the same.
+                self.admission.sent(branch.shard, self.next_sequence, 0, cx.now);
+            }
+        }
+    }
+}
