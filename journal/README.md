@@ -1,6 +1,35 @@
 # Journal
 
-One page for each key decision: the problem, the options with their numbers, and the wrong guesses.
+One page for each key decision: the problem, the options with their numbers, and the wrong guesses. A page
+describes the code as it was when the page was written. [The architecture](../docs/architecture.md) describes it as it is, and
+[the glossary](../docs/glossary.md) explains the words.
+
+## The ten decisions that matter most
+
+Read in this order, they explain the system.
+
+1. [**One job, and one number.**](job-and-target.md) Everything is tuned for a checkout in a flash sale, and judged by its p99 latency at 80,000
+   purchases a second. A run without a clean audit has no number.
+2. [**A checkout waits for one fsync, not two.**](one-forced-write.md) Shards vote from memory, and the commit record carries their writes. That
+   cut the median latency to about a quarter. The price is that a shard's new leader needs every decision group.
+3. [**Conflicts are found before the vote.**](early-validation.md) The contended store is asked first, so a buyer who loses a race costs the other
+   stores nothing. One who meets a lock [waits for its outcome](queueing.md) instead of retrying.
+4. [**An abort writes nothing.**](undo.md) Pending writes are kept beside the data and dropped, so no stale value can be restored over
+   someone else's commit.
+5. [**Counters and balances take no exclusive lock.**](escrow.md) Additions reserve their share (escrow). With locks, one popular event's account
+   failed at a hundredth of the peak.
+6. [**Order comes from a counter, not from clocks.**](ordering.md) One replicated group issues timestamps in batches, which gives strict
+   serializability however wrong the clocks are.
+7. [**One small storage engine holds everything.**](storage.md) A log-structured merge tree of our own makes checkpoints, snapshots and restarts
+   one mechanism, and runs on a simulated disk.
+8. [**Where nobody can know whether a disk is current, wait.**](one-lost-and-one-rebooted.md) A wait that an operator ends with one command is
+   better than a loss that nobody hears of.
+9. [**Excess load waits outside, holding no locks.**](admission.md) Coordinators begin only what each shard can take. This is the least settled
+   decision, and its page has the most failures.
+10. [**The whole cluster runs in a deterministic simulator.**](simulating-the-whole-cluster.md) The protocol does no I/O, so a seed replays any mix of
+    faults. It still [missed two wrong answers](limits-in-the-simulator.md), which is worth reading next.
+
+## Every page
 
 **The protocol**
 

@@ -6,7 +6,7 @@ unnoticed, although readers may have seen the first result. That takes a build t
 differently, a bug, or an earlier commit that a decision group has lost.
 
 **Decision.** A vote carries a hash of the branch's writes. The commit record and the feed keep it, and a
-new leader that gets another hash halts, keeping the commit. [operations.md](../docs/operations.md#a-commit-that-comes-out-differently)
+new leader that gets another hash halts, keeping the commit. [operations.md](../docs/recovery.md#a-commit-that-comes-out-differently)
 says what the operator does. It costs eight bytes for each branch in the vote, the log and the feed.
 
 **What the hash covers.** Keys, and the bytes written to them. It leaves out checks, which a replay does not

@@ -72,7 +72,8 @@ languages have no gate: their repeats compete with new calls, and are shed at ra
 ## Measured in a surge
 
 **The surge's goal is missed.** These are single runs on `brambleway`, of `surge.toml` with 3 million accounts and its phases cut to 4, 6, 8, 5 and 12 s.
-The variants were throwaway patches to the constants and rules in `pace.rs`. The host took 3 to 14% of the cores, so small differences mean nothing.
+The variants were throwaway patches to the constants and rules in `pace.rs`, so none can be run again. They were also tuned against
+a load generator that was starving the servers: see [below](#the-surge-again-and-a-design-that-lost). The host took 3 to 14% of the cores, so small differences mean nothing.
 
 | newcomers are limited at | the backlog's share | host | bought/s in the surge | last phase: p50, ms | gave up | elections |
 |---|---|--:|--:|--:|--:|--:|
@@ -86,10 +87,12 @@ The variants were throwaway patches to the constants and rules in `pace.rs`. The
 | the same | none | 3% | 136,000 | 23 | 0 | 0 |
 | the last but one, against `b30e4a1`'s nodes | 0.2 to 0.6 | 4% | 94,000 | 42 | 6,475 | 0 |
 
-What we kept, in `deac78f`, lies between the seventh and the eighth line. The first line also failed its audit, with a lock 7.5 s old.
+The design that we kept, in `deac78f`, is none of these nine. It limits newcomers at 600 ms and then 40, with young calls first, and gives the
+backlog a share between those of the two such variants. The variant with 600 ms alone also failed its audit: with no fault, a lock was held for 7.5 s.
 
-**Wrong guess.** We thought that a queue of 600 ms would cost only time. It costs about half of the capacity, probably because shards begin to ask about
-their locks and buyers to ask again.
+**Wrong guess.** We concluded from these runs that a queue of 600 ms costs about half of the capacity. Later measurements contradict
+the idea that a queue costs capacity: with 180 ms of queue, `00268e9` committed 168,000 a second on 23 cores, at 116 µs of CPU each against 195 at rest, because
+batches grow. The capacity had gone to the load generator.
 
 **At full size it went worse**, in the one run that we made of `deac78f`: 68,000 a second in the surge, and 35,731 gave up in the last phase, with no election.
 The generator ran 1.5 s late. In the shorter runs it took 7 to 10 of the 32 cores during and after the surge, about half of them for a million waiting buyers who ask again every second. Its lateness looks to
@@ -97,3 +100,38 @@ the client like a slow cluster. So we do not know what the servers would do with
 
 **A likely second cause, not yet tested.** A read has no id. One that times out in the backlog and is repeated comes back as a newcomer, so a crowd of
 readers never yields to fresh ones. In [the search](searching-for-collapses.md), slow reads are the commonest reason for a late recovery.
+
+## The surge again, and a design that lost
+
+An outside review measured `00268e9` on one machine of 32 cores. Most of its runs skipped the audit, and its patches are not in this
+repository. The host's speed drifted by up to 40%, so only neighbouring runs can be compared.
+
+**The servers had not collapsed. The generator had taken their cores.** A surge left up to a million buyers waiting, and each woke every second to ask again.
+None of that reached the network, but it grew the generator from 3 cores to 10 or 11, at a higher priority than the stores. Capacity then fell to
+the rate at which buyers still arrived, so the crowd stayed until it gave up.
+
+| full size, in turns on a fast host | commits a second in the surge, and after | the generator's cores | last phase: p99 bought, ms |
+|---|--:|--:|--:|
+| The generator confined to 9 cores of its own | 168,000, 141,000 | 5.4, 5.6 | 44 |
+| As it was | 129,000, 116,000 | 6.6, 7.6 | 86 |
+| A buyer does not ask again while the client still holds its call | 159,000, 147,000 | 5.2, 4.0 | 69 |
+
+On a slow host, as it was, 56,326 and 50,638 buyers gave up after the surge. With the load on other machines, the same servers sold 187,000 a second.
+
+The review also built a new design: one limit on a coordinator's commits and reads, which followed their latency (a target of twice the
+usual time and 30 ms), a short queue before it, and a window for each client that the coordinator named. That would have removed the client's
+346 lines and 14 constants of pacing. It lost. *Hard seeds* are 14 workloads from [the search](searching-for-collapses.md).
+
+| variant | what happened |
+|---|---|
+| A short queue, and a client window that follows `OVERLOADED` (two rules tried) | Sheds come in bursts. Windows swung between 4 and 2,000, and clients starved each other. All 14 hard seeds failed. |
+| The coordinator names the window | Steadier: 6 of the 14 passed, against 3 for `00268e9`. This is the one idea worth keeping. |
+| The limit that follows latency | **It mistakes a slow disk for overload.** With fsync at a p99 of 31 to 164 ms, it held the cluster to 76,000 a second with up to 10 cores idle. It also gives up large batches: 114,000 against 150,000, though on a slower host. |
+| Serving the backlog newest first, with longer pauses | In a 10 s outage of one shard, 14,926 buyers gave up, against 7,222. |
+| Twice the window for newcomers; a target of 20 ms; a harsher penalty for late answers | No better. |
+| `SCHED_IDLE` for flushes and merges | No gain, and 10 elections. |
+
+So a window should come from what admission already counts, or from the node's wait for a core, and never from a tight target for latency.
+
+**Clients with no gate remained an open problem.** With the gate off, neither `00268e9` nor the new design had recovered 17 s after a short
+surge, and on `00268e9` 241,865 buyers gave up. The generator then used 11 cores, so one machine cannot judge it.

@@ -16,7 +16,7 @@ five cores, so differences of a tenth mean little.
 **Strings.** Nine tenths of the allocator's hottest function was one load, of the next free block, which
 is cold. jemalloc halved the allocator's share and left the totals as they were, so the only cure was not
 to allocate. `prost` has no setting for its string type, but its generated code can be pointed at another
-module, and `proto/src/inline.rs` is one of sixty lines. A codec by hand was the alternative.
+module, and `crates/proto/src/inline.rs` is one of sixty lines. A codec by hand was the alternative.
 
 **Messages.** A client with six decision groups sent six messages a millisecond, each of three or four
 commits, and each woke three threads. A timer would have made them fuller and later. Instead the client

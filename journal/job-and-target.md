@@ -10,7 +10,7 @@ bought a second, on 150 store nodes and 12 coordinators. A run without a clean a
 **Other candidates.** Peak throughput rewards long queues. The mean hides the racers, who are the
 point. A closed loop slows down when the system does, and so hides stalls.
 
-**What the machine charges.** A program that only sends this protocol's messages and forces its log
+**What the machine charges.** A program, not kept in this repository, that only sends this protocol's messages and forces its log
 writes, on the 32-core development machine, one run each at 80,000 a second:
 
 | processes | p50 ms | p99 ms | cores | syncs/s |

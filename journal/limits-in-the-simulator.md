@@ -6,7 +6,7 @@ ever reached a limit. Nor could a seed find a leader that was deposed for being 
 
 **The decision.** Size limits are values that the simulator shrinks, the checkers' model follows the API's
 reference to the byte, and a turn takes as long as its metered work. A seed can tell
-[four stories](../docs/testing.md), of which the old one is unchanged.
+[four stories](../docs/testing.md), of which `storm` is the old one, with new random draws and a new fault.
 
 ## The two defects
 
@@ -99,7 +99,8 @@ the story's dice forced to its hardest corner: a slowdown of 112 or more, 6,000 
 That is a help and no cure, and we took it out again. Commits went round the window and filled the leader's queue, so in
 one run that we traced, often fewer than ten resolves got through in half a second, beside about 170 commits: the wrong way round. In two more the leader
 was saturated, with its own gateway turning away thousands of calls a second. A window for every kind of request, with resolves first, is the next thing to try,
-but it changes the path of every checkout. The test has not been weakened: until then the story is not among those that CI runs on fresh seeds.
+but it changes the path of every checkout. We left the story's checks alone, but kept it out of those that CI runs on fresh seeds.
+[An outside audit](corrected-checks.md#an-outside-audit-of-every-change-to-a-test) rightly called that a weakening.
 
 ### What it cannot see
 

@@ -92,6 +92,9 @@ that seemed to do better, on the same four cores. In the other nine the logs sho
 eleven took 160 to 1,180 ms by the clock, and in nine of them under 100 ms of CPU, so we suspect leaders that were kept from a core for
 longer than their followers wait.
 
+An outside review later traced most of these failures to [the generator taking the servers' cores](admission.md#the-surge-again-and-a-design-that-lost).
+In the four runs with an election that it examined, the generator had 1.9 to 2.5 of the four.
+
 ## A wrong guess
 
 That cores of its own would shield a run from the rest of the machine. They do not shield it from the machine's host. While
