@@ -71,6 +71,7 @@ Read in this order, they explain the system.
 - [A bounded edge](a-bounded-edge.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
 - [How much is left in decoding and planning?](what-decoding-costs.md)
+- [Fencing the generator](fencing-the-generator.md)
 - [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
 
 **Users and security**

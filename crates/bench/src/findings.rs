@@ -34,7 +34,7 @@ impl Rule {
             Self::Balances => "Balances and counters add up, and were never overdrawn",
             Self::TrueRefusals => "Refusals were true",
             Self::UnsoldSeats => "Unsold seats can be bought",
-            Self::LocksClear => "No lock is older than 5 s while everything is healthy",
+            Self::LocksClear => "No lock is older than 5 s while every group has a majority",
             Self::Readable => "The audit can read everything",
         }
     }

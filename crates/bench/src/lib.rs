@@ -15,6 +15,7 @@ mod load;
 mod meter;
 mod overrides;
 mod part;
+mod probe;
 mod progress;
 mod record;
 pub mod report;
@@ -26,6 +27,7 @@ mod watch;
 mod workload;
 
 pub use findings::{Rule, Violations};
+pub use generator::generator_threads;
 pub use meter::{Machine, Process, bytes_under};
 pub use overrides::Overrides;
 pub use part::Part;

@@ -23,6 +23,8 @@ pub struct Process {
 pub struct Usage {
     /// By role.
     pub cpu_s: BTreeMap<String, f64>,
+    /// By role: for how long its threads, added up, were ready to run and had no core.
+    pub core_wait_s: BTreeMap<String, f64>,
     /// By name, for the servers.
     pub process_cpu_s: BTreeMap<String, f64>,
     /// For how long this process's cores, added up, were ready to run and their host ran something else.
@@ -39,6 +41,7 @@ pub struct Usage {
 pub struct Meter {
     ticks_by_pid: HashMap<u32, u64>,
     written_by_pid: HashMap<u32, u64>,
+    core_wait_ns_by_thread: HashMap<u32, u64>,
     stolen_ticks: u64,
     usage: Usage,
 }
@@ -83,8 +86,22 @@ impl Meter {
         let earlier = self.ticks_by_pid.insert(pid, ticks).unwrap_or(0);
         let cpu_s = ticks.saturating_sub(earlier) as f64 / clock_ticks_per_second() as f64;
         *self.usage.cpu_s.entry(role.into()).or_default() += cpu_s;
+        for (thread, ns) in core_waits_ns(pid) {
+            let earlier = self.core_wait_ns_by_thread.insert(thread, ns).unwrap_or(0);
+            *self.usage.core_wait_s.entry(role.into()).or_default() +=
+                ns.saturating_sub(earlier) as f64 / 1e9;
+        }
         Some((cpu_s, field(24)? * page_size() as u64))
     }
+}
+
+/// Each thread's id, and for how long it has waited for a core since it began.
+fn core_waits_ns(pid: u32) -> impl Iterator<Item = (u32, u64)> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|thread| {
+        let times = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        Some((thread.file_name().to_str()?.parse().ok()?, times.split(' ').nth(1)?.parse().ok()?))
+    })
 }
 
 fn shared_bytes(pid: u32) -> Option<u64> {
@@ -132,8 +149,11 @@ impl Usage {
     fn add_totals(&mut self, other: &Self) {
         self.stolen_s += other.stolen_s;
         self.written_bytes += other.written_bytes;
-        let pairs =
-            [(&mut self.cpu_s, &other.cpu_s), (&mut self.process_cpu_s, &other.process_cpu_s)];
+        let pairs = [
+            (&mut self.cpu_s, &other.cpu_s),
+            (&mut self.core_wait_s, &other.core_wait_s),
+            (&mut self.process_cpu_s, &other.process_cpu_s),
+        ];
         for (totals, more) in pairs {
             for (key, cpu_s) in more {
                 *totals.entry(key.clone()).or_default() += cpu_s;

@@ -16,6 +16,7 @@ use crate::crew::Crew;
 use crate::findings::{Findings, Rule};
 use crate::generator::{Generator, LaneLog, MAX_LANES};
 use crate::meter::{Machine, Meter, Process, Usage};
+use crate::probe::probe_ms;
 use crate::progress::Progress;
 use crate::record::{Clock, Request};
 use crate::report::{AuditPass, Measured, Report, Waits};
@@ -36,6 +37,11 @@ pub trait Servers: Sync {
 
     /// Called between loading and the first phase. Its time counts as loading.
     fn loaded(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Called on each of the generator's threads, to keep it out of the servers' way.
+    fn place_lane(&self) -> Result<()> {
         Ok(())
     }
 
@@ -112,6 +118,7 @@ impl Bench {
         let began = Instant::now();
         load::load(&crew, workload).and_then(|()| servers.loaded()).context("loading")?;
         let mut measured = Measured { load: began.elapsed(), ..Measured::default() };
+        let probe_before_ms = probe_ms();
 
         let proposal = Clock::unix_now() + LEAD * self.part.count.min(2);
         let starts = self.gather(servers, "start", proposal.as_millis() as u64)?;
@@ -127,6 +134,7 @@ impl Bench {
             (driven, looks.join().expect("a panic ends the process"))
         });
         let (lanes, mine) = driven?;
+        measured.probe_ms = [probe_before_ms, probe_ms()];
         let (requests, waits): (_, Vec<_>) =
             lanes.into_iter().map(|lane| ((lane.answered, lane.unanswered), lane.waits)).unzip();
         measured.watch = Watch::new(looks.context("watching the servers")?);
@@ -178,7 +186,7 @@ impl Bench {
                 };
                 servers.disturb(&clock, length, &note).map(|()| notes.into_inner())
             });
-            let lanes = generator.run::<T>(address);
+            let lanes = generator.run::<T>(address, servers);
             let never = "a panic ends the process";
             (
                 lanes,

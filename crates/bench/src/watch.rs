@@ -1,5 +1,5 @@
 //! What the servers said of their locks and elections while the load ran, and the audit's rule
-//! that no lock outlives its limit on a healthy system.
+//! that no lock outlives its limit while every group has a majority.
 
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ pub struct Look {
     pub oldest_lock: Option<(Duration, String)>,
     /// Since the first look. A handover of leadership is an election too.
     pub elections: u64,
-    /// Some part of the system was broken, so locks were allowed to linger.
-    pub has_fault: bool,
+    /// Some group was without a majority, so locks were allowed to linger.
+    pub lacks_majority: bool,
 }
 
 /// Every look of a run, in order. It is empty for a system that cannot be watched.
@@ -39,11 +39,11 @@ impl Watch {
         Some(before(end)? - before(start).unwrap_or(0))
     }
 
-    /// Only the part of a lock's age since the last fault counts against the limit.
+    /// Only the part of a lock's age since a majority was last missing counts against the limit.
     pub fn audit(&self, findings: &Findings) {
         let mut last_fault = None;
         for look in &self.0 {
-            if look.has_fault {
+            if look.lacks_majority {
                 last_fault = Some(look.at);
             }
             let Some((age, shard)) = &look.oldest_lock else { continue };
@@ -75,7 +75,7 @@ mod tests {
                 at: seconds(at),
                 oldest_lock: Some((seconds(age), "seats-0".into())),
                 elections: fault.clone().filter(|&second| second <= at).count() as u64,
-                has_fault: fault.contains(&at),
+                lacks_majority: fault.contains(&at),
             }
         };
         Watch::new((0..30).map(look).collect())

@@ -5,7 +5,7 @@ use std::{fs, process, sync::Arc, thread};
 
 use anyhow::Result;
 use ledgerline_bench::ledgerline::{Cluster, Fault};
-use ledgerline_bench::{Overrides, Part, Workload};
+use ledgerline_bench::{Overrides, Part, Workload, generator_threads};
 use ledgerline_client::{Client, Credentials};
 use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::access::{Grant, Permission};
@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
         let binary = args.node_binary.map_or_else(std::env::current_exe, Ok)?;
         let replicas = args.replicas.coordinator_replicas;
         let shape = args.shape.unwrap_or_default().with_coordinator_replicas(replicas);
-        let local = start_cluster(&binary, &shape, args.dir.as_deref(), args.secure)?;
+        let local = start_cluster(&binary, &shape, &workload, args.dir.as_deref(), args.secure)?;
         Cluster::ours(&local, args.faults)
             .with_credentials(enrol(&local)?)
             .bench(title, workload, overrides)?
@@ -113,12 +113,14 @@ fn enrol(local: &LocalCluster) -> Result<Credentials> {
 pub fn start_cluster(
     binary: &Path,
     shape: &Shape,
+    workload: &Workload,
     dir: Option<&Path>,
     secure: bool,
 ) -> Result<Arc<LocalCluster>> {
     let replicas = shape.layout().coordinator_replicas;
     eprintln!("starting a cluster ({shape}), with coordinators in groups of {replicas}");
-    let cluster = Arc::new(crate::dev::start(binary, shape, dir, secure)?);
+    let cluster = crate::dev::prepare(binary, shape, dir, secure)?;
+    let cluster = Arc::new(cluster.beside_generator(generator_threads(workload))?.launch()?);
     let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());
     thread::spawn(move || {
         crate::block_on::<()>(async {

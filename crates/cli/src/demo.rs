@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
     let overrides = Overrides::default();
     let workload = Workload::parse(WORKLOAD, &overrides)?;
     let faults = FAULTS.into_iter().map(str::parse).collect::<Result<_>>()?;
-    let local = start_cluster(&std::env::current_exe()?, &Shape::Small, None, false)?;
+    let local = start_cluster(&std::env::current_exe()?, &Shape::Small, &workload, None, false)?;
     let report = Cluster::ours(&local, faults).bench("demo.toml".into(), workload, overrides)?;
     report.publish(None, args.html.as_deref())
 }

@@ -29,7 +29,7 @@ pub fn run(args: Args) -> Result<()> {
     // A signal before this returns ends the process, and the nodes with it.
     let binary = std::env::current_exe()?;
     let shape = args.shape.with_coordinator_replicas(args.replicas.coordinator_replicas);
-    let cluster = start(&binary, &shape, Some(&args.dir), args.secure)?;
+    let cluster = prepare(&binary, &shape, Some(&args.dir), args.secure)?.launch()?;
     let (env, urls) = (args.dir.join("env"), urls(&cluster));
     fs::write(&env, environment(&cluster, &binary, &urls))?;
     crate::block_on(async {
@@ -84,12 +84,12 @@ fn environment(cluster: &LocalCluster, binary: &Path, urls: &[String]) -> String
     variables.iter().map(|(name, value)| format!("export {name}={value}\n")).collect()
 }
 
-pub fn start(
+pub fn prepare(
     binary: &Path,
     shape: &Shape,
     dir: Option<&Path>,
     secure: bool,
 ) -> Result<LocalCluster> {
     let cluster = LocalCluster::prepare(binary, dir, shape)?;
-    if secure { cluster.secure()?.launch() } else { cluster.launch() }
+    if secure { cluster.secure() } else { Ok(cluster) }
 }

@@ -21,7 +21,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::cores;
+use crate::cores::{self, Cores};
 use crate::{Host, Shape, health::answers, ports::Ports};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -34,6 +34,7 @@ pub struct LocalCluster {
     binary: PathBuf,
     dir: PathBuf,
     topology: Arc<Topology>,
+    cores: Cores,
     /// By node. A child is forgotten when it is reaped, so no signal can reach a reused pid.
     children: Mutex<Vec<Option<Child>>>,
     /// The nodes' standard input. It closes however this process ends, and then they exit.
@@ -71,6 +72,12 @@ impl LocalCluster {
             replace_file(&self.cluster_file(), &file.to_toml())?;
             self.topology = Arc::new(Topology::new(file)?);
         }
+        Ok(self)
+    }
+
+    /// Keeps a prepared cluster's nodes off some cores, for a load generator of so many threads.
+    pub fn beside_generator(mut self, threads: usize) -> Result<Self> {
+        self.cores = Cores::new(cores::count()?, threads);
         Ok(self)
     }
 
@@ -113,6 +120,7 @@ impl LocalCluster {
             dir,
             children: Mutex::new(topology.nodes().map(|_| None).collect()),
             topology,
+            cores: Cores::new(cores::count()?, 0),
             lifeline: io::pipe()?,
             ports: Mutex::new(ports),
             temporary,
@@ -122,6 +130,10 @@ impl LocalCluster {
 
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
+    }
+
+    pub fn cores(&self) -> Cores {
+        self.cores
     }
 
     pub fn dir(&self) -> &Path {
@@ -284,7 +296,7 @@ impl LocalCluster {
             // In a process group of its own, a node does not hear the terminal's Ctrl-C, and the
             // kernel hangs up on it if it is orphaned while paused.
             command.stdout(log.try_clone()?).stderr(log).process_group(0);
-            let child = cores::spawn(&mut command, node, self.topology());
+            let child = self.cores.spawn(&mut command, node, self.topology());
             *slot = Some(child.with_context(|| format!("starting {:?}", self.binary))?);
         }
         Ok(())

@@ -1,38 +1,130 @@
-//! Shares one machine's cores between nodes that would each have had their own.
+//! Shares one machine's cores between processes that would each have had a machine of their own.
+//!
+//! A load generator gets cores that no node may use. Under overload it has a crowd of waiting buyers
+//! to look after, and on shared cores that work slows the cluster, which makes the crowd larger still.
+//! See `journal/fencing-the-generator.md`.
 //!
 //! Every checkout waits for its coordinator five times, and for the client. If those few threads
 //! have to queue for a core behind a hundred and fifty store nodes, that queue is most of the p99.
-//! So where store nodes far outnumber the cores, the coordinators get three in eight to themselves.
+//! So where store nodes far outnumber the cores, the coordinators get three in eight of the nodes' cores.
 //! They are also kept to those, or the scheduler packs them in among the stores all the same.
 
 use std::io;
+use std::ops::Range;
 use std::process::{Child, Command};
 
 use ledgerline_model::{NodeId, Topology};
 
-#[cfg(target_os = "linux")]
-pub fn spawn(command: &mut Command, node: NodeId, topology: &Topology) -> io::Result<Child> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-    let all = sched_getaffinity(None)?;
-    let cores = all.count() as usize;
-    if topology.shards().len() < cores || cores < 8 {
-        return command.spawn();
-    }
-    let mut own = CpuSet::new();
-    for (rank, core) in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).enumerate() {
-        if (rank < cores * 3 / 8) == topology.is_coordinator(node) {
-            own.set(core);
-        }
-    }
-    // A child inherits the cores of the thread that starts it.
-    sched_setaffinity(None, &own)?;
-    let child = command.spawn();
-    sched_setaffinity(None, &all)?;
-    child
+/// Who may run where. Cores go by their rank among those that this process may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cores {
+    all: usize,
+    /// The nodes have this many, and the generator has the rest.
+    nodes: usize,
 }
 
+impl Cores {
+    /// Leaves a core for each of a generator's threads, up to a quarter of all (guessed).
+    pub(crate) fn new(all: usize, generator_threads: usize) -> Self {
+        Self { all, nodes: all - generator_threads.min(all / 4) }
+    }
+
+    /// How many are the generator's alone.
+    pub fn for_generator(self) -> usize {
+        self.all - self.nodes
+    }
+
+    /// Keeps the calling thread to the generator's cores. False if it has none of its own.
+    pub fn enter_as_generator(self) -> io::Result<bool> {
+        let has_own = self.for_generator() > 0;
+        if has_own {
+            affinity::narrow(self.nodes..self.all)?;
+        }
+        Ok(has_own)
+    }
+
+    pub(crate) fn spawn(
+        self,
+        command: &mut Command,
+        node: NodeId,
+        topology: &Topology,
+    ) -> io::Result<Child> {
+        // A child inherits the cores of the thread that starts it.
+        let ranks = self.for_node(topology.is_coordinator(node), topology.shards().len());
+        let earlier = affinity::narrow(ranks)?;
+        let child = command.spawn();
+        affinity::restore(earlier)?;
+        child
+    }
+
+    fn for_node(self, is_coordinator: bool, shards: usize) -> Range<usize> {
+        let is_crowded = shards >= self.all && self.all >= 8;
+        let coordinators = self.nodes * 3 / 8;
+        match (is_crowded, is_coordinator) {
+            (false, _) => 0..self.nodes,
+            (true, true) => 0..coordinators,
+            (true, false) => coordinators..self.nodes,
+        }
+    }
+}
+
+pub(crate) use affinity::count;
+
+#[cfg(target_os = "linux")]
+mod affinity {
+    use std::{io, ops::Range};
+
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    pub fn count() -> io::Result<usize> {
+        Ok(sched_getaffinity(None)?.count() as usize)
+    }
+
+    /// Keeps the calling thread to these of its cores, and returns those that it had.
+    pub fn narrow(ranks: Range<usize>) -> io::Result<CpuSet> {
+        let (all, mut own) = (sched_getaffinity(None)?, CpuSet::new());
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core));
+        cores.skip(ranks.start).take(ranks.len()).for_each(|core| own.set(core));
+        sched_setaffinity(None, &own)?;
+        Ok(all)
+    }
+
+    pub fn restore(cores: CpuSet) -> io::Result<()> {
+        Ok(sched_setaffinity(None, &cores)?)
+    }
+}
+
+/// Other systems cannot keep a process to certain cores, so their cores count as one, which all share.
 #[cfg(not(target_os = "linux"))]
-pub fn spawn(command: &mut Command, _: NodeId, _: &Topology) -> io::Result<Child> {
-    command.spawn()
+mod affinity {
+    use std::{io, ops::Range};
+
+    pub struct All;
+
+    pub fn count() -> io::Result<usize> {
+        Ok(1)
+    }
+
+    pub fn narrow(_: Range<usize>) -> io::Result<All> {
+        Ok(All)
+    }
+
+    pub fn restore(_: All) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_node_runs_on_the_generators_cores() {
+        let nodes = |cores: Cores, shards| [true, false].map(|it| cores.for_node(it, shards));
+        assert_eq!(nodes(Cores::new(32, 0), 50), [0..12, 12..32]);
+        assert_eq!(nodes(Cores::new(32, 4), 50), [0..10, 10..28]);
+        assert_eq!(nodes(Cores::new(32, 11), 50), [0..9, 9..24]);
+        assert_eq!(nodes(Cores::new(4, 5), 3), [0..3, 0..3]);
+        assert_eq!(nodes(Cores::new(2, 5), 3), [0..2, 0..2]);
+    }
 }

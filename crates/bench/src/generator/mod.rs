@@ -33,7 +33,7 @@ use crate::crew::on_threads;
 use crate::draw::Draws;
 use crate::findings::Findings;
 use crate::record::Clock;
-use crate::{Part, Target, Venue, Workload};
+use crate::{Part, Servers, Target, Venue, Workload};
 
 /// A lane that is behind lets the visitors that it has started run, after this many.
 const BURST: u32 = 48;
@@ -87,9 +87,14 @@ impl Generator {
     }
 
     /// Returns once every visitor has an answer or has given up.
-    pub fn run<T: Target>(self: &Arc<Self>, address: &T::Address) -> Result<Vec<LaneLog>> {
+    pub fn run<T: Target>(
+        self: &Arc<Self>,
+        address: &T::Address,
+        servers: &dyn Servers,
+    ) -> Result<Vec<LaneLog>> {
         let lanes = Lanes::new(&self.workload, &self.draws);
         on_threads(lanes.count() as usize, async |index| {
+            servers.place_lane()?;
             self.lane::<T>(address, index as u32, lanes).await
         })
     }
@@ -100,7 +105,6 @@ impl Generator {
         index: u32,
         lanes: Lanes,
     ) -> Result<LaneLog> {
-        go_first();
         let mut second_connection = None;
         if self.workload.duplicate_share > 0.0 {
             second_connection = Some(T::connect(address, &self.venue).await?);
@@ -149,9 +153,7 @@ impl Generator {
     }
 }
 
-/// Buyers would have machines of their own. A lane that queues for a core behind the servers sends
-/// late, and hears late. Without the privilege to go first it does, and the report says by how much.
-fn go_first() {
-    // On Linux this applies to the calling thread.
-    let _ = rustix::process::setpriority_process(None, -10);
+/// How many threads send this workload's visitors, if one process sends them all.
+pub fn generator_threads(workload: &Workload) -> usize {
+    Lanes::new(workload, &Draws::new(workload, Part::WHOLE)).count() as usize
 }

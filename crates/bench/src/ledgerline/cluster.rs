@@ -110,10 +110,25 @@ impl Servers for Cluster<'_> {
     fn describe(&self) -> String {
         let coordinators = self.topology.coordinators().len();
         let stores = self.topology.nodes().len() - coordinators;
-        let place = if self.local.is_some() { ", on this machine" } else { "" };
+        let place = match self.local.map(|local| local.cores().for_generator()) {
+            None => String::new(),
+            Some(0) => ", on this machine".into(),
+            Some(cores) => {
+                format!(", on this machine, less {cores} of its cores for the generator")
+            }
+        };
         let tls =
             if self.topology.file().security.is_some() { ", with TLS and tokens" } else { "" };
         format!("Ledgerline with {coordinators} coordinators and {stores} store nodes{place}{tls}")
+    }
+
+    /// On cores of its own, a lane also goes before other programs, if it has the privilege.
+    fn place_lane(&self) -> Result<()> {
+        if self.local.map_or(Ok(false), |local| local.cores().enter_as_generator())? {
+            // On Linux this applies to the calling thread.
+            let _ = rustix::process::setpriority_process(None, -10);
+        }
+        Ok(())
     }
 
     fn processes(&self) -> Vec<Process> {

@@ -1,7 +1,7 @@
 //! Asks the groups' leaders about their locks and terms, a few times a second.
 //!
 //! While all is well only the leaders are asked. The other nodes are asked when a leader has
-//! changed, or when a lock is old enough that the audit may need to know of a fault.
+//! changed, or when a lock is old enough that the audit may need to know of a lost majority.
 
 use std::{fs, time::Duration};
 
@@ -10,7 +10,7 @@ use ledgerline_client::{Client, Error};
 use ledgerline_local::LocalCluster;
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::status::{NodeStatus, Standing};
-use ledgerline_model::{NodeId, Term};
+use ledgerline_model::{Group, NodeId, Term};
 
 use crate::Look;
 
@@ -55,7 +55,7 @@ impl<'a> Watcher<'a> {
             oldest_lock: oldest
                 .map(|shard| (Duration::from_millis(shard.oldest_lock_ms), shard.name.clone())),
             elections: self.elections,
-            has_fault: self.has_fault(&status, asks_all),
+            lacks_majority: self.lacks_majority(&status, asks_all),
         }
     }
 
@@ -95,23 +95,53 @@ impl<'a> Watcher<'a> {
     }
 
     /// On this machine a fault can be told from overload: a node that is running, but is too busy
-    /// to answer or to keep its leadership, is no excuse. Elsewhere the two look alike.
-    fn has_fault(&self, status: &ClusterStatus, asked_all: bool) -> bool {
-        let answers = || status.nodes.iter().map(|node| node.status.as_ref());
-        let mut replicas = answers().flatten().flat_map(|node| &node.replicas);
-        let is_recovering = replicas.any(|replica| replica.standing != Standing::Sound);
-        let is_broken = match self.local {
-            Some(local) => local.topology().nodes().any(|it| local.pid(it).is_none_or(is_paused)),
-            None => {
-                status.groups.iter().any(|group| group.leader.is_none())
-                    || asked_all && answers().any(|node| node.is_none_or(|node| !node.ready))
-            }
+    /// to answer, is no excuse. Elsewhere the two look alike.
+    fn lacks_majority(&self, status: &ClusterStatus, asked_all: bool) -> bool {
+        let answer = |node: NodeId| status.nodes[usize::from(node.0)].status.as_ref();
+        let is_up = |node| match self.local {
+            Some(local) => local.pid(node).is_some_and(|pid| !is_paused(pid)),
+            None => !asked_all || answer(node).is_some(),
         };
-        is_recovering || is_broken
+        let topology = self.client.topology();
+        let up: Vec<_> = topology.nodes().map(is_up).collect();
+        let has_majority = |group: &Group| {
+            has_majority(group.members.into_iter().map(|node| {
+                let mut replicas = answer(node).into_iter().flat_map(|node| &node.replicas);
+                let replica = replicas.find(|replica| replica.group == group.id);
+                (up[usize::from(node.0)], replica.map(|replica| &replica.standing))
+            }))
+        };
+        !topology.groups().iter().all(has_majority)
     }
+}
+
+/// Takes whether each member is up, and its standing if that is known. One that is still
+/// finding out what it lost, or catching up, does not count. One that is copying a table does.
+fn has_majority<'a>(members: impl Iterator<Item = (bool, Option<&'a Standing>)>) -> bool {
+    let (counting, others): (Vec<_>, Vec<_>) = members.partition(|(is_up, standing)| {
+        *is_up && matches!(standing, None | Some(Standing::Sound | Standing::Copying))
+    });
+    counting.len() > others.len()
 }
 
 fn is_paused(pid: u32) -> bool {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('T'))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_loss_of_a_majority_excuses_a_lock() {
+        let behind = Standing::CatchingUp { floor_index: 9 };
+        let (sound, dead, unasked) = ((true, Some(&Standing::Sound)), (false, None), (true, None));
+        let (copying, behind) = ((true, Some(&Standing::Copying)), (true, Some(&behind)));
+        assert!(has_majority([sound, unasked, dead].into_iter()));
+        assert!(has_majority([sound, copying, dead].into_iter()));
+        assert!(has_majority([sound, sound, sound, behind, dead].into_iter()));
+        assert!(!has_majority([sound, behind, dead].into_iter()));
+        assert!(!has_majority([sound, sound, dead, dead, dead].into_iter()));
+    }
 }

@@ -13,6 +13,8 @@ use serde::Serialize;
 pub struct Inside {
     /// The coordinators' steps, then each store's.
     pub steps: Vec<Step>,
+    /// Goodput: what the decision leaders committed in the phase, whenever its buyers had arrived.
+    pub commits_per_s: f64,
     pub syncs_per_s: f64,
     pub log_bytes_per_s: f64,
     pub elections_won: u64,
@@ -66,6 +68,7 @@ impl Inside {
         }
 
         let Sums { mut totals, histograms } = sums;
+        totals.commits_per_s /= seconds;
         totals.syncs_per_s /= seconds;
         totals.log_bytes_per_s /= seconds;
         let step = |(place, name, histogram): (String, _, Histogram)| {
@@ -140,6 +143,7 @@ impl Sums {
     }
 
     fn add_decisions(&mut self, now: &DecisionStats, then: &DecisionStats) {
+        self.totals.commits_per_s += now.committed.saturating_sub(then.committed) as f64;
         self.totals.shed += now.shed.saturating_sub(then.shed);
         self.totals.restarts += now.restarts.saturating_sub(then.restarts);
         for (reason, count) in &now.aborted {

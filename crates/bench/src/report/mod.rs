@@ -51,6 +51,8 @@ pub struct Report {
     pub cpu_s: BTreeMap<String, f64>,
     /// The share of the cores' time that a virtual machine's host gave to others, over all phases.
     pub stolen_share: f64,
+    /// What a fixed piece of work took on this machine, before the first phase and after the last.
+    pub host_probe_ms: [f64; 2],
     pub servers_peak_memory_bytes: u64,
     pub generator_peak_memory_bytes: u64,
     pub disk_bytes: Option<u64>,
@@ -96,6 +98,8 @@ pub struct Phase {
     pub elections: Option<u64>,
     /// By role.
     pub cores: BTreeMap<String, f64>,
+    /// By role: how many of its threads were waiting for a core, on average.
+    pub waiting_for_cores: BTreeMap<String, f64>,
     /// `None` if nobody came to buy.
     pub per_checkout: Option<Cost>,
     /// The servers that used the most cores, busiest first.
@@ -108,6 +112,7 @@ pub struct Phase {
 #[derive(Default)]
 pub(crate) struct Measured {
     pub load: Duration,
+    pub probe_ms: [f64; 2],
     pub machines: Vec<Machine>,
     /// By phase, as is `usage`.
     pub waits: Vec<Waits>,
@@ -150,6 +155,7 @@ impl Report {
                 oldest_lock_ms: measured.watch.oldest_lock_ms(start, end),
                 elections: measured.watch.elections(start, end),
                 cores: cores(&usage.cpu_s).into_iter().collect(),
+                waiting_for_cores: cores(&usage.core_wait_s).into_iter().collect(),
                 busiest,
                 servers_peak_memory_bytes: usage.servers_peak_bytes,
                 inside: statuses.map(|(before, after)| Inside::between(before, after, length_s)),
@@ -179,6 +185,7 @@ impl Report {
             load_s: measured.load.as_secs_f64(),
             cpu_s: usage.cpu_s,
             stolen_share: usage.stolen_s / core_s,
+            host_probe_ms: measured.probe_ms,
             servers_peak_memory_bytes: usage.servers_peak_bytes,
             generator_peak_memory_bytes: usage.generator_peak_bytes,
             disk_bytes: measured.disk_bytes,

@@ -21,7 +21,10 @@ impl Report {
         let option = self.conditions_first.then(|| CONDITIONS_FIRST.into());
         let stolen = 100.0 * self.stolen_share;
         let stolen = (stolen >= 1.0).then(|| format!("The host took {stolen:.0}% of the cores."));
-        let notes = [interactive, option, self.recovery.as_ref().map(recovery), elections, stolen];
+        let [before, after] = self.host_probe_ms;
+        let probe = Some(format!("Host probe: {before:.1} ms before, {after:.1} after."));
+        let notes =
+            [interactive, option, self.recovery.as_ref().map(recovery), elections, stolen, probe];
         iter::once(LEGEND.into()).chain(table).chain(notes.into_iter().flatten()).collect()
     }
 }
@@ -39,6 +42,7 @@ impl Phase {
         vec![
             ("phase", (index + 1).to_string()),
             ("bought/s", format!("{:.0}", waits.bought_per_s)),
+            ("commits/s", whole(self.inside.as_ref().map(|it| it.commits_per_s.round() as u64))),
             ("gave up", (waits.gave_up + waits.reads_gave_up + waits.refunds_gave_up).to_string()),
             ("p50", ms(waits.p50_ms[&Class::Bought])),
             ("bought", ms(waits.p99_ms[&Class::Bought])),

@@ -151,6 +151,7 @@ impl Phase {
                 format!("the oldest was {} ms old", ms(self.oldest_lock_ms.map(|ms| ms as f64))),
             ),
             ("cores".into(), self.cores.iter().map(cores).join(", ")),
+            ("want a core".into(), self.waiting_for_cores.iter().map(cores).join(", ")),
         ];
         if !self.busiest.is_empty() {
             let busiest = self.busiest.iter().map(|(name, used)| cores((name, used))).join(", ");
@@ -182,8 +183,13 @@ impl Inside {
             "{staged} staged, {queued} queued, {undone} undone \
              ({branches:.2} a refusal)"
         );
-        let mut facts =
-            vec![("logs".into(), logs), ("aborts".into(), aborts), ("branches".into(), work)];
+        let goodput = format!("{} commits/s", count(self.commits_per_s.round() as u64));
+        let mut facts = vec![
+            ("goodput".into(), goodput),
+            ("logs".into(), logs),
+            ("aborts".into(), aborts),
+            ("branches".into(), work),
+        ];
         if let (Some(wall), Some(cpu)) = (&self.longest_turn, &self.longest_turn_cpu) {
             let [wall, cpu] = [wall, cpu].map(|turn| format!("{:.1} ms on {}", turn.ms, turn.node));
             facts.push(("longest turn".into(), format!("{wall}; in CPU time, {cpu}")));
