@@ -21,8 +21,9 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
+use crate::answers::{Account, Collection};
 use crate::stranger::{Sipped, Standing};
-use crate::{Api, answers::Collection, caller::Need, held::holding, keyring::Bearer, router};
+use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
@@ -144,8 +145,14 @@ impl Door {
         let stream = TokioIo::new(Sipped::new(stream, standing.clone()));
         let collection = Arc::new(Collection::default());
         let service = service_fn(|request| {
-            let (collection, account) = (collection.clone(), self.api.node.answers().clone());
-            self.respond(request, standing).map(|response| {
+            let (response, collection) = (self.respond(request, standing), collection.clone());
+            // A stranger's few places bound what it holds. On the callers' account, its unread
+            // answers would have their reads refused.
+            let account = match standing.is_stranger() {
+                true => Account::default(),
+                false => self.api.node.answers().clone(),
+            };
+            response.map(|response| {
                 Ok::<_, Infallible>(response.map(|body| collection.meter(body, account)))
             })
         });

@@ -124,6 +124,23 @@ async fn nothing_that_http2_multiplies_lets_a_stranger_take_much_memory() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_that_strangers_leave_unread_take_no_room_from_callers() {
+    let (cluster, node, bearer) = target().await;
+    cluster.commit(vec![seats().put("large", "1", "x".repeat(100_000)).into()]).await;
+    // Settings that give each stream a window of one byte, and then eight whole requests.
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend(frame(4, 0, 0, &[0, 4, 0, 0, 0, 1]));
+    let get = b"\x82\x87\x04\x0d/openapi.json\x01\x01x";
+    bytes.extend((0..8).flat_map(|number| frame(1, 5, 2 * number + 1, get)));
+    let wire = Wire::to(&cluster, node);
+    let _held = Vec::from_iter((0..500).map(|_| wire.begin_with(&bytes)));
+
+    let read =
+        r#"{"reads": [{"op": "kv.get", "store": "seats", "partition": "large", "key": "1"}]}"#;
+    assert_eq!(wire.call("POST /v1/reads", &bearer, read).0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_metrics_token_writes_nothing_and_crowds_out_no_upload() {
     let (cluster, node, root) = target().await;
     let token = fs::read_to_string(cluster.keys().metrics_token()).unwrap().parse().unwrap();
