@@ -126,7 +126,7 @@ impl Changes {
     }
 
     /// Claims all that has been touched in this slice, or else nothing. Even a key that is free
-    /// belongs first to those who were waiting for it.
+    /// belongs first to those who were waiting for it, and that goes for every key of a range.
     pub fn claim(&mut self, locks: &mut Locks) -> Result<(), Obstacle> {
         work::charge(TOUCH_WORK * (self.touched.len() + self.ranges.len()) as Work);
         let is_reserved = |(key, touch): &&(Key, Touch)| {
@@ -135,6 +135,13 @@ impl Changes {
         if let Some((key, touch)) = self.touched.iter().find(is_reserved) {
             probe!("a free key is left for an earlier waiter");
             return Err(Obstacle { key: key.clone(), lane: touch.lane() });
+        }
+        // A scan's answer may depend on few keys, but its claim shuts out writers of all the later ones.
+        let mut new_ranges = self.ranges.iter().filter(|(_, is_claimed)| !**is_claimed);
+        if let Some(key) =
+            new_ranges.find_map(|(start, _)| locks.queues.first_reserved(start, self.owner.ticket))
+        {
+            return Err(Obstacle { key: key.clone(), lane: Lane::Confirm });
         }
         for (key, touch) in self.touched.iter_mut().filter(|(_, touch)| !touch.is_claimed) {
             let counter = if let Change::Add(_, it) = touch.change { it } else { <_>::default() };

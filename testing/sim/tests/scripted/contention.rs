@@ -4,7 +4,7 @@
 //! history's checkers cannot see it. Here the load comes in bursts that are over long before any
 //! deadline, so every `busy` is a lost wake-up, a leaked claim or a livelock.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{
     Basis, Condition, Op, Outcome, Query, Read, ReadRequest, Reason, Transaction, kv,
@@ -181,6 +181,40 @@ fn a_scan_is_confirmed_though_others_keep_writing_beyond_its_page() -> Result<()
         Some(Response::Decided(Outcome::Committed(_))) => script.finish(),
         other => bail!("expected a commit, not {other:?}"),
     }
+}
+
+/// A confirmed scan holds its partition to the end, and these overlap, so it is never free unless
+/// they give way.
+#[test]
+fn a_buyer_beyond_the_page_gets_a_turn_among_overlapping_scans() -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C0, ["a", "b"].map(|key| ops::put("block", key, "")).into())?;
+    let scan = kv::Query::Scan { partition: "block".into(), after: None, limit: 1 };
+    let reads = vec![ops::read(Query::Kv(scan))];
+    let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
+    let Some(Response::Read(read)) = script.call(C0, ask, ms(1_000)) else { bail!("no answer") };
+    let scan_for = |script: &mut Script, numbers: std::ops::Range<u32>| {
+        let scans = numbers.map(|number| {
+            let (id, basis) = (script.new_id(0), Some(Basis::new(read.snapshot, reads.clone())));
+            let ops = vec![ops::put("other", &format!("k{number}"), "")];
+            let ask = script.history.add(Transaction { id, ops, basis });
+            let call = script.send(C2, ask, ms(5_000));
+            script.run_for(us(250));
+            call
+        });
+        scans.collect::<Vec<_>>()
+    };
+    scan_for(&mut script, 0..40);
+    let ask = script.transaction(vec![ops::put("block", "z", "")]);
+    let buyer = script.send(C2, ask, ms(5_000));
+    let scans = scan_for(&mut script, 40..400);
+    let is_committed = |script: &mut Script, call| {
+        matches!(script.response(call), Some(Response::Decided(Outcome::Committed(_))))
+    };
+    ensure!(is_committed(&mut script, buyer), "the buyer is still waiting");
+    script.run_for(ms(100));
+    ensure!(scans.into_iter().all(|call| is_committed(&mut script, call)), "a scan was lost");
+    script.finish()
 }
 
 /// The page's cursor first depends on `b`, and once that is deleted on `c`.
