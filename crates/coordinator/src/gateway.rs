@@ -3,7 +3,8 @@
 //! Most go on to the leader of a group, and go again when that changes or stays silent. Reads are
 //! carried out here: one timestamp from the catalog, then one question to each shard.
 //!
-//! What the calls hold, reads' answers included, is bounded by an [`Occupancy`].
+//! What the calls hold, reads' answers included, is bounded by an [`Occupancy`]. What is on its way
+//! to each decision leader is bounded by a [`Forwarding`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
@@ -12,9 +13,10 @@ use ledgerline_model::status::Histogram;
 use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::{
     CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
-    RequestId, Response, ShardRead, ToShard, Tuning, Unavailable, probe, work,
+    RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable, probe, work,
 };
 
+use crate::forwarding::{Forwarding, Kind};
 use crate::occupancy::{self, Occupancy};
 use crate::timers::{Timers, Walk};
 use crate::{Shared, budget::cost, stamper::Purpose};
@@ -38,6 +40,8 @@ pub struct Gateway {
     calls: BTreeMap<u64, Box<Call>>,
     next_number: u64,
     occupancy: Occupancy,
+    /// For each decision group.
+    forwarding: BTreeMap<GroupId, Forwarding>,
     /// One for each call: when to see whether it is late, or has run out of time.
     timers: Timers,
     /// Over the calls, after a group has changed its leader.
@@ -57,7 +61,7 @@ struct Call {
     client: RequestId,
     began: Moment,
     deadline: Moment,
-    /// `None` while it is among the late.
+    /// `None` while it is among the late, or is held.
     resend_at: Option<Moment>,
     /// The gateway's count of elections when this was last sent.
     sent_after: u64,
@@ -110,10 +114,12 @@ pub fn from_the_future() -> Response {
 
 impl Gateway {
     pub fn new(first_number: u64, topology: &Topology, tuning: &Tuning) -> Self {
+        let decision_groups = topology.decision_groups().iter();
         Self {
             calls: BTreeMap::new(),
             next_number: first_number,
             occupancy: Occupancy::new(tuning.requests, topology.groups().len()),
+            forwarding: decision_groups.map(|it| (it.id, Forwarding::new(tuning))).collect(),
             timers: Timers::default(),
             rerouting: Walk::default(),
             elections: 0,
@@ -179,7 +185,7 @@ impl Gateway {
             (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {
                 // Under a new number, so that no answer to the lookup is taken for its own.
                 let work = Work::Forward(Request::Commit(plan.clone()));
-                let mut call = self.calls.remove(&id.0).expect("it was just here");
+                let mut call = self.remove(id.0, &shared.topology);
                 call.work = work;
                 return self.begin(call, shared);
             }
@@ -252,12 +258,18 @@ impl Gateway {
         self.elections += 1;
         self.last_election[usize::from(group.0)] = self.elections;
         self.rerouting.request();
+        self.forwarding.get_mut(&group).into_iter().for_each(Forwarding::handle_new_leader);
+    }
+
+    pub fn handle_echo(&mut self, group: GroupId, count: u64) {
+        self.forwarding.get_mut(&group).into_iter().for_each(|it| it.handle_echo(count));
     }
 
     pub fn turn(&mut self, shared: &mut Shared) {
         self.check_timers(shared);
         self.reroute(shared);
         self.resend(shared);
+        self.forward(shared);
     }
 
     fn check_room(&self, work: &Work, topology: &Topology) -> Result<(), Unavailable> {
@@ -315,16 +327,48 @@ impl Gateway {
             let is_wanted = |call: &&mut Box<Call>| call.resend_at.is_none() && now < call.deadline;
             if let Some(call) = self.calls.get_mut(&number).filter(is_wanted) {
                 self.resends_left -= 1;
+                if call.may_go(number, &mut self.forwarding, &shared.topology) {
+                    call.send(number, self.elections, shared);
+                }
+            }
+        }
+    }
+
+    /// Sends the calls that were held, as far as there is room, and the pings that will make more.
+    fn forward(&mut self, shared: &mut Shared) {
+        for (&group, forwarding) in &mut self.forwarding {
+            let slice = shared.budget.slice();
+            while forwarding.can_release()
+                && shared.budget.allows(slice)
+                && let Some(number) = forwarding.release()
+            {
+                let call = self.calls.get_mut(&number).expect("a call that ends is forgotten");
                 call.send(number, self.elections, shared);
+            }
+            if let Some(count) = forwarding.poll_ping(shared.clock.now)
+                && let Some(leader) = shared.directory.leader_of(group)
+            {
+                shared.send(leader.node, ToCoordinator::Ping { group, count });
             }
         }
     }
 
     fn begin(&mut self, mut call: Box<Call>, shared: &mut Shared) {
         self.next_number += 1;
-        call.send(self.next_number, self.elections, shared);
+        call.resend_at = None;
+        if call.may_go(self.next_number, &mut self.forwarding, &shared.topology) {
+            call.send(self.next_number, self.elections, shared);
+        }
         self.timers.set(call.next_timer(shared.clock.now), self.next_number);
         self.calls.insert(self.next_number, call);
+    }
+
+    fn remove(&mut self, number: u64, topology: &Topology) -> Box<Call> {
+        let call = self.calls.remove(&number).expect("it is under way");
+        if let Some((group, kind)) = call.work.forwarded_as(topology) {
+            self.forwarding.get_mut(&group).expect("it decides").forget(number, kind);
+        }
+        call
     }
 
     /// This says nothing about a transaction's outcome.
@@ -334,7 +378,7 @@ impl Gateway {
 
     fn end(&mut self, number: u64, response: Response, shared: &Shared) {
         work::charge(cost::MESSAGE);
-        let call = self.calls.remove(&number).expect("it is under way");
+        let call = self.remove(number, &shared.topology);
         for group in call.work.groups(&shared.topology) {
             self.occupancy.stop_awaiting(group, call.places);
         }
@@ -358,6 +402,17 @@ impl Work {
         group.into_iter().chain(parts.iter().map(|part| part.shard))
     }
 
+    /// `None` unless it goes to a decision group.
+    fn forwarded_as(&self, topology: &Topology) -> Option<(GroupId, Kind)> {
+        let (txn, kind) = match self {
+            Self::Forward(Request::Commit(plan)) | Self::Vet(plan) => (plan.key, Kind::Other),
+            Self::Forward(Request::Lookup(txn)) => (*txn, Kind::Other),
+            Self::Forward(Request::Resolve(txn)) => (*txn, Kind::Resolve),
+            Self::Forward(_) | Self::Stamp(_) | Self::Read { .. } => return None,
+        };
+        Some((topology.decision_group_of(txn.id), kind))
+    }
+
     fn bytes(&self) -> usize {
         match self {
             Self::Forward(Request::Commit(plan)) | Self::Vet(plan) => plan.bytes(),
@@ -377,6 +432,18 @@ impl Call {
             (_, Work::Forward(Request::Registry | Request::Resolve(_))) => late.push_front(number),
             _ => late.push_back(number),
         }
+    }
+
+    /// If not, the call is now held until [`Gateway::forward`] sends it.
+    fn may_go(
+        &self,
+        number: u64,
+        forwarding: &mut BTreeMap<GroupId, Forwarding>,
+        topology: &Topology,
+    ) -> bool {
+        self.work.forwarded_as(topology).is_none_or(|(group, kind)| {
+            forwarding.get_mut(&group).expect("it decides").offer(number, kind)
+        })
     }
 
     fn next_timer(&self, now: Moment) -> Moment {

@@ -16,6 +16,7 @@ mod decider;
 mod directory;
 mod driver;
 mod feeds;
+mod forwarding;
 mod gateway;
 mod horizon;
 mod occupancy;
@@ -165,6 +166,9 @@ impl Coordinator {
         }
         if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group);
+            if group == Topology::CATALOG {
+                self.shared.stamper.handle_new_leader(self.shared.clock.now);
+            }
             for decider in &mut self.deciders {
                 decider.handle_new_leader(group, &self.shared.topology);
             }
@@ -220,6 +224,10 @@ impl Coordinator {
             (ToCoordinator::Halted(group, halt), None) => {
                 find(&mut self.deciders, group).into_iter().for_each(|it| it.handle_halted(halt));
             }
+            (ToCoordinator::Ping { group, count }, None) => {
+                self.shared.send(from, ToCoordinator::Echo { group, count });
+            }
+            (ToCoordinator::Echo { group, count }, None) => self.gateway.handle_echo(group, count),
             // The sender has no business sending that.
             _ => {}
         }

@@ -10,7 +10,10 @@ use ledgerline_model::{GroupId, Membership, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
+/// A batch goes again after as long as it has already waited, within these bounds. Without that backoff,
+/// repeats would fill the connection to a replica that is merely behind (`journal/forwarding.md`).
 const RESEND_AFTER: Duration = Duration::from_millis(20);
+const RESEND_BY: Duration = Duration::from_millis(250);
 /// Where a round trip takes longer than this, the next batch does not wait for it.
 const BATCH_GAP: Duration = Duration::from_millis(1);
 const BATCHES: usize = 8;
@@ -64,6 +67,11 @@ impl Stamper {
         self.waiting.push_back((now, purpose));
     }
 
+    /// The catalog has a new leader, which has heard of none of the batches.
+    pub fn handle_new_leader(&mut self, now: Moment) {
+        self.batches.iter_mut().for_each(|batch| batch.resend_at = now);
+    }
+
     pub fn issued(&self) -> Timestamp {
         self.issued
     }
@@ -90,7 +98,8 @@ impl Stamper {
             let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(spared);
             let asked = replicas.filter(|(_, is_spared)| !is_spared);
             out.extend(asked.map(|(replica, _)| (replica, ask.clone().into())));
-            let wait = if spared.contains(&true) { ASK_ALL_AFTER } else { RESEND_AFTER };
+            let backoff = (now - batch.closed).clamp(RESEND_AFTER, RESEND_BY);
+            let wait = if spared.contains(&true) { ASK_ALL_AFTER } else { backoff };
             batch.resend_at = now + wait;
         }
     }

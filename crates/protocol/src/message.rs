@@ -127,6 +127,16 @@ pub enum ToCoordinator {
     Issued(Timestamp),
     /// From a decision group's leader to its followers, now and then, in place of [`Message::Leads`].
     Halted(GroupId, Halt),
+    /// From a gateway, behind the first `count` requests that it has forwarded to the group.
+    Ping {
+        group: GroupId,
+        count: u64,
+    },
+    /// The answer to a ping: those requests have been read, or are lost.
+    Echo {
+        group: GroupId,
+        count: u64,
+    },
 }
 
 /// A batch's timestamps.

@@ -2,13 +2,13 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Op, Outcome, Transaction, doc};
+use ledgerline_model::{NodeId, Op, Outcome, Transaction, doc};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Limp;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C0, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 fn narrow() -> Script {
     let mut setup = Setup::steady(Shape::default());
@@ -174,6 +174,50 @@ fn a_transaction_that_runs_out_of_time_in_a_lane_is_dropped_without_an_outcome()
     script.run_for(ms(500));
     let response = script.call(C2, Ask::Lookup(id), ms(100));
     ensure!(matches!(response, Some(Response::Undecided)), "it came to {response:?}");
+    script.finish()
+}
+
+/// A client asks through every coordinator but the leader, and asks again as soon as it hears no outcome.
+#[test]
+fn a_slow_leader_decides_every_id_though_clients_keep_asking() -> Result<()> {
+    let mut setup = Setup::steady(Shape { coordinators: 5, ..Shape::default() });
+    setup.pace.slowdown = 128;
+    setup.tuning.turn_work /= 128;
+    setup.tuning.slice_work /= 128;
+    let mut script = Script::with(setup.in_proportion());
+    let mut calls = Vec::from_iter((0..3_000).map(|_| (script.new_id(0), None)));
+    let mut gateways = [0, 1, 3, 4].map(NodeId).into_iter().cycle();
+    let deadline = script.now() + ms(5_000);
+    while !calls.is_empty() {
+        ensure!(script.now() < deadline, "{} ids have no outcome", calls.len());
+        for (id, call) in &mut calls {
+            if call.is_none_or(|call| script.response(call).is_some()) {
+                let gateway = gateways.next().expect("it is a cycle");
+                *call = Some(script.send(gateway, Ask::Resolve(*id), ms(200)));
+            }
+        }
+        script.run_for(ms(50));
+        let is_decided = |call| matches!(script.response(call), Some(Response::Decided(_)));
+        calls.retain(|(_, call)| !call.is_some_and(is_decided));
+    }
+    script.finish()
+}
+
+#[test]
+fn a_gateway_forwards_again_though_every_echo_was_lost() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.turn_work = 1_000;
+    let mut script = Script::with(setup);
+    script.hold(|_, message| message.contains("Echo"));
+    for _ in 0..100 {
+        let id = script.new_id(0);
+        script.send(C0, Ask::Resolve(id), ms(500));
+    }
+    script.run_for(ms(1_000));
+    script.lose_held();
+    let ask = script.transaction(vec![ops::put("block", "1", "")]);
+    let response = script.call(C0, ask, ms(300));
+    ensure!(matches!(response, Some(Response::Decided(Outcome::Committed(_)))), "{response:?}");
     script.finish()
 }
 

@@ -1,0 +1,150 @@
+//! Flow control from a gateway to one decision leader.
+//!
+//! Forwarded requests share a connection with the group's own Raft messages. If they queued there,
+//! the leader would hear its followers late, decide nothing in time, and be asked again. So only a
+//! few may be on their way. The gateway sends a *ping* behind them, and the leader's echo says
+//! that it has read that far. A call that times out frees no room, since its request is still there.
+//!
+//! The other calls are held here, where a timeout removes them at no cost to the leader. The newest
+//! goes first, because the oldest would get its answer too late. Resolves take turns with all
+//! other requests, so neither new work nor clients that keep asking can starve the other.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ledgerline_protocol::{Moment, Tuning};
+
+use crate::budget::cost;
+
+/// As many requests may be on their way as the leader can take on in this many turns. By default that
+/// is 5,000, which carries a decision group's share of the peak over a round trip of 120 ms. Guessed.
+const TURNS: u64 = 2;
+/// However short the turns are meant to be. Guessed.
+const LEAST: u64 = 32;
+/// A ping or its echo may be lost. Guessed.
+const PING_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Forwarding {
+    most: u64,
+    /// Counts of requests: those sent, those that a ping has followed, and those known to be read.
+    sent: u64,
+    pinged: u64,
+    read: u64,
+    last_ping: Moment,
+    /// The numbers of the calls that are held, by [`Kind`].
+    held: [BTreeSet<u64>; 2],
+    last_released: Kind,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Resolve,
+    Other,
+}
+
+impl Forwarding {
+    pub fn new(tuning: &Tuning) -> Self {
+        let most = (TURNS * tuning.turn_work / cost::STEP).max(LEAST);
+        let (sent, pinged, read, last_ping, held) = Default::default();
+        Self { most, sent, pinged, read, last_ping, held, last_released: Kind::Other }
+    }
+
+    /// Returns true if the call's request may be sent now. Otherwise it is held.
+    pub fn offer(&mut self, number: u64, kind: Kind) -> bool {
+        let may_go = self.has_room() && !self.holds_any();
+        if may_go {
+            self.sent += 1;
+        } else {
+            self.held[kind as usize].insert(number);
+        }
+        may_go
+    }
+
+    pub fn can_release(&self) -> bool {
+        self.has_room() && self.holds_any()
+    }
+
+    /// The next held call whose request may be sent.
+    pub fn release(&mut self) -> Option<u64> {
+        if !self.has_room() {
+            return None;
+        }
+        let kinds = match self.last_released {
+            Kind::Resolve => [Kind::Other, Kind::Resolve],
+            Kind::Other => [Kind::Resolve, Kind::Other],
+        };
+        let newest = |kind| Some((kind, self.held[kind as usize].pop_last()?));
+        let (kind, number) = kinds.into_iter().find_map(newest)?;
+        (self.last_released, self.sent) = (kind, self.sent + 1);
+        Some(number)
+    }
+
+    /// The call has ended, whether or not it was held.
+    pub fn forget(&mut self, number: u64, kind: Kind) {
+        self.held[kind as usize].remove(&number);
+    }
+
+    fn has_room(&self) -> bool {
+        self.sent - self.read < self.most
+    }
+
+    fn holds_any(&self) -> bool {
+        self.held.iter().any(|it| !it.is_empty())
+    }
+
+    /// If a ping is due, the count that it carries.
+    pub fn poll_ping(&mut self, now: Moment) -> Option<u64> {
+        let is_overdue = !self.has_room() && now - self.last_ping >= PING_AGAIN_AFTER;
+        if self.sent - self.pinged < self.most / 2 && !is_overdue {
+            return None;
+        }
+        (self.pinged, self.last_ping) = (self.sent, now);
+        Some(self.sent)
+    }
+
+    /// The echo may be an old one, or even from before this node restarted.
+    pub fn handle_echo(&mut self, count: u64) {
+        self.read = self.read.max(count.min(self.pinged));
+    }
+
+    /// Nothing is on its way to a new leader.
+    pub fn handle_new_leader(&mut self) {
+        (self.pinged, self.read) = (self.sent, self.sent);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+
+    const NOW: Moment = Moment(0);
+
+    fn full() -> Forwarding {
+        let mut forwarding = Forwarding::new(&Tuning { turn_work: 1, ..Tuning::default() });
+        assert!((0..LEAST).all(|number| forwarding.offer(number, Kind::Other)));
+        forwarding
+    }
+
+    #[test]
+    fn only_an_echo_makes_room_and_a_ping_is_repeated_until_one_comes() {
+        let mut forwarding = full();
+        (0..LEAST).for_each(|number| forwarding.forget(number, Kind::Other));
+        assert!(!forwarding.offer(100, Kind::Other));
+        let pings = [0, 0, 1].map(|times| forwarding.poll_ping(NOW + PING_AGAIN_AFTER * times));
+        assert_eq!((pings, forwarding.release()), ([Some(LEAST), None, Some(LEAST)], None));
+        forwarding.handle_echo(LEAST);
+        assert_eq!(forwarding.release(), Some(100));
+    }
+
+    #[test]
+    fn resolves_take_turns_with_the_rest_and_the_newest_of_each_goes_first() {
+        let mut forwarding = full();
+        assert!((100..105).all(|number| !forwarding.offer(number, Kind::Resolve)));
+        assert!((200..202).all(|number| !forwarding.offer(number, Kind::Other)));
+        forwarding.forget(101, Kind::Resolve);
+        forwarding.handle_new_leader();
+        let released = Vec::from_iter(iter::from_fn(|| forwarding.release()));
+        assert_eq!(released, [104, 201, 103, 200, 102, 100]);
+    }
+}
