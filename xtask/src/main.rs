@@ -1,6 +1,7 @@
 //! The project's own chores, as `cargo xtask NAME`.
 
 mod compare;
+mod documents;
 mod plant;
 mod python;
 mod search;
@@ -13,11 +14,11 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Run every test
+    /// Run every test, after installing what those in Python need
     Test(Rest),
     /// Run only the tests written in Python: the Python client, console, alerts and documents
     Pytest(Rest),
-    /// Install what those tests need in .venv
+    /// Install what those tests need in .venv, or bring it up to date
     Setup,
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
     Sim(Rest),
@@ -32,7 +33,7 @@ enum Task {
     },
     /// Run a workload on PostgreSQL and then on Ledgerline, and print both side by side
     Compare(compare::Args),
-    /// Check formatting and lints
+    /// Check formatting and lints, and the documents' links and cited commits
     Lint,
 }
 
@@ -65,6 +66,7 @@ fn main() -> Result<()> {
         Task::Plant { names } => plant::run(root(), &names),
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {
+            documents::lint(root())?;
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets -- -D warnings", &[])?;
             python::lint()

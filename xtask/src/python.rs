@@ -1,22 +1,26 @@
-//! The tests and lints that need Python. Without their tools they are skipped, and say so.
+//! The tests and lints that need Python. They install their packages when first run. If that
+//! fails they are skipped, and say why.
 
-use std::{env, path::PathBuf, process::Command};
+use std::{env, fs, path::PathBuf, process::Command};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::root;
 
+const REQUIREMENTS: &str = "tests/requirements.txt";
+
 pub fn set_up() -> Result<()> {
     run(&mut Command::new("python3"), "-m venv .venv")?;
     run(
         &mut Command::new(python()),
-        "-m pip install -q --no-warn-script-location -r tests/requirements.txt",
-    )
+        &format!("-m pip install -q --no-warn-script-location -r {REQUIREMENTS}"),
+    )?;
+    Ok(fs::write(receipt(), fs::read(root().join(REQUIREMENTS))?)?)
 }
 
 /// Tests the `ledgerline` that was built last. `cargo test` builds one too.
 pub fn test(arguments: &[String]) -> Result<()> {
-    if !is_set_up("tests of the Python client, the console, the alerts and the documents")? {
+    if !set_up_for("tests of the Python client, the console, the alerts and the documents")? {
         return Ok(());
     }
     let mut pytest = Command::new(python());
@@ -25,21 +29,32 @@ pub fn test(arguments: &[String]) -> Result<()> {
 }
 
 pub fn lint() -> Result<()> {
-    if !is_set_up("Python lints")? {
+    if !set_up_for("Python lints")? {
         return Ok(());
     }
     let lints = ["-m ruff format --check", "-m ruff check", "-m mypy"];
     lints.into_iter().try_for_each(|lint| run(&mut Command::new(python()), lint))
 }
 
-fn is_set_up(what: &str) -> Result<bool> {
-    // A failed `setup` can leave an interpreter without the packages.
-    let found = python().with_file_name("pytest").exists();
-    if !found {
-        ensure!(env::var_os("LEDGERLINE_REQUIRE_TOOLS").is_none(), "run `cargo xtask setup` first");
-        eprintln!("\nSKIPPED: the {what}.\nThey need Python 3.10, and `cargo xtask setup` once.\n");
+/// Returns false if `what` must be skipped.
+fn set_up_for(what: &str) -> Result<bool> {
+    if fs::read(receipt()).ok() == Some(fs::read(root().join(REQUIREMENTS))?) {
+        return Ok(true);
     }
-    Ok(found)
+    eprintln!("Installing Python packages in .venv, for the {what}.");
+    match set_up() {
+        Err(error) if env::var_os("LEDGERLINE_REQUIRE_TOOLS").is_none() => {
+            eprintln!("\nSKIPPED: the {what}.\n{error:#}.");
+            eprintln!("They need Python 3.10 with its `venv` module, and a way to reach PyPI.\n");
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    }
+}
+
+/// A copy of the requirements that were last installed in full.
+fn receipt() -> PathBuf {
+    root().join(".venv/installed.txt")
 }
 
 fn python() -> PathBuf {
