@@ -49,6 +49,7 @@ Read in this order, they explain the system.
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
 - [A table without stalls](a-table-without-stalls.md), and [disks that fill](disks-that-fill.md)
+- [Copies that starve, and disks that stay full](giving-room-back.md)
 - [Never delete the last copy](the-last-copy.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md)

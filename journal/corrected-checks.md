@@ -448,8 +448,15 @@ Of the changes that had been reviewed:
 | Older: tiny queues leave ids over | No breach seen. It applied to 65 of 3,999 runs, whose check then went on for up to 38 s. |
 
 The history checker, the chaos run and the planted bugs had become stricter, and the benchmark's figures meant what they had before.
+
 ## The generator's cores, its sleeping buyers, and the rule on old locks
 
 The benchmark changed in three ways: see [fencing the generator](fencing-the-generator.md). An independent review, from the code, found it as strict.
 Waits still run from the intended time to the same 10 s, a call that the servers drop is now sent again less often and so is less well hidden, and the new excuse for an
 old lock is a subset of the old one. It also found that the generator would have kept nice -10 beside PostgreSQL alone, which favoured us. That was put right.
+
+## Lanes for copies and for removing files
+
+The lane for checkpoints was [split in three](giving-room-back.md). Wherever a random fault stalled it, all three are now stalled, with the same draws, and so in two
+scripts about copies. The simulated disk now counts a removed file for as long as it is open. An independent review, from the code, found the second of those
+scripts, which would have become weaker without a change to its text, and found the rest as strict. No random fault stalls one of the three alone.

@@ -52,6 +52,16 @@ pub struct Checkpoints {
     due_percent: u64,
     /// When the last one began, if it was urgent.
     hurried: Option<Moment>,
+    pub compaction: Compaction,
+}
+
+/// A merge of the whole table, which a disk that is nearly full asks for: see `room`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Compaction {
+    Unwanted,
+    /// Only a checkpoint says what the owner no longer needs, and a group that refuses writes would take none.
+    AwaitsCheckpoint,
+    Due,
 }
 
 struct Taking {
@@ -86,7 +96,12 @@ impl Checkpoints {
             logged_bytes: 0,
             due_percent: rng.u64(10..=100),
             hurried: None,
+            compaction: Compaction::Unwanted,
         }
+    }
+
+    fn is_awaited_by_peer(&self) -> bool {
+        self.wanted_index > self.latest.manifest.position.index
     }
 }
 
@@ -105,7 +120,7 @@ impl Replica {
             || self.checkpoints.hurried.is_some_and(|at| self.now - at < URGENT_GAP);
         self.checkpoints.hurried = is_urgent.then_some(self.now);
         let mut flush = self.table.flush(&retention);
-        flush.is_urgent = is_urgent;
+        flush.is_urgent = is_urgent || self.checkpoints.is_awaited_by_peer();
         let step = Step::Frozen(flush);
         self.checkpoints.taking = Some(Taking { position: self.applied, retention, step });
         self.checkpoints.logged_bytes = 0;
@@ -136,26 +151,26 @@ impl Replica {
 
     /// Whether a checkpoint that has begun holds nothing up yet.
     pub fn can_checkpoint_wait(&self) -> bool {
-        let Checkpoints { latest, wanted_index, logged_bytes, .. } = &self.checkpoints;
-        *wanted_index <= latest.manifest.position.index
-            && *logged_bytes < 2 * self.tuning.checkpoint_log_bytes
+        !self.checkpoints.is_awaited_by_peer()
+            && self.checkpoints.logged_bytes < 2 * self.tuning.checkpoint_log_bytes
             && self.table.unflushed_bytes() < self.tuning.checkpoint_table_bytes
             && !self.is_short_of_log()
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
-        let Checkpoints { latest, taking, wanted_index, logged_bytes, due_percent, .. } =
+        let Checkpoints { latest, taking, logged_bytes, due_percent, compaction, .. } =
             &self.checkpoints;
         let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
         let table_limit = self.tuning.checkpoint_table_bytes as u64;
         let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
             || reaches(self.table.unflushed_bytes() as u64, table_limit);
         // While merges are far behind, the table grows overfull, which holds back the writes.
+        let is_needed =
+            self.checkpoints.is_awaited_by_peer() || is_full && !self.table.has_too_many_layers();
         taking.is_none()
-            && self.applied > latest.manifest.position
             && !self.is_hollow()
-            && (*wanted_index > latest.manifest.position.index
-                || is_full && !self.table.has_too_many_layers())
+            && (is_needed && self.applied > latest.manifest.position
+                || *compaction == Compaction::AwaitsCheckpoint)
     }
 
     pub(crate) fn is_flushing(&self) -> bool {
@@ -176,6 +191,9 @@ impl Replica {
             };
             self.table.expire(&retention);
             self.checkpoints.retention = retention;
+            if self.checkpoints.compaction == Compaction::AwaitsCheckpoint {
+                self.checkpoints.compaction = Compaction::Due;
+            }
             self.stats.checkpoints += 1;
             self.record_checkpoint(position, state);
         }
@@ -245,9 +263,19 @@ impl Replica {
     }
 
     pub(crate) fn continue_merging(&mut self) {
-        if self.checkpoints.merged_frame.is_none()
-            && let Some(job) = self.table.merge(&self.checkpoints.retention, self.room.for_merges())
+        if self.checkpoints.merged_frame.is_some() {
+            return;
+        }
+        let room_bytes = self.room.for_merges();
+        self.table.lend_below(self.transfers.offered_below());
+        if self.checkpoints.compaction == Compaction::Due
+            && self.room.is_low()
+            && self.table.begin_compaction(room_bytes)
         {
+            self.checkpoints.compaction = Compaction::Unwanted;
+        }
+        if let Some(mut job) = self.table.merge(&self.checkpoints.retention, room_bytes) {
+            job.is_urgent |= self.room.is_short();
             self.spawn(job, Finished::Merge);
         }
     }

@@ -438,7 +438,7 @@ impl Replica {
     }
 
     fn step(&mut self, message: raft::eraftpb::Message) {
-        if self.standing.admits(&message) {
+        if self.standing.admits(&message) && !self.has_no_room_for(&message) {
             // An error means only that Raft had no use for the message.
             let _ = self.raft.step(message);
         }

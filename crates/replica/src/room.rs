@@ -4,10 +4,16 @@
 //! replicas have more than that free. The reserve is then spent on what cannot be refused: logging
 //! aborts and commits that are decided already, and the checkpoints that let the log be reused.
 //! Merges may use half of it, because they are what gives space back.
+//!
+//! Before that, space is *low*. Deleted and overwritten rows may be what fills the disk, and ordinary
+//! merges may never reach them, so the replica then *compacts* its whole table. Rows go on expiring, so
+//! it does that again each time that space has been low for twice as long.
 
 use ledgerline_model::{Membership, Reason};
 use ledgerline_storage::Space;
+use raft::eraftpb::{self, MessageType};
 
+use crate::checkpoint::Compaction;
 use crate::{Replica, Seat};
 
 /// The reserve is this share of the disk. That leaves a tenth of a disk that is 85% full for merges.
@@ -15,6 +21,11 @@ const RESERVE_DIVISOR: u64 = 20;
 /// By the default limits, a replica has under 200 MiB left to write once it refuses new work. So
 /// this is enough for ten replicas, and a large disk need not keep more.
 const MOST_RESERVE_BYTES: u64 = 2 << 30;
+/// The most that a replica which is short must free beyond its reserve. On a large disk a quarter of the
+/// reserve could be more than the replica has ever stored. Guessed.
+const MOST_MARGIN_BYTES: u64 = 64 << 20;
+/// Space is low below this many reserves: from 85% on a small disk. Guessed.
+const LOW_RESERVES: u64 = 3;
 /// The free space is read this often. A disk can be written by about 100 MB meanwhile.
 const MEASURE_TICKS: u32 = 4;
 /// A peer that has been silent for this long is not counted on to store anything.
@@ -25,6 +36,8 @@ pub struct Room {
     space: Space,
     is_short: bool,
     ticks: u32,
+    /// How many readings have found space low, since there was clearly room or the replica became short.
+    low_readings: u64,
     /// By seat: what each peer last said of its own disk.
     is_peer_short: [bool; Membership::MOST],
 }
@@ -36,11 +49,27 @@ impl Room {
         self.ticks == 1
     }
 
-    /// A replica that is short needs a quarter more than its reserve, so that it does not waver.
+    /// A replica that is short needs up to a quarter more than its reserve, so that it does not waver.
     pub fn note_space(&mut self, space: Space) {
         self.space = space;
-        let margin = if self.is_short { self.reserve_bytes() / 4 } else { 0 };
+        let margin =
+            if self.is_short { MOST_MARGIN_BYTES.min(self.reserve_bytes() / 4) } else { 0 };
+        let was_short = self.is_short;
         self.is_short = space.free_bytes < self.reserve_bytes() + margin;
+        let has_room = space.free_bytes >= (LOW_RESERVES + 1) * self.reserve_bytes();
+        if has_room || self.is_short && !was_short {
+            self.low_readings = 0;
+        }
+    }
+
+    /// To be called once for each regular reading. Returns whether it is time to compact.
+    fn count_reading(&mut self) -> bool {
+        self.low_readings += u64::from(self.is_low());
+        self.is_low() && self.low_readings.is_power_of_two()
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.space.free_bytes < LOW_RESERVES * self.reserve_bytes()
     }
 
     pub fn note_peer(&mut self, peer: Seat, is_short: bool) {
@@ -88,9 +117,19 @@ impl Replica {
         self.is_short_of_log().then_some(Reason::Busy)
     }
 
+    /// Whether a follower must ignore this message, as if it were lost, because its disk has stalled. A
+    /// leader goes on sending to a follower that acknowledges nothing, and all of that would stay in memory.
+    pub(crate) fn has_no_room_for(&self, message: &eraftpb::Message) -> bool {
+        matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
+            && self.log.open_bytes() > self.tuning.backlog_bytes
+    }
+
     pub(crate) fn tick_room(&mut self) {
         if self.room.tick() {
             self.measure_room();
+            if self.room.count_reading() {
+                self.checkpoints.compaction = Compaction::AwaitsCheckpoint;
+            }
             self.make_room_for_copy();
             self.continue_merging();
         }
@@ -128,6 +167,31 @@ mod tests {
 
         room.note_space(Space { total_bytes: 4 << 40, free_bytes: 3 << 30 });
         assert!(!room.is_short(), "a large disk has a small share in reserve");
+    }
+
+    #[test]
+    fn a_large_disk_has_room_again_soon_after_its_reserve_is_free() {
+        let mut room = Room::default();
+        let short = [2_047, 2_111, 2_112].map(|free_mib: u64| {
+            room.note_space(Space { total_bytes: 4 << 40, free_bytes: free_mib << 20 });
+            room.is_short()
+        });
+        assert_eq!(short, [true, true, false]);
+    }
+
+    #[test]
+    fn compactions_grow_rarer_while_space_stays_low() {
+        let mut room = Room::default();
+        let mut compactions = |free, readings| {
+            with_free(&mut room, free);
+            Vec::from_iter((1..=readings).filter(|_| room.count_reading()))
+        };
+        assert_eq!(compactions(299, 20), [1, 2, 4, 8, 16]);
+        assert_eq!(compactions(300, 20), [0; 0]);
+        assert_eq!(compactions(299, 20), [12], "a disk that wavers does not begin again");
+        assert_eq!(compactions(99, 3), [1, 2], "one that becomes short does");
+        assert_eq!(compactions(400, 3), [0; 0]);
+        assert_eq!(compactions(299, 3), [1, 2]);
     }
 
     #[test]

@@ -38,6 +38,6 @@ impl SetAside {
     pub fn remove(&mut self, disk: &Arc<dyn Disk>) -> Option<Job<io::Result<()>>> {
         self.bytes.take_if(|_| !self.loss_was_accepted)?;
         let disk = disk.clone();
-        Some(Job::new(Lane::Merge, move || directory::remove_set_aside(&*disk)))
+        Some(Job::new(Lane::Cleanup, move || directory::remove_set_aside(&*disk)))
     }
 }

@@ -62,6 +62,12 @@ impl Transfers {
         let (uploads, copy, copied) = Default::default();
         Self { uploads, source, offer: None, idle_ticks: 0, copy, copied }
     }
+
+    /// Every run that is held open for a peer has a name below this.
+    pub fn offered_below(&self) -> u64 {
+        let runs = self.uploads.iter().flatten().flat_map(|upload| &upload.checkpoint.runs);
+        runs.map(|run| run.info.name + 1).max().unwrap_or(0)
+    }
 }
 
 impl Replica {
@@ -97,7 +103,7 @@ impl Replica {
         let Some(run) = upload.run(hash).filter(|_| !upload.is_reading) else { return };
         upload.is_reading = true;
         let chunk_bytes = self.tuning.chunk_bytes;
-        let read = Job::new(Lane::Checkpoint, move || run.read_raw(offset, chunk_bytes));
+        let read = Job::new(Lane::Copy, move || run.read_raw(offset, chunk_bytes));
         self.spawn(read, move |bytes| Finished::ChunkRead {
             to,
             run: hash,
@@ -118,7 +124,7 @@ impl Replica {
     pub(crate) fn handle_bad_copy(&mut self, from: Seat, hash: u64) {
         if let Some(run) = self.transfers.uploads[from.0].as_ref().and_then(|it| it.run(hash)) {
             probe!("a copy of a run is bad");
-            self.spawn(Job::new(Lane::Checkpoint, move || run.verify()), |()| Finished::Chore);
+            self.spawn(Job::new(Lane::Copy, move || run.verify()), |()| Finished::Chore);
         }
     }
 
@@ -148,7 +154,7 @@ impl Replica {
             unreachable!()
         };
         let disk = self.disk.clone();
-        let write = Job::new(Lane::Checkpoint, move || {
+        let write = Job::new(Lane::Copy, move || {
             partial.append(&*disk, &bytes)?;
             if partial.offset < partial.info.bytes {
                 return Ok(Finished::ChunkWritten(partial));
@@ -256,18 +262,18 @@ impl Replica {
 
     /// Asks for the next chunk that is missing, if one is.
     fn fetch(&mut self) {
-        let Transfers { source, offer: Some(offer), copy, copied, .. } = &mut self.transfers else {
-            return;
-        };
-        if let Copy::Fetching(partial) = copy
+        if let Transfers { offer: Some(offer), copy: Copy::Fetching(partial), .. } =
+            &mut self.transfers
             && offer.runs.iter().all(|run| run.hash != partial.info.hash)
         {
             probe!("a newer offer makes a half-copied run useless");
-            if partial.file.is_some() {
-                self.table.discard(partial.info.name);
-            }
-            *copy = Copy::None;
+            let (name, file) = (partial.info.name, partial.file.take());
+            self.transfers.copy = Copy::None;
+            file.into_iter().for_each(|file| self.discard(name, file));
         }
+        let Transfers { source, offer: Some(offer), copy, copied, .. } = &mut self.transfers else {
+            return;
+        };
         if let Copy::None = copy
             && let Err(mut info) = match_copies(&offer.runs, copied, self.table.runs())
         {
@@ -282,9 +288,19 @@ impl Replica {
 
     fn discard_copies_except(&mut self, runs: &[RunInfo]) {
         let is_useless = |copy: &mut Arc<Run>| runs.iter().all(|run| run.hash != copy.info.hash);
-        for copy in self.transfers.copied.extract_if(.., is_useless) {
-            self.table.discard(copy.info.name);
+        for copy in Vec::from_iter(self.transfers.copied.extract_if(.., is_useless)) {
+            self.discard(copy.info.name, copy);
         }
+    }
+
+    /// No checkpoint names a copy before it is installed, so its removal need wait for none.
+    fn discard(&mut self, name: u64, handle: impl Send + 'static) {
+        let disk = self.disk.clone();
+        let remove = Job::new(Lane::Cleanup, move || {
+            drop(handle);
+            disk.remove(&Run::file_name(name))
+        });
+        self.spawn(remove, |()| Finished::Chore);
     }
 }
 

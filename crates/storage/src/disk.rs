@@ -84,7 +84,7 @@ impl From<io::Error> for Fault {
 /// Blocking disk work that a state machine hands out instead of doing it.
 pub struct Job<T> {
     pub lane: Lane,
-    /// It must not stand back for other work, as jobs outside the log's lane otherwise do.
+    /// It must not stand back for other work, as all but the log's and a copy's otherwise do.
     pub is_urgent: bool,
     work: Box<dyn FnOnce() -> T + Send>,
 }
@@ -94,8 +94,12 @@ pub struct Job<T> {
 pub enum Lane {
     /// Someone is waiting.
     Log,
-    /// Checkpoints, snapshots and housekeeping.
+    /// Checkpoints, and new segments of the log.
     Checkpoint,
+    /// The chunks of a table that is being copied. The group has no spare replica meanwhile.
+    Copy,
+    /// Removes and closes files. It never writes, so it cannot get stuck waiting for the room that it makes.
+    Cleanup,
     /// Long, and urgent only if merges have fallen behind.
     Merge,
     /// An operator has asked for the whole table to be read.
@@ -104,7 +108,7 @@ pub enum Lane {
 
 impl<T: 'static> Job<T> {
     pub fn new(lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { lane, is_urgent: lane == Lane::Log, work: Box::new(work) }
+        Self { lane, is_urgent: matches!(lane, Lane::Log | Lane::Copy), work: Box::new(work) }
     }
 
     pub fn run(self) -> T {

@@ -146,6 +146,11 @@ impl Log {
         self.open.len() > HEADER_BYTES
     }
 
+    /// How much has been appended since the last frame was handed to the disk.
+    pub fn open_bytes(&self) -> usize {
+        self.open.len() - HEADER_BYTES
+    }
+
     pub fn is_writing(&self) -> bool {
         self.written > self.synced
     }

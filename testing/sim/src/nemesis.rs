@@ -244,9 +244,9 @@ impl Nemesis {
                 return Box::new(move |cluster| cluster.host(node).disk_delay = Duration::ZERO);
             }
             Kind::StalledDisk => {
-                let lanes = [Lane::Log, Lane::Checkpoint, Lane::Merge];
+                let lanes = [Lane::Log, Lane::Checkpoint, Lane::Copy, Lane::Cleanup, Lane::Merge];
                 cluster
-                    .stall(node, dice.pick(&[&lanes[..], &lanes[..1], &lanes[1..], &lanes[2..]]));
+                    .stall(node, dice.pick(&[&lanes[..], &lanes[..1], &lanes[1..], &lanes[4..]]));
                 return Box::new(move |cluster| cluster.stall(node, &[]));
             }
             Kind::DiskError => {

@@ -29,6 +29,8 @@ pub struct Layers {
     /// is of newer layers, and is finished first.
     merges: Vec<Range<usize>>,
     is_stepping: bool,
+    /// See [`Table::lend_below`](super::Table::lend_below).
+    lent_below: u64,
     cache_size: CacheSize,
     /// The layer and the run whose cache is swept next.
     hand: (usize, usize),
@@ -54,7 +56,14 @@ impl Layers {
         };
         let layers = infos.iter().map(layer).collect();
         assert!(runs.next().is_none(), "every run is in a layer");
-        Self { layers, merges: Vec::new(), is_stepping: false, cache_size, hand: (0, 0) }
+        Self {
+            layers,
+            merges: Vec::new(),
+            is_stepping: false,
+            lent_below: 0,
+            cache_size,
+            hand: (0, 0),
+        }
     }
 
     /// Oldest first.
@@ -83,6 +92,22 @@ impl Layers {
         self.layers.push(Layer { runs, from: None });
     }
 
+    pub fn lend_below(&mut self, name: u64) {
+        self.lent_below = name;
+    }
+
+    /// Returns whether a merge of all layers has begun. One of only the newer ones may have.
+    pub fn begin_compaction(&mut self, policy: Policy, room_bytes: u64) -> bool {
+        let sizes = self.sizes();
+        if !self.merges.is_empty() || self.first_mergeable(&sizes, room_bytes) > 0 {
+            return false;
+        }
+        let Some(inputs) = policy.choose_most(&sizes, room_bytes) else { return false };
+        let is_whole = inputs.start == 0;
+        self.begin_merge(inputs);
+        is_whole
+    }
+
     /// The next step, unless one is under way, or none is wanted, or none fits in `room_bytes`.
     pub fn begin_step(
         &mut self,
@@ -93,18 +118,18 @@ impl Layers {
         if self.is_stepping {
             return None;
         }
-        let mut sizes: Vec<_> = self.layers.iter().map(measure).collect();
-        let first_free = self.merges.last().map_or(0, |inputs| inputs.end);
+        let mut sizes = self.sizes();
+        let first_mergeable = self.first_mergeable(&sizes, room_bytes);
+        let first_free = self.merges.last().map_or(0, |inputs| inputs.end).max(first_mergeable);
         if let Some(inputs) = policy.choose(&sizes, first_free, is_read_often, room_bytes) {
             if !self.merges.is_empty() {
                 probe!("a merge begins between two steps of another");
             }
-            self.layers.insert(inputs.start, Layer::default());
-            sizes.insert(inputs.start, LayerSize { bytes: 0, largest_run_bytes: 0 });
-            self.merges.push(inputs.start + 1..inputs.end + 1);
+            self.begin_merge(inputs);
+            sizes = self.sizes();
         }
-        let (inputs, run_bytes) =
-            (self.merges.last()?.clone(), policy.run_bytes(&sizes, room_bytes));
+        let inputs = self.merges.last().filter(|inputs| inputs.start >= first_mergeable)?.clone();
+        let run_bytes = policy.step_bytes(&sizes, room_bytes);
         if room_bytes < merging::total(&sizes[inputs.clone()]).min(run_bytes) {
             return None;
         }
@@ -166,6 +191,23 @@ impl Layers {
                 }
             };
         }
+    }
+
+    fn begin_merge(&mut self, inputs: Range<usize>) {
+        self.layers.insert(inputs.start, Layer::default());
+        self.merges.push(inputs.start + 1..inputs.end + 1);
+    }
+
+    /// On a cramped disk, no merge takes a layer that has a lent run, or an older layer.
+    fn first_mergeable(&self, sizes: &[LayerSize], room_bytes: u64) -> usize {
+        let is_lent =
+            |layer: &Layer| layer.runs.iter().any(|it| it.run.info.name < self.lent_below);
+        let last_lent = self.layers.iter().rposition(is_lent);
+        last_lent.filter(|_| merging::is_cramped(sizes, room_bytes)).map_or(0, |last| last + 1)
+    }
+
+    fn sizes(&self) -> Vec<LayerSize> {
+        self.layers.iter().map(measure).collect()
     }
 
     /// Those that a merge counts on stay where they are.

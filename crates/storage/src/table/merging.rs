@@ -57,6 +57,25 @@ impl Policy {
         (total(layers) / RUNS_IN_A_LARGE_TABLE).clamp(self.run_bytes, largest)
     }
 
+    /// The same, but shorter on a disk that is nearly full, so that the merge can go on freeing it.
+    pub fn step_bytes(self, layers: &[LayerSize], room_bytes: u64) -> u64 {
+        self.run_bytes(layers, room_bytes).min(room_bytes / 2).max(self.shortest_step_bytes())
+    }
+
+    /// All the layers if a merge of them fits in `room_bytes`, and otherwise as many of the newest as do.
+    pub fn choose_most(self, layers: &[LayerSize], room_bytes: u64) -> Option<Range<usize>> {
+        // One layer alone is worth rewriting only if it is the oldest, where deletions are dropped.
+        let mut starts = (0..layers.len()).filter(|&start| start == 0 || start + 1 < layers.len());
+        let fits = |&start: &usize| {
+            room_needed(&layers[start..], self.shortest_step_bytes()) <= room_bytes
+        };
+        Some(starts.find(fits)?..layers.len())
+    }
+
+    fn shortest_step_bytes(self) -> u64 {
+        self.run_bytes.div_ceil(LARGEST_RUN_FACTOR)
+    }
+
     /// Layers to merge, among those from `first` on. `layers` is the whole table, oldest first, and
     /// `room_bytes` is how much of the disk a merge may take.
     pub fn choose(
@@ -68,7 +87,7 @@ impl Policy {
     ) -> Option<Range<usize>> {
         // Old values of a key are dropped only when they meet the newer ones in a merge. While the
         // disk has plenty of room, that can wait.
-        let is_cramped = room_bytes < total(layers);
+        let is_cramped = is_cramped(layers, room_bytes);
         let is_patient = !is_read_often && !is_cramped && !self.is_urgent(layers.len());
         let enough = self.width * if is_patient { UNREAD_PATIENCE } else { 1 };
         let wanted = match layers {
@@ -82,6 +101,11 @@ impl Policy {
         let mut candidates = starts.map(|start| start..wanted.end);
         candidates.find(|inputs| room_needed(&layers[inputs.clone()], run_bytes) <= room_bytes)
     }
+}
+
+/// The disk has no room for a second copy of the table.
+pub fn is_cramped(layers: &[LayerSize], room_bytes: u64) -> bool {
+    room_bytes < total(layers)
 }
 
 pub fn total(layers: &[LayerSize]) -> u64 {
@@ -141,6 +165,17 @@ mod tests {
     fn merges_that_are_behind_take_longer_steps_unless_the_disk_is_cramped() {
         let run_bytes = |count, room| POLICY.run_bytes(&layers(&vec![10; count]), room);
         assert_eq!([run_bytes(53, PLENTY), run_bytes(54, 540), run_bytes(54, 539)], [10, 80, 10]);
+    }
+
+    #[test]
+    fn a_compaction_takes_the_oldest_layer_however_small_the_others_are() {
+        let choose = |sizes: &[u64], room| POLICY.choose_most(&layers(sizes), room);
+        assert_eq!([choose(&[1_000], 14), choose(&[1_000], 13)], [Some(0..1), None]);
+        assert_eq!(
+            [choose(&[1_000, 1, 1], 16), choose(&[1_000, 1, 1], 15)],
+            [Some(0..3), Some(1..3)]
+        );
+        assert_eq!(choose(&[1_000, 1], 14), None);
     }
 
     #[test]

@@ -307,7 +307,9 @@ impl Table {
     /// hold exactly that.
     pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
         assert!(self.frozen.is_none(), "one flush at a time");
-        self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
+        if self.unflushed_bytes() > 0 {
+            self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
+        }
         let rows = self.frozen.insert(self.active.freeze()).logged();
         let is_oldest = self.runs().next().is_none();
         let (rewrite, generation) = (self.rewrite(retention, is_oldest, u64::MAX), self.generation);
@@ -324,6 +326,18 @@ impl Table {
             self.drop_later(replaced);
         }
         !self.active.lacks_carried_rows()
+    }
+
+    /// Says that somebody else holds open the runs with names below this one, so that merging them
+    /// would free nothing. They are then merged only while the disk has plenty of room.
+    pub fn lend_below(&mut self, name: u64) {
+        self.layers.lend_below(name);
+    }
+
+    /// Begins a merge of the whole table, which drops all that the owner no longer needs. Returns false
+    /// if it cannot yet: another merge is under way, or some layers must be merged first for this to fit.
+    pub fn begin_compaction(&mut self, room_bytes: u64) -> bool {
+        self.layers.begin_compaction(self.policy, room_bytes)
     }
 
     /// A job that writes the next run of a merge, if a merge is wanted, and fits in `room_bytes` of
@@ -390,16 +404,11 @@ impl Table {
         self.next_name - 1
     }
 
-    /// Has a run that never became part of the table removed with the next obsolete ones.
-    pub fn discard(&mut self, name: u64) {
-        self.obsolete.push(name);
-    }
-
     /// A job that removes the runs that have left the table. It must wait until a checkpoint
     /// with the present list of runs is synced.
     pub fn remove_obsolete(&mut self) -> Job<io::Result<()>> {
         let (disk, names) = (self.disk.clone(), mem::take(&mut self.obsolete));
-        Job::new(Lane::Checkpoint, move || {
+        Job::new(Lane::Cleanup, move || {
             names.into_iter().try_for_each(|name| disk.remove(&Run::file_name(name)))
         })
     }
@@ -413,7 +422,7 @@ impl Table {
     /// A job that drops what the table no longer needs, if there is any.
     pub fn drop_garbage(&mut self) -> Option<Job<()>> {
         let garbage = mem::take(&mut self.garbage);
-        (!garbage.is_empty()).then(|| Job::new(Lane::Checkpoint, move || drop(garbage)))
+        (!garbage.is_empty()).then(|| Job::new(Lane::Cleanup, move || drop(garbage)))
     }
 
     /// Newest first.

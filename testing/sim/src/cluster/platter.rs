@@ -102,6 +102,8 @@ pub struct Directory {
     unsynced: Vec<Edit>,
     /// Files with a flipped bit. One that is removed can still be read by whoever has it open.
     rotted: Vec<Weak<Mutex<Content>>>,
+    /// A removed file takes room for as long as somebody has it open.
+    removed: Vec<Weak<Mutex<Content>>>,
 }
 
 /// A creation, a removal or (with both) a renaming. It reaches the medium whole or not at all.
@@ -121,6 +123,10 @@ impl Edit {
 
 impl Directory {
     pub fn edit(&mut self, edit: Edit) {
+        if let Edit { remove: Some(name), add: None } = &edit {
+            self.removed.retain(|file| file.strong_count() > 0);
+            self.removed.extend(self.files.get(name).map(|file| Arc::downgrade(&file.0)));
+        }
         edit.apply(&mut self.files);
         self.unsynced.push(edit);
     }
@@ -171,7 +177,15 @@ impl Directory {
     }
 
     pub fn bytes(&self) -> usize {
-        self.files.values().map(|file| file.content().bytes.len()).sum()
+        let added = self.unsynced.iter().filter_map(|edit| Some(&edit.add.as_ref()?.1));
+        let own = self.synced.values().chain(added);
+        let is_open = |file: &&Weak<_>| {
+            file.strong_count()
+                > own.clone().filter(|it| Arc::as_ptr(&it.0) == file.as_ptr()).count()
+        };
+        let open: Vec<_> =
+            self.removed.iter().filter(is_open).filter_map(Weak::upgrade).map(Inode).collect();
+        self.files.values().chain(&open).map(|file| file.content().bytes.len()).sum()
     }
 }
 

@@ -115,14 +115,15 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
 
 fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) {
     let all = Vec::from_iter(cluster.topology.nodes());
+    let lanes = [Lane::Log, Lane::Checkpoint, Lane::Copy, Lane::Cleanup, Lane::Merge];
     let way = dice.u32(..22);
     trace!(cluster.now(), "{node} stays broken, in way {way}");
     match way {
         0..8 => cluster.crash(node),
         8..11 => cluster.pause(node),
         11..14 => cluster.network.cut(&both_ways(&[node], &all)),
-        14 | 15 => cluster.stall(node, &[Lane::Log, Lane::Checkpoint, Lane::Merge]),
-        16 => cluster.stall(node, &[dice.pick(&[Lane::Log, Lane::Checkpoint, Lane::Merge])]),
+        14 | 15 => cluster.stall(node, &lanes),
+        16 => cluster.stall(node, dice.pick(&[&lanes[..1], &lanes[1..4], &lanes[4..]])),
         17 => cluster.host(node).disk_delay = dice.span(ms(50), ms(2_000)),
         _ => {
             let group = cluster.topology.groups_of(node).last().expect("every node has a group");

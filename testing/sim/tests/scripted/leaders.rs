@@ -74,7 +74,7 @@ fn a_stalled_leader_hands_over_though_a_follower_needs_a_snapshot_from_it() -> R
         script.commit(C0, vec![ops::put("block", "1", "")])?;
         script.run_for(ms(100));
     }
-    script.cluster.stall(leader, &[Lane::Log, Lane::Checkpoint]);
+    script.cluster.stall(leader, &[Lane::Log, Lane::Checkpoint, Lane::Copy, Lane::Cleanup]);
     script.cluster.start(behind);
     script.commit(C0, vec![ops::put("block", "1", "")])?;
     script.finish()

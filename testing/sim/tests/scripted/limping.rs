@@ -248,7 +248,7 @@ fn a_hollow_replicas_full_table_does_not_keep_a_leader_whose_log_has_stalled() -
     (setup.tuning.checkpoint_table_bytes, setup.tuning.catch_up_bytes) = (512, 1);
     let mut script = Script::with(setup);
     let decision = script.setup.topology.decision_groups()[0].id;
-    script.cluster.stall(C0, &[Lane::Checkpoint]);
+    script.cluster.stall(C0, &[Lane::Checkpoint, Lane::Copy, Lane::Cleanup]);
     script.trade_for(ms(1_000), |_| ());
     script.cut(&[C0], &[C1, C2]);
     script.trade_for(ms(2_000), |_| ());

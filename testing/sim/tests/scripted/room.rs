@@ -124,6 +124,73 @@ fn old_versions_do_not_fill_the_disk_of_a_replica_that_nobody_reads() -> Result<
     script.finish()
 }
 
+/// Small files and small disks, on which old versions expire after this long.
+fn with_small_disks(versions_s: u64) -> Script {
+    let retention = ledgerline_model::cluster::Retention { versions_s, ..<_>::default() };
+    let tuning = with_small_files().setup.tuning.clone();
+    let mut script =
+        Script::with(Setup { tuning, ..Setup::steady(Shape { retention, ..<_>::default() }) });
+    script.limit_disks(&SEATS, DISK_BYTES);
+    script
+}
+
+#[test]
+fn deleted_rows_give_their_room_back() -> Result<()> {
+    let mut script = with_small_disks(1);
+    let keys = script.fill(SEATS[0], 80, 0)?;
+    let delete = |key| ops::kv(&format!("block-{key}"), "1", kv::Change::Delete, None);
+    (0..keys).try_for_each(|key| script.commit(C0, vec![delete(key)]))?;
+    script.run_for(ms(3_000));
+    (keys..keys * 2).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.finish()
+}
+
+#[test]
+fn a_shard_that_old_versions_have_filled_takes_writes_again_once_they_expire() -> Result<()> {
+    let mut script = with_small_disks(30);
+    let is_refused = |&version: &u64| {
+        let ask = script.transaction(put(version as usize % 100, version));
+        let response = script.call(C0, ask, ms(5_000));
+        script.run_for(ms(20));
+        matches!(
+            response,
+            Some(Response::Decided(Outcome::Aborted { reason: Reason::DiskFull, .. }))
+        )
+    };
+    (0..1_000).find(is_refused).context(LOST_TRACK)?;
+    script.run_for(ms(70_000));
+    script.commit(C0, put(0, 0))?;
+    script.finish()
+}
+
+#[test]
+fn merged_runs_are_removed_while_a_checkpoint_is_stuck() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.cluster.stall(node, &[Lane::Merge]);
+    (0..150).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    let layers = script.storage(node)?.table_layers;
+    script.cluster.stall(node, &[Lane::Checkpoint]);
+    let is_merged =
+        |script: &mut Script| script.storage(node).is_ok_and(|it| it.table_layers + 40 < layers);
+    script.until(script.now() + ms(5_000), "its layers are merged", is_merged)?;
+    script.cluster.stall(node, &[]);
+    script.finish()
+}
+
+#[test]
+fn a_follower_whose_disk_has_stalled_keeps_little_of_what_it_cannot_write() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    (setup.tuning.backlog_bytes, setup.tuning.catch_up_bytes) = (32 << 10, 4 << 20);
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    script.cluster.stall(node, &[Lane::Log]);
+    let before = script.storage(node)?.log_entries;
+    (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    let taken = script.storage(node)?.log_entries - before;
+    ensure!(taken < 20, "it holds {taken} entries that it cannot write");
+    script.cluster.stall(node, &[]);
+    script.finish()
+}
+
 #[test]
 fn coordinators_that_are_short_of_disk_take_no_commits_but_answer_the_rest() -> Result<()> {
     let mut script = Script::new();
@@ -182,6 +249,79 @@ fn a_replica_that_was_away_catches_up_without_room_for_two_tables() -> Result<()
     script.fill(SEATS[0], 80, key)?;
     script.cluster.start(node);
     awaits_a_copy(&mut script, node)?;
+    script.finish()
+}
+
+/// Restarts a node that has been away for long, and waits until so much of its copy has arrived.
+fn begins_a_copy(script: &mut Script, node: NodeId, bytes: u64) -> Result<()> {
+    script.cluster.start(node);
+    let has_begun = |script: &mut Script| {
+        script.storage(node).is_ok_and(|it| it.snapshot_bytes_received >= bytes)
+    };
+    script.until(script.now() + ms(10_000), "the copy has begun", has_begun)?;
+    ensure!(script.storage(node)?.snapshots_installed == 0, "{LOST_TRACK}");
+    Ok(())
+}
+
+/// Checkpoints stand back for other work, so on busy cores they take seconds.
+#[test]
+fn a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.cluster.crash(node);
+    (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.run_for(ms(3_000));
+    script.commit(C0, vec![ops::put("block", "since the last checkpoint", "")])?;
+    script.run_for(ms(1_000));
+    let urgent = script.cluster.urgent_checkpoints;
+    begins_a_copy(&mut script, node, 1)?;
+    SEATS.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Checkpoint]));
+    awaits_a_copy(&mut script, node)?;
+    ensure!(script.cluster.urgent_checkpoints > urgent, "the copy's checkpoint was not urgent");
+    SEATS.iter().for_each(|&node| script.cluster.stall(node, &[]));
+    script.finish()
+}
+
+#[test]
+fn a_slow_copy_does_not_fill_the_disk_of_its_source() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.limit_disks(&[SEATS[0], SEATS[2]], DISK_BYTES);
+    script.cluster.crash(node);
+    let keys = script.fill(SEATS[0], 50, 0)?;
+    begins_a_copy(&mut script, node, 1)?;
+    script.hold(|_, message| message.contains("Fetch"));
+    for key in keys..keys * 8 / 5 {
+        script.commit_unlogged(C0, put(key, 0))?;
+        script.run_for(ms(30));
+        let percents = SEATS.map(|node| script.percent_full(node));
+        ensure!(percents.iter().all(|&percent| percent < 95), "the disks are {percents:?}% full");
+    }
+    ensure!(script.storage(node)?.snapshots_installed == 0, "{LOST_TRACK}");
+    script.release();
+    awaits_a_copy(&mut script, node)?;
+    script.finish()
+}
+
+#[test]
+fn a_copy_that_begins_again_from_another_peer_frees_what_it_had_fetched() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.limit_disks(&SEATS, DISK_BYTES);
+    script.cluster.crash(node);
+    // So the two peers have no run in common.
+    script.cluster.stall(SEATS[2], &[Lane::Merge]);
+    script.fill(SEATS[0], 70, 0)?;
+    let source = script.await_leader(script.group_of(node))?;
+    begins_a_copy(&mut script, node, DISK_BYTES / 2)?;
+    script.cluster.pause(source);
+    let mut fullest = 0;
+    script.until(script.now() + ms(10_000), "it has a copy", |script| {
+        fullest = fullest.max(script.percent_full(node));
+        script.storage(node).is_ok_and(|it| it.snapshots_installed > 0)
+    })?;
+    ensure!(fullest < 85, "its disk was {fullest}% full");
+    let fetched = script.storage(node)?.snapshot_bytes_received;
+    ensure!(fetched > DISK_BYTES, "{LOST_TRACK}: {fetched} bytes were fetched");
+    script.cluster.resume(source, ms(0));
+    script.cluster.stall(SEATS[2], &[]);
     script.finish()
 }
 
