@@ -167,6 +167,11 @@ impl NodeClient {
         self.order(&self.path(group, "vouch")).await
     }
 
+    /// The same, but rejected unless the replica has only rebooted and has found nothing wrong.
+    pub async fn vouch_rebooted(&self, group: GroupId) -> Result<(), Error> {
+        self.order(&self.path(group, "vouch-rebooted")).await
+    }
+
     /// Makes the node hand over every leadership, and take none until it restarts.
     pub async fn drain(&self) -> Result<(), Error> {
         self.order("/v1/node/drain").await

@@ -18,9 +18,13 @@ impl Node {
                 role.replicas().for_each(Replica::drain);
                 Response::Done
             }
-            (Admin::Bootstrap(group) | Admin::Vouch(group) | Admin::Digest(group), _)
-                if !crate::is_member(&self.topology, self.me, group) =>
-            {
+            (
+                Admin::Bootstrap(group)
+                | Admin::Vouch(group)
+                | Admin::VouchRebooted(group)
+                | Admin::Digest(group),
+                _,
+            ) if !crate::is_member(&self.topology, self.me, group) => {
                 Response::Rejected(Invalid::new("group", "has no replica on this node").into())
             }
             (Admin::Bootstrap(group), role) => {
@@ -28,16 +32,23 @@ impl Node {
                 Response::Done
             }
             (Admin::Vouch(group), role) => {
-                let has_only_rebooted =
-                    role.replica(group).is_some_and(|it| it.has_only_rebooted());
-                role.replica(group).into_iter().for_each(Replica::vouch);
-                match role {
-                    // That is no leave to lose anything, so a leader still checks its log with the shards.
-                    _ if has_only_rebooted => {}
-                    Role::Coordinator(coordinator) => coordinator.vouch(group),
-                    Role::Store(shard) => shard.vouch()?,
+                // A reboot is no leave to lose anything, so a leader still checks its log with the shards.
+                if !role.replica(group).is_some_and(Replica::vouch_if_rebooted) {
+                    role.replica(group).into_iter().for_each(Replica::vouch);
+                    match role {
+                        Role::Coordinator(coordinator) => coordinator.vouch(group),
+                        Role::Store(shard) => shard.vouch()?,
+                    }
                 }
                 Response::Done
+            }
+            (Admin::VouchRebooted(group), role) => {
+                if role.replica(group).is_some_and(Replica::vouch_if_rebooted) {
+                    Response::Done
+                } else {
+                    let problem = "has no replica here that waits only because it has rebooted";
+                    Response::Rejected(Invalid::new("group", problem).into())
+                }
             }
             (Admin::Digest(group), _) => {
                 self.ask_for_digest(group, asker);

@@ -55,6 +55,9 @@ pub enum Admin {
     Drain,
     /// Answered with [`Response::Digest`]. Reads the whole table: for tests, on a quiet cluster.
     Digest(GroupId),
+    /// An operator's word that the machine has only rebooted. It is rejected unless the replica is
+    /// suspect and has found nothing wrong with its disk, so it never accepts a known loss.
+    VouchRebooted(GroupId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -95,9 +95,14 @@ impl Replica {
         }
     }
 
-    /// It waits to be told that its disk is current, and has found nothing wrong with it.
-    pub fn has_only_rebooted(&self) -> bool {
-        self.standing.is_suspect() && !self.standing.is_lost()
+    /// Vouches only if the replica waits to be told that its disk is current, and has found nothing
+    /// wrong with it. Returns whether that was so.
+    pub fn vouch_if_rebooted(&mut self) -> bool {
+        let has_only_rebooted = self.standing.is_suspect() && !self.standing.is_lost();
+        if has_only_rebooted {
+            self.vouch();
+        }
+        has_only_rebooted
     }
 
     /// An operator's word that the replica may stop waiting for what it is waiting for.

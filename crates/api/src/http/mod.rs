@@ -35,6 +35,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::new(Admin, "/v1/node/drain", post(operate::drain)),
         Route::new(Admin, "/v1/node/groups/{group}/bootstrap", post(operate::bootstrap)),
         Route::new(Admin, "/v1/node/groups/{group}/vouch", post(operate::vouch)),
+        Route::new(Admin, "/v1/node/groups/{group}/vouch-rebooted", post(operate::vouch_rebooted)),
         Route::new(Admin, "/v1/node/groups/{group}/digest", get(operate::digest)),
     ];
     if api.is_coordinator() {

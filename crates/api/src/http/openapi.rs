@@ -24,6 +24,7 @@ use super::{metrics, operate, problem, tokens};
         operate::drain,
         operate::bootstrap,
         operate::vouch,
+        operate::vouch_rebooted,
         operate::digest,
         tokens::create,
         tokens::list,

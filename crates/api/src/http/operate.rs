@@ -147,6 +147,18 @@ pub async fn vouch(State(api): State<Api>, group: Segment) -> Result<Json<Done>,
     done(api.ask_me(Admin::Vouch(api.my_group(group)?)).await)
 }
 
+/// Vouch for a replica that has only rebooted
+///
+/// The same, but rejected unless the replica waits for the others and has found nothing wrong with its
+/// own disk. So it never accepts a loss that is known, whatever has happened since you last looked.
+#[utoipa::path(post, path = "/v1/node/groups/{group}/vouch-rebooted",
+    params(("group" = String, Path, example = "catalog")),
+    responses((status = 200, description = "Done.", body = Done)),
+)]
+pub async fn vouch_rebooted(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+    done(api.ask_me(Admin::VouchRebooted(api.my_group(group)?)).await)
+}
+
 /// A digest of a replica's data
 ///
 /// Replicas at the same index have the same digest. This reads all of the data in the background.

@@ -55,6 +55,7 @@ const RULES: [(&str, &str); 33] = [
     ("POST /v1/node/drain", "aR"),
     ("POST /v1/node/groups/{group}/bootstrap", "aR"),
     ("POST /v1/node/groups/{group}/vouch", "aR"),
+    ("POST /v1/node/groups/{group}/vouch-rebooted", "aR"),
     ("GET /v1/node/groups/{group}/digest", "aR"),
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),

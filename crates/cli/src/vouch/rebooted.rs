@@ -2,13 +2,15 @@
 //!
 //! A replica whose machine has rebooted cannot tell its disk from an old copy, and asks the others. If
 //! too few of them can answer, it waits. The operator may know what no replica can: that nobody has
-//! touched the disks. Only replicas that have found nothing wrong with their own are vouched for.
+//! touched the disks. Only replicas that have found nothing wrong with their own are vouched for,
+//! and each checks that again itself, because it may have changed since the survey.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use ledgerline_client::Error;
 use ledgerline_model::status::{NodeStatus, Standing};
-use ledgerline_model::{Group, NodeId};
+use ledgerline_model::{Group, NodeId, Rejection};
 
 use crate::cluster::{ClusterArg, survey};
 
@@ -55,10 +57,18 @@ pub fn run(cluster: &ClusterArg, yes: bool) -> Result<()> {
                  the nodes that are away has no such risk."
             );
             if yes {
+                let mut vouched = 0;
                 for &(node, group) in &to_vouch {
-                    client.node(node).vouch(group).await?;
+                    match client.node(node).vouch_rebooted(group).await {
+                        Ok(()) => vouched += 1,
+                        // The replica has changed since the survey.
+                        Err(Error::Rejected(why @ Rejection::Invalid(_))) => {
+                            println!("Left {} alone: {why}.", names(&[node]));
+                        }
+                        Err(error) => return Err(error.into()),
+                    }
                 }
-                println!("Vouched for {} replicas.", to_vouch.len());
+                println!("Vouched for {vouched} replicas.");
             } else {
                 println!("Nothing was changed. To take that risk, add --yes.");
             }

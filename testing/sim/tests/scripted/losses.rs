@@ -408,6 +408,27 @@ fn a_decision_group_halts_when_the_only_two_disks_with_a_commit_go_back() -> Res
     Ok(())
 }
 
+/// The operator saw a replica that had only rebooted. Before the word reaches it, it has rejoined, been
+/// elected and halted, or has restarted and found that its disk is old.
+#[test]
+fn a_word_for_a_rebooted_replica_accepts_no_loss_that_has_come_to_light_since() -> Result<()> {
+    for stop in [WITH_A_REBOOT, IN_THE_SAME_BOOT] {
+        let mut script = Script::new();
+        let seats = script.group_of(SEATS[0]);
+        let backup = script.back_up(seats);
+        script.sell_seat("1")?;
+        script.swap(seats, backup, stop);
+        script.run_for(ms(1_500));
+        let before = SEATS.map(|node| script.standing(node));
+        let responses = SEATS.map(|node| script.cluster.admin(node, Admin::VouchRebooted(seats)));
+        script.serves_no_seats()?;
+        ensure!(SEATS.map(|node| script.standing(node)) == before, "a replica has gone on");
+        let is_rejected = |it: &_| matches!(it, Some(Response::Rejected(_)));
+        ensure!(responses.iter().all(is_rejected), "they said {responses:?}");
+    }
+    Ok(())
+}
+
 /// Once it is vouched for, the group gives a wrong answer. But nothing is sold twice.
 #[test]
 fn a_shard_halts_when_a_decision_group_has_forgotten_its_commits() -> Result<()> {
