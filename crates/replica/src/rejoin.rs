@@ -12,8 +12,15 @@
 //! 3. It *catches up*: it follows, but neither stands for election nor votes for a log below the
 //!    floor, until its own log is there.
 //!
+//! The floor may be an entry that was never replicated, and that only a dead member has. So while a
+//! replica of five catches up without a leader, it goes on asking. Any later round covers all that the
+//! second did, so the lowest floor of any will do. An answer names only what its sender has on disk:
+//! replicas that passed their floors on would keep each other waiting.
+//!
 //! A replica that is known to have lost data gives no answers until then, nor while it is hollow.
 //! With a majority of those the group waits for an operator, rather than take the word of the blind.
+//!
+//! `testing/models/rejoin-of-five.rs` explores these rules exhaustively. Change it first.
 
 use ledgerline_model::{Membership, status};
 use ledgerline_protocol::probe;
@@ -24,7 +31,7 @@ use crate::{Position, Replica, Seat, message::Message};
 
 pub enum Standing {
     Suspect { lost: bool, unused: bool, canvass: Canvass },
-    CatchingUp { lost: bool, floor: Position },
+    CatchingUp { lost: bool, floor: Position, canvass: Canvass },
     Sound,
 }
 
@@ -33,12 +40,17 @@ pub struct Canvass {
     round: u8,
     nonce: u64,
     answered: [bool; Membership::MOST],
-    /// The highest heard, in either round.
+    /// The highest heard, in either of a suspect's rounds, or else in this round.
     term: u64,
     floor: Position,
 }
 
 impl Canvass {
+    fn new(rng: &mut fastrand::Rng) -> Self {
+        let (nonce, floor) = (rng.u64(..), Position::default());
+        Self { round: 1, nonce, answered: [false; Membership::MOST], term: 0, floor }
+    }
+
     pub fn hear_of_term(&mut self, term: u64) {
         self.term = self.term.max(term);
     }
@@ -49,9 +61,7 @@ impl Standing {
         if found == Provenance::Current {
             return Self::Sound;
         }
-        let (nonce, floor) = (rng.u64(..), Position::default());
-        let canvass =
-            Canvass { round: 1, nonce, answered: [false; Membership::MOST], term: 0, floor };
+        let canvass = Canvass::new(rng);
         let behind = found == Provenance::Behind;
         Self::Suspect { lost: lost || behind, unused: unused && !behind, canvass }
     }
@@ -120,7 +130,15 @@ impl Replica {
     }
 
     pub(crate) fn tick_rejoin(&mut self) {
-        let Standing::Suspect { canvass, .. } = &self.standing else { return };
+        let canvass = match &self.standing {
+            Standing::Suspect { canvass, .. } => canvass,
+            Standing::CatchingUp { canvass, .. }
+                if self.may_go_unasked() && self.leader().is_none() =>
+            {
+                canvass
+            }
+            _ => return,
+        };
         let (nonce, answered) = (canvass.nonce, canvass.answered);
         for peer in self.peers().filter(|peer| !answered[peer.0]) {
             self.send(peer, Message::Ask { nonce });
@@ -128,22 +146,22 @@ impl Replica {
     }
 
     pub(crate) fn answer_rejoiner(&mut self, from: Seat, nonce: u64) {
-        let floor = match self.standing {
-            _ if self.standing.is_lost() => {
-                probe!("a replica that has lost data gives no answer");
-                return;
-            }
-            Standing::CatchingUp { floor, .. } => floor,
-            _ => Position::default(),
-        };
+        if self.standing.is_lost() {
+            probe!("a replica that has lost data gives no answer");
+            return;
+        }
         // An entry that is not synced here may vanish, and leave a floor that nobody can reach.
-        let reach = self.synced_position().max(floor);
+        let reach = self.synced_position();
         self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
         self.send(from, Message::Answer { nonce, term: self.raft.raft.term, reach });
     }
 
     pub(crate) fn handle_answer(&mut self, from: Seat, nonce: u64, term: u64, reach: Position) {
-        let Standing::Suspect { canvass, .. } = &mut self.standing else { return };
+        let (canvass, floor) = match &mut self.standing {
+            Standing::Suspect { canvass, .. } => (canvass, None),
+            Standing::CatchingUp { canvass, floor, .. } => (canvass, Some(floor)),
+            Standing::Sound => return,
+        };
         if nonce != canvass.nonce {
             return;
         }
@@ -153,6 +171,11 @@ impl Replica {
         let answers = canvass.answered.iter().filter(|&&has_answered| has_answered).count();
         if answers < self.group.members.majority() {
             return;
+        }
+        if let Some(floor) = floor {
+            *floor = canvass.floor.min(*floor);
+            *canvass = Canvass::new(&mut self.rng);
+            return self.check_floor();
         }
         if canvass.round == 2 {
             return self.end_inquiry();
@@ -174,12 +197,13 @@ impl Replica {
         if raft.vote == raft::INVALID_ID {
             raft.vote = raft.id;
         }
-        self.standing = Standing::CatchingUp { lost, floor: canvass.floor };
+        let (floor, canvass) = (canvass.floor, Canvass::new(&mut self.rng));
+        self.standing = Standing::CatchingUp { lost, floor, canvass };
         self.check_floor();
     }
 
     pub(crate) fn check_floor(&mut self) {
-        if let Standing::CatchingUp { lost, floor } = self.standing
+        if let Standing::CatchingUp { lost, floor, .. } = self.standing
             && self.synced_position() >= floor
             && (self.is_whole() || !lost)
         {
