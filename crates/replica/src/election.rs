@@ -26,14 +26,17 @@ const RETRY_TICKS: Range<usize> = 4..10;
 const FIRST_ELECTION_TICKS: Range<usize> = 10..20;
 /// The same if the last one failed, perhaps for slow disks. It is also the wait after a restart.
 const PATIENT_TICKS: Range<usize> = 22..34;
+/// Each further failure adds as much again, this many times (guessed). The longest wait is then 1.75 s,
+/// which leaves room in the five seconds for a candidate that dies just as its group is healed.
+const MOST_EXTENSIONS: usize = 3;
 /// After a power cut the preferred leader has this much of a start.
 const HEAD_START_TICKS: usize = 8;
 
 pub struct ElectionTimer {
     is_preferred: bool,
     term: u64,
-    /// Whether the term has changed since there was last a leader.
-    is_electing: bool,
+    /// How often the term has changed since there was last a leader.
+    elections: usize,
     /// The latest term in which this replica has turned a candidate down, or not voted at all.
     abstained_term: Option<u64>,
     /// The leader's silence as of the last tick with one.
@@ -51,7 +54,7 @@ impl ElectionTimer {
         Self {
             is_preferred,
             term,
-            is_electing: false,
+            elections: 0,
             abstained_term: None,
             silent_ticks: 0,
             caution: 0,
@@ -63,17 +66,17 @@ impl ElectionTimer {
     /// A tick with a leader. Returns whether that has been silent for too long.
     pub fn tick_with_leader(&mut self, term: u64, silent_ticks: usize) -> bool {
         self.caution = self.caution.saturating_sub(1);
-        if silent_ticks < self.silent_ticks && term == self.term && !self.is_electing {
+        if silent_ticks < self.silent_ticks && term == self.term && self.elections == 0 {
             let lease = LONGEST_LEASE_TICKS.min(3 * self.silent_ticks);
             self.caution = self.caution.max(lease * FORGETTING_TICKS);
         }
-        (self.term, self.is_electing, self.silent_ticks) = (term, false, silent_ticks);
+        (self.term, self.elections, self.silent_ticks) = (term, 0, silent_ticks);
         silent_ticks >= LEASE_TICKS.max(self.caution / FORGETTING_TICKS)
     }
 
     /// `rank` is how many of the other followers stand before this one.
     pub fn lose_leader(&mut self, term: u64, rank: usize) {
-        (self.term, self.is_electing) = (term, false);
+        (self.term, self.elections) = (term, 0);
         self.ticks_left = STAGGER_TICKS * (1 + rank);
     }
 
@@ -96,17 +99,23 @@ impl ElectionTimer {
     /// A tick without a leader. Returns whether it is time to stand.
     pub fn tick(&mut self, term: u64) -> bool {
         if term != self.term {
-            let allowed = if self.is_electing { PATIENT_TICKS } else { FIRST_ELECTION_TICKS };
+            let allowed = match self.elections.checked_sub(1) {
+                None => FIRST_ELECTION_TICKS,
+                Some(extensions) => {
+                    let more = extensions.min(MOST_EXTENSIONS) * PATIENT_TICKS.len();
+                    PATIENT_TICKS.start + more..PATIENT_TICKS.end + more
+                }
+            };
             // The preferred leader tries again first, which saves handing the group back to it.
             // But a candidate that keeps failing sets every timer back. So from its second try, one that
             // would not vote for it goes before it, or might never get to stand.
-            let goes_first = self.is_electing && self.abstained_term == Some(term);
+            let goes_first = self.elections > 0 && self.abstained_term == Some(term);
             self.ticks_left = match self.is_preferred {
                 _ if goes_first => allowed.start - STAGGER_TICKS,
                 true => allowed.start,
                 false => self.rng.usize(allowed.start + STAGGER_TICKS..allowed.end),
             };
-            (self.term, self.is_electing) = (term, true);
+            (self.term, self.elections) = (term, self.elections + 1);
         }
         self.ticks_left -= 1;
         let is_due = self.ticks_left == 0;
@@ -161,6 +170,13 @@ mod tests {
             })
         });
         assert!(preferred[0] < other[0] && other[1] < preferred[1]);
+    }
+
+    #[test]
+    fn elections_that_keep_failing_are_given_longer_up_to_a_limit() {
+        let mut timer = ElectionTimer::new(true, 7, fastrand::Rng::with_seed(0));
+        let waits = Vec::from_iter((8..14).map(|term| ticks_until_it_stands(&mut timer, term)));
+        assert_eq!(waits, [10, 22, 34, 46, 58, 58]);
     }
 
     #[test]

@@ -284,6 +284,7 @@ impl Replica {
     }
 
     fn tick_as_follower(&mut self) {
+        let is_syncing_vote = self.is_syncing_vote();
         let (raft, timer) = (&mut self.raft.raft, &mut self.leadership.timer);
         // Raft sets this back whenever the leader speaks.
         raft.election_elapsed += 1;
@@ -294,6 +295,8 @@ impl Replica {
             if timer.tick_with_leader(raft.term, raft.election_elapsed) {
                 self.lose_leader(leader);
             }
+        } else if is_syncing_vote {
+            // No vote leaves before it is synced, so the election has yet to begin.
         } else if timer.tick(raft.term) && self.standing.is_sound() {
             self.raft.campaign().expect("a member may stand");
         } else if self.may_go_unasked() {

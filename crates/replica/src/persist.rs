@@ -46,6 +46,8 @@ pub struct Persistence {
     waiting: VecDeque<Waiting>,
     /// The last frame with something in it that Raft relies on.
     needed_frame: u64,
+    /// The last that a vote, or a request for votes, has had to wait for.
+    vote_frame: u64,
     write_began: Moment,
     /// Where the log ends in the frame being written, and in the last one synced.
     written_end: Position,
@@ -61,6 +63,7 @@ impl Persistence {
         Self {
             waiting,
             needed_frame: 0,
+            vote_frame: 0,
             write_began,
             written_end: end,
             synced_end: end,
@@ -103,6 +106,12 @@ impl Replica {
         let mut messages = Vec::new();
         for message in ready.take_persisted_messages() {
             self.note_outgoing(&message);
+            if matches!(
+                message.msg_type,
+                MessageType::MsgRequestVote | MessageType::MsgRequestVoteResponse
+            ) {
+                self.persistence.vote_frame = self.persistence.needed_frame;
+            }
             // It promises nothing, and a slow disk here should not depose the leader.
             if message.msg_type == MessageType::MsgHeartbeatResponse {
                 self.send_raft(message);
@@ -178,6 +187,11 @@ impl Replica {
     /// For how long the frame that is being written has been on its way.
     pub fn write_age(&self) -> Duration {
         if self.log.is_writing() { self.now - self.persistence.write_began } else { Duration::ZERO }
+    }
+
+    /// Whether a vote, or a request for votes, waits for the disk.
+    pub(crate) fn is_syncing_vote(&self) -> bool {
+        self.persistence.vote_frame > self.log.synced_frame()
     }
 
     /// Where the log on the disk ends.

@@ -333,6 +333,7 @@ impl Placement {
         let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
         Health {
             gaps: self.prober.gaps(group, &self.topology, fresh_rounds),
+            lacks_quorum: !self.prober.has_majority(group, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + cpu.stalls),
             // A leader applies only what it has synced itself.
             disk_ms: watched.disk.ms.max(self.prober.disks_of_majority_ms(group)),

@@ -43,6 +43,8 @@ const STILL_SLOW_ROUNDS: u32 = 3;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
     pub gaps: Gaps,
+    /// No majority of its own group is within its reach, so it could win no election.
+    pub lacks_quorum: bool,
     /// What a transaction waits for the network and for a CPU, beyond the node's own work.
     pub waiting_ms: u16,
     /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
@@ -198,7 +200,7 @@ impl Policy {
             && mine.gaps.leaders < self.needed
             && !has_stalled;
         (follower.health, follower.is_better) =
-            (theirs, (reaches_more || is_quicker) && !would_stop);
+            (theirs, (reaches_more || is_quicker) && !would_stop && !theirs.lacks_quorum);
 
         if follower.is_better {
             // While a cluster starts, whoever asks last reaches most. That is no evidence once the
@@ -266,7 +268,14 @@ impl Policy {
             return Some((heir, Reason::Outdone));
         }
 
-        if is_due_to_hand_back && cleared && fit().any(|node| node == self.preferred) {
+        let reaches_as_much = report(&self.preferred).is_some_and(|it| {
+            !it.health.lacks_quorum && it.health.gaps.leaders <= term.mine.gaps.leaders
+        });
+        if is_due_to_hand_back
+            && cleared
+            && reaches_as_much
+            && fit().any(|node| node == self.preferred)
+        {
             term.probation = 0;
             return Some((self.preferred, Reason::Preferred));
         }

@@ -105,10 +105,7 @@ impl Prober {
     /// Majorities can be judged only after a thorough round.
     pub fn gaps(&self, own: &Group, topology: &Topology, fresh_rounds: u64) -> Gaps {
         let is_fresh = |round: u64| self.round - round < fresh_rounds;
-        let has_majority = |group: &Group| {
-            let fresh = self.of(group).members.iter().filter(|echo| is_fresh(echo.round));
-            fresh.count() >= group.members.majority()
-        };
+        let has_majority = |group: &Group| self.has_majority(group, fresh_rounds);
         let has_leader = |group: &Group| {
             self.of(group).leader.is_some_and(|(_, round)| is_fresh(round))
                 && (group.id != Topology::CATALOG || has_majority(group))
@@ -117,6 +114,12 @@ impl Prober {
             majorities: needed_by(own, topology).filter(|it| !has_majority(it)).count() as u16,
             leaders: needed_by(own, topology).filter(|it| !has_leader(it)).count() as u16,
         }
+    }
+
+    pub fn has_majority(&self, group: &Group, fresh_rounds: u64) -> bool {
+        let members = self.of(group).members.iter();
+        let fresh = members.filter(|echo| self.round - echo.round < fresh_rounds);
+        fresh.count() >= group.members.majority()
     }
 
     /// The two round trips of a commit: one to a majority of the node's own group, and the mean one

@@ -141,6 +141,8 @@ fn a_shard_leader_refuses_nothing() -> Result<()> {
                 script.cluster.crash(C0);
                 script.await_leader(second)?;
                 script.cluster.start(C0);
+                // It reaches no leader of seats, so it gets its group only if nobody else will have it.
+                [C1, C2].into_iter().for_each(|node| script.cluster.drain(node));
                 let is_back = |script: &mut Script| script.cluster.leader(second) == Some(C0);
                 script.until(script.now() + ms(5_000), "it leads again", is_back)?;
                 script.run_for(ms(500));

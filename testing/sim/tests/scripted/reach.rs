@@ -105,11 +105,15 @@ fn a_decision_leader_that_has_just_got_its_group_back_is_given_time_to_be_answer
     let mut script = Script::new();
     let decision = script.setup.topology.decision_groups()[0].id;
     script.cluster.crash(C2);
-    script.await_leader(decision)?;
+    let stand_in = script.await_leader(decision)?;
     script.hold(|(_, to), message| to == C2 && message.contains("Pong"));
     script.cluster.start(C2);
+    script.run_for(ms(2_000));
+    // Nobody hands a group to a node that has had no answers, so it has to be elected.
+    script.cluster.pause(stand_in);
     let is_back = |script: &mut Script| script.cluster.leader(decision) == Some(C2);
     script.until(script.now() + ms(5_000), "it leads again", is_back)?;
+    script.cluster.resume(stand_in, ms(0));
     script.run_for(ms(745));
     script.release();
     script.run_for(ms(2_000));

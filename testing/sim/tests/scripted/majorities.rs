@@ -1,0 +1,94 @@
+//! Groups that have a healthy majority, and must therefore serve.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::{Setup, Shape, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+
+const DECISION: GroupId = GroupId(1);
+
+/// Every machine loses power while the leader is one entry ahead, as it is most of the time under load.
+/// The old leader and two others come back, which is too few. It fails for good, and the last two come
+/// back. Four of five are now up on their own disks, and nothing that was replicated is missing.
+#[test]
+fn four_of_five_resume_after_a_power_cut_though_the_fifth_was_back_for_a_moment() -> Result<()> {
+    let shape = Shape { coordinators: 5, replicas: 5, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    let (leader, early, late) = (NodeId(2), [NodeId(0), NodeId(1)], [NodeId(3), NodeId(4)]);
+    let others = [early, late].concat();
+    script.commit(leader, vec![ops::take("block", "1", "ann")])?;
+    script.hold(move |(from, _), text| from == leader && text.contains("MsgAppend,"));
+    script.begin(leader, vec![ops::take("block", "2", "bob")]);
+    let last_index = |it: &mut Script, node| Some(it.cluster.replica(node, DECISION)?.last_index);
+    ensure!(last_index(&mut script, leader) > last_index(&mut script, early[0]), "{LOST_TRACK}");
+    script.cluster.cut_power(leader);
+    others.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.lose_held();
+
+    [leader, early[0], early[1]].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(1_000));
+    script.cluster.cut_power(leader);
+    script.run_for(ms(10_000));
+    late.into_iter().for_each(|node| script.cluster.start(node));
+
+    let has_leader = |it: &mut Script| it.cluster.leader(DECISION).is_some();
+    let waited = script.until(script.now() + ms(60_000), "the four have a leader", has_leader);
+    let standing = |&node: &NodeId| script.cluster.replica(node, DECISION).map(|it| it.standing);
+    let standings: Vec<Option<Standing>> = others.iter().map(standing).collect();
+    waited.with_context(|| format!("they stand at {standings:?}"))?;
+    script.commit(early[0], vec![ops::take("block", "3", "cy")])?;
+    script.finish()
+}
+
+/// The leader that was in office served on these disks. An election takes two syncs in a row.
+#[test]
+fn a_group_whose_disks_are_all_slow_elects_a_leader() -> Result<()> {
+    let mut script = Script::new();
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.host(node).disk_delay = ms(450));
+    script.run_for(ms(1_000));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.cluster.crash(C2);
+    script.cluster.start(C2);
+    let has_leader = |it: &mut Script| it.cluster.leader(DECISION).is_some();
+    let waited = script.until(script.now() + ms(60_000), "it has a leader", has_leader);
+    let term = script.cluster.replica(C0, DECISION).map(|it| it.term);
+    waited.with_context(|| format!("the term is {term:?}"))?;
+    script.finish()
+}
+
+/// The preferred leader reaches its own group, and no store. It says so in every report.
+#[test]
+fn a_decision_group_is_not_handed_back_to_a_node_that_reaches_no_store() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.crash(C2);
+    let stand_in = script.await_leader(DECISION)?;
+    script.cut(&[C2], &[SEATS, PAYMENTS, ORDERS].concat());
+    script.cluster.start(C2);
+    for _ in 0..1_000 {
+        script.run_for(ms(10));
+        let (leader, now) = (script.cluster.leader(DECISION), script.now());
+        ensure!(leader != Some(C2), "at {now:?}, {stand_in} has handed its group to {C2}");
+    }
+    script.finish()
+}
+
+/// The preferred leader reaches only the present one. Their two votes of five win no election.
+#[test]
+fn a_group_of_five_is_not_handed_back_to_a_node_that_reaches_no_majority() -> Result<()> {
+    let shape = Shape { coordinators: 5, replicas: 5, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    script.cluster.crash(C0);
+    let stand_in = script.await_leader(Topology::CATALOG)?;
+    let others = Vec::from_iter((1..5).map(NodeId).filter(|&node| node != stand_in));
+    script.cut(&[C0], &others);
+    script.cluster.start(C0);
+    let term = |it: &mut Script| Some(it.cluster.replica(others[0], Topology::CATALOG)?.term);
+    let before = term(&mut script);
+    script.run_for(ms(30_000));
+    let after = term(&mut script);
+    ensure!(after == before, "in 30 s the catalog has gone from {before:?} to {after:?}");
+    script.finish()
+}
