@@ -8,6 +8,8 @@
 //! 2. a majority of each group is healed, and `recovery` demands the five-second bound;
 //! 3. everything is healed, the bound is demanded again, and every replica must become sound.
 //!
+//! Before some rounds a leader falls sick, and the bound is demanded while it still is.
+//!
 //! When an era ends its data is read back whole (the `census`), the replicas are compared, and the
 //! history goes to the checkers of `ledgerline_history` and, for the `lists`, to an outside one.
 //! When the run ends every node is killed, and every era's data must read as it did before.
@@ -18,9 +20,11 @@ mod links;
 mod lists;
 mod machines;
 mod nemesis;
+mod quota;
 mod recorder;
 mod recovery;
 mod tally;
+pub mod trial;
 mod workload;
 
 use std::path::{Path, PathBuf};
@@ -35,6 +39,7 @@ use ledgerline_local::Shape;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
+pub use crate::machines::Sickness;
 use crate::{census::Census, machines::Machines, nemesis::Nemesis, recorder::Recorder};
 use crate::{recovery::Demand, tally::Tally, workload::Workload};
 
@@ -170,6 +175,10 @@ impl Run {
     }
 
     fn round(&mut self, workload: &Workload) -> Result<()> {
+        if self.nemesis.perhaps_sicken(&mut self.machines, &workload.recorder.leaders()) {
+            self.demand(workload, "it is still sick")?;
+            self.machines.cure();
+        }
         self.nemesis.perhaps_limp(&mut self.machines, &workload.recorder.leaders());
         for _ in 0..self.rng.u32(1..=3) {
             let leaders = workload.recorder.leaders();

@@ -4,7 +4,8 @@
 //! dialled, and from then on obeys the cuts between those two, each direction on its own.
 //! Clients reach the nodes directly, so they can still put questions to a leader that is cut off.
 
-use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::sync::{Arc, Mutex};
+use std::{collections::HashMap, io, net::SocketAddr, time::Duration};
 
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::codec;
@@ -22,10 +23,40 @@ pub type Link = (NodeId, NodeId);
 struct Faults {
     cuts: HashMap<Link, Cut>,
     limp: Option<(NodeId, Limp)>,
+    bottleneck: Option<Bottleneck>,
+}
+
+/// One queue, which all that a node sends and receives has to share.
+struct Bottleneck {
+    node: NodeId,
+    empty_at: Mutex<Instant>,
+}
+
+impl Bottleneck {
+    /// 8 Mbit/s.
+    const PER_BYTE: Duration = Duration::from_micros(1);
+    /// While the queue is this long, senders have to wait.
+    const LONGEST: Duration = Duration::from_secs(1);
+    /// A connection adds no more at a time, so that connections share the queue fairly.
+    const SHARE_BYTES: usize = 4 << 10;
+
+    /// Returns when those bytes are through.
+    fn enqueue(&self, bytes: usize) -> Instant {
+        let mut empty_at = self.empty_at.lock().expect("nothing panics while it holds this");
+        *empty_at = Instant::now().max(*empty_at) + Self::PER_BYTE * bytes as u32;
+        *empty_at
+    }
+}
+
+impl Faults {
+    fn bottleneck_of(&self, (from, to): Link) -> Option<&Bottleneck> {
+        self.bottleneck.as_ref().filter(|it| [from, to].contains(&it.node))
+    }
 }
 
 /// Reads that may be on their way over one link. Beyond them the sender has to wait.
 const READS_IN_TRANSIT: usize = 256;
+const READ_BYTES: usize = 64 << 10;
 
 /// What becomes of all that one node sends, when its link is poor and not cut.
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +130,11 @@ impl Links {
     pub fn set_limp(&self, limp: Option<(NodeId, Limp)>) {
         self.cuts.send_modify(|faults| faults.limp = limp);
     }
+
+    pub fn set_bottleneck(&self, node: Option<NodeId>) {
+        let at = |node| Bottleneck { node, empty_at: Mutex::new(Instant::now()) };
+        self.cuts.send_modify(|faults| faults.bottleneck = node.map(at));
+    }
 }
 
 async fn relay(
@@ -142,12 +178,18 @@ async fn pump(
     let (sender, mut in_transit) = mpsc::channel::<(Option<Instant>, Vec<u8>)>(READS_IN_TRANSIT);
     let faults = cuts.clone();
     let take = async move {
-        let mut buffer = vec![0; 64 << 10];
+        let mut buffer = vec![0; READ_BYTES];
+        let most = || faults.borrow().bottleneck_of(link).map(|_| Bottleneck::SHARE_BYTES);
         // An error ends the stream too, once what came before it has been delivered.
-        while let Ok(count @ 1..) = source.read(&mut buffer).await {
+        while let Ok(count @ 1..) = source.read(&mut buffer[..most().unwrap_or(READ_BYTES)]).await {
             let limp = faults.borrow().limp.filter(|(node, _)| *node == link.0);
             let due = limp.map(|(_, limp)| Instant::now() + limp.delay());
-            sender.send((due, buffer[..count].to_vec())).await.map_err(io::Error::other)?;
+            let through = faults.borrow().bottleneck_of(link).map(|it| it.enqueue(count));
+            let read = (due.max(through), buffer[..count].to_vec());
+            sender.send(read).await.map_err(io::Error::other)?;
+            if let Some(through) = through {
+                sleep_until(through - Bottleneck::LONGEST).await;
+            }
         }
         Ok(())
     };

@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
 use crate::links::{Cut, Limp, Link, Links};
-use crate::{Plan, disks, say};
+use crate::{Plan, disks, quota::Quota, say};
 
 pub struct Machines {
     cluster: LocalCluster,
@@ -21,6 +21,20 @@ pub struct Machines {
     file: ClusterFile,
     machines: Vec<Machine>,
     partitions: Vec<Partition>,
+    quota: Option<Quota>,
+}
+
+/// What makes a node useless as a leader, though it goes on talking to everybody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Sickness {
+    /// It gets a twelfth of a core
+    Starved,
+    /// All its traffic with other nodes shares 8 Mbit/s, with a second of queue
+    Narrow,
+    /// One in twenty of its writes to other nodes is sent again after 200 ms
+    Lossy,
+    /// It is paused, so it does not talk after all
+    Silent,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,10 +83,16 @@ impl Machines {
             file: topology.file().clone(),
             machines: vec![Machine::default(); topology.nodes().len()],
             partitions: Vec::new(),
+            quota: None,
             cluster,
         };
         topology.nodes().try_for_each(|node| machines.change_address(node))?;
         Ok(machines)
+    }
+
+    /// Nodes that start from now on dial each other directly.
+    pub fn bypass_proxies(&mut self) {
+        self.file = self.topology().file().clone();
     }
 
     pub fn bootstrap(&self) -> Result<()> {
@@ -165,6 +185,23 @@ impl Machines {
     /// It lasts until everything is healed. A node that limps is within reach, and counts as well.
     pub fn limp(&mut self, node: NodeId, limp: Limp) {
         self.links.set_limp(Some((node, limp)));
+    }
+
+    /// Until [`Self::cure`], nothing else may be done to any node.
+    pub fn sicken(&mut self, node: NodeId, sickness: Sickness) {
+        match sickness {
+            Sickness::Starved => self.quota = self.cluster.pid(node).map(Quota::impose),
+            Sickness::Narrow => self.links.set_bottleneck(Some(node)),
+            Sickness::Lossy => self.limp(node, Limp::Lossy),
+            Sickness::Silent => self.cluster.pause(node),
+        }
+    }
+
+    pub fn cure(&mut self) {
+        self.quota = None;
+        self.links.set_bottleneck(None);
+        self.links.set_limp(None);
+        self.topology().nodes().for_each(|node| self.cluster.resume(node));
     }
 
     pub fn heal_all(&mut self) -> Result<()> {
@@ -291,6 +328,7 @@ impl Machines {
 
 impl Drop for Machines {
     fn drop(&mut self) {
+        self.quota = None;
         self.cluster.kill_all();
         if let Ok(witnesses) = witness_directory(&self.file.id) {
             let _ = fs::remove_dir_all(witnesses);

@@ -4,7 +4,7 @@ use std::{env, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::Parser;
-use ledgerline_chaos::Plan;
+use ledgerline_chaos::{Plan, Sickness, trial};
 use ledgerline_local::Shape;
 
 #[global_allocator]
@@ -29,14 +29,30 @@ struct Args {
     /// The `ledgerline` command to test [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
+    /// Instead, make one leader sick in these ways under the benchmark's peak (0.3 of it for a sick
+    /// link), and demand that no outcome or key takes over 3 s. Wants a quiet machine
+    #[arg(long, value_delimiter = ',', conflicts_with = "seconds")]
+    sick: Vec<Sickness>,
+    /// With --sick: how often to try each
+    #[arg(long, default_value_t = 20)]
+    tries: usize,
+    /// With --sick: multiply the load, for a smaller machine
+    #[arg(long, default_value_t = 1.0)]
+    rate_scale: f64,
 }
 
 fn main() -> Result<()> {
-    let Args { seed, seconds, shape, coordinator_replicas, binary } = Args::parse();
-    ledgerline_chaos::run(&Plan {
+    let Args { seed, seconds, shape, coordinator_replicas, binary, sick, tries, rate_scale } =
+        Args::parse();
+    let plan = Plan {
         binary: binary.unwrap_or(env::current_exe()?.with_file_name("ledgerline")),
         seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
         duration: Duration::from_secs(seconds),
         shape: shape.with_coordinator_replicas(coordinator_replicas),
-    })
+    };
+    if sick.is_empty() {
+        ledgerline_chaos::run(&plan)
+    } else {
+        trial::run(&plan, &sick, tries, rate_scale)
+    }
 }

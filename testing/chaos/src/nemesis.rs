@@ -12,7 +12,7 @@ use fastrand::Rng;
 use ledgerline_model::{Group, GroupId, NodeId};
 
 use crate::links::{Cut, Limp, Link};
-use crate::machines::{Machines, Partition};
+use crate::machines::{Machines, Partition, Sickness};
 use crate::say;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,11 +65,29 @@ pub struct Nemesis {
     deck: Vec<Fault>,
     /// Apart, so that a seed deals the same other faults as it would without these.
     limps: Rng,
+    sicknesses: Rng,
 }
 
 impl Nemesis {
     pub fn new(rng: Rng) -> Self {
-        Self { limps: rng.clone().fork(), rng, deck: Vec::new() }
+        Self {
+            limps: rng.clone().fork(),
+            sicknesses: rng.clone().fork().fork(),
+            rng,
+            deck: Vec::new(),
+        }
+    }
+
+    /// Before one round of five, a leader falls sick while all else is well. Returns whether one has.
+    pub fn perhaps_sicken(&mut self, machines: &mut Machines, leaders: &[Option<NodeId>]) -> bool {
+        let rng = &mut self.sicknesses;
+        let leader = rng.choice(leaders).copied().flatten();
+        let Some(node) = leader.filter(|_| rng.u32(..5) == 0) else { return false };
+        let sickness = if rng.bool() { Sickness::Starved } else { Sickness::Narrow };
+        say!("{sickness:?} {}", names(machines, &[node]));
+        machines.sicken(node, sickness);
+        thread::sleep(Duration::from_millis(rng.u64(..1_500)));
+        true
     }
 
     /// In one round of three, a leader's link is slow or lossy from a little before the first strike.
