@@ -11,7 +11,7 @@ use ledgerline_model::{GroupId, Membership, NodeId};
 use ledgerline_storage::Lane;
 
 use crate::cluster::drive::Operation;
-use crate::cluster::network::{Limp, Link, Weather, both_ways, one_way};
+use crate::cluster::network::{Bottleneck, Limp, Link, Weather, both_ways, one_way};
 use crate::cluster::platter::Directory;
 use crate::cluster::{Cluster, Doubt};
 use crate::{Agenda, Dice, Time, ms, trace, us};
@@ -86,6 +86,8 @@ enum Step {
     Withhold(NodeId),
     Grant,
     Limp(NodeId, Limp),
+    Narrow(Option<Bottleneck>),
+    Rivals(NodeId, u32),
     Repair(Repair),
 }
 
@@ -117,6 +119,7 @@ impl Nemesis {
         let members = cluster.topology.group(favourite).members;
         plan_starvation(&mut agenda, members, start..end, &mut dice.clone().fork());
         plan_limp(&mut agenda, members, start..end, &mut dice.clone().fork().fork());
+        plan_sickness(&mut agenda, members, start..end, &mut dice.clone().fork().fork().fork());
         trace!(start, "until {end:?}: {:?}, {kinds:?}", cluster.network.weather);
         Self { dice, kinds, favourite, agenda, moments, starving: None, backups: BTreeMap::new() }
     }
@@ -159,6 +162,14 @@ impl Nemesis {
                 Step::Limp(node, limp) => {
                     trace!(now, "FAULT: what {node} sends meets {limp:?}");
                     cluster.network.limp(node, limp);
+                }
+                Step::Narrow(bottleneck) => {
+                    trace!(now, "FAULT: {bottleneck:?}");
+                    cluster.network.narrow(bottleneck);
+                }
+                Step::Rivals(node, rivals) => {
+                    trace!(now, "FAULT: {node} shares its core with {rivals} programs");
+                    cluster.host(node).rivals = rivals;
                 }
                 Step::Repair(repair) => repair(cluster),
             }
@@ -330,6 +341,27 @@ fn plan_limp(agenda: &mut Agenda<Step>, nodes: Membership, storm: Range<Time>, d
     let lossy = Limp { delay: Duration::ZERO, loss_per_thousand: dice.scale(10, 200) as u32 };
     agenda.add(at, Step::Limp(node, dice.pick(&[slow, lossy])));
     agenda.add(at + dice.span(ms(1_000), ms(8_000)), Step::Limp(node, Limp::default()));
+}
+
+/// Sometimes the preferred one of these nodes has a twelfth of a core, or a link with a second of queue.
+/// The link has 8 Mbit/s at most, and often far less, because these clients send little.
+fn plan_sickness(
+    agenda: &mut Agenda<Step>,
+    nodes: Membership,
+    storm: Range<Time>,
+    dice: &mut Dice,
+) {
+    if !dice.percent(25) {
+        return;
+    }
+    let (node, at) = (nodes[0], storm.start + dice.within(storm.end - storm.start));
+    let bottleneck = Bottleneck { node, per_byte: dice.span(us(1), us(200)), longest: ms(1_000) };
+    let (fault, cure) = match dice.bool() {
+        true => (Step::Narrow(Some(bottleneck)), Step::Narrow(None)),
+        false => (Step::Rivals(node, 11), Step::Rivals(node, 0)),
+    };
+    agenda.add(at, fault);
+    agenda.add(at + dice.span(ms(1_000), ms(8_000)), cure);
 }
 
 fn cut(cluster: &mut Cluster, links: Vec<Link>) -> Repair {

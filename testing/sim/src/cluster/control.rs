@@ -147,7 +147,7 @@ impl Cluster {
         (self.restart_within, self.ambush_percent) = (PROMPT_RESTART, 0);
         for node in self.topology.nodes() {
             let host = self.host(node);
-            (host.disk_delay, host.clocks.jump_ms) = (Duration::ZERO, 0);
+            (host.disk_delay, host.rivals, host.clocks.jump_ms) = (Duration::ZERO, 0, 0);
             let mut drive = host.drive.state();
             (drive.fuse, drive.trap, drive.full) = (None, None, false);
             drop(drive);

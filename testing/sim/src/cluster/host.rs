@@ -19,6 +19,8 @@ pub struct Host {
     pub clocks: Clocks,
     /// Added to the time that each job takes.
     pub disk_delay: Duration,
+    /// Busy programs that share its core, so that its work takes as many times longer.
+    pub rivals: u32,
     /// The replicas whose disks are in question. The simulator knows; the node has to find out.
     pub doubts: BTreeMap<GroupId, Doubt>,
     /// Whether the end of the [`fuse`](super::drive::DriveState::fuse) also cuts the power.
@@ -147,7 +149,7 @@ impl Process {
         Ok(if self.inbox.waiting().is_empty() { due } else { clock.now })
     }
 
-    pub fn record_turn(&mut self, took: Duration, has_backlog: bool) {
-        self.node.record_turn(took, took, has_backlog);
+    pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {
+        self.node.record_turn(wall, cpu, has_backlog);
     }
 }

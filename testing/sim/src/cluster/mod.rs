@@ -248,11 +248,13 @@ impl Cluster {
             trace!(self.now, "{node} does {work} units of work, which take {took:?}");
         }
         // An operator's question is answered at once, even in the middle of a turn's work.
-        let done_at = process.worked_until.max(self.now) + took;
+        let queued = took * host.rivals;
+        let done_at = process.worked_until.max(self.now) + took + queued;
         (process.worked_until, process.busy_until) = (done_at, done_at + overhead);
         host.clocks.worked += took;
+        host.clocks.queued += queued;
         let has_backlog = result.as_ref().is_ok_and(|&next| host.clocks.when(next) <= self.now);
-        process.record_turn(took, has_backlog);
+        process.record_turn(took + queued, took, has_backlog);
         let next = result.map(|next| host.clocks.when(next).max(process.busy_until));
         match next {
             Ok(next) if !host.drive.state().blown => {
@@ -294,6 +296,7 @@ impl Cluster {
         if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
             return self.held.push((link, bytes));
         }
+        let at = self.network.departure(link, bytes.len(), at);
         let [first, second] = self.network.arrivals(link, at, &mut self.dice);
         if let Some(at) = second {
             self.agenda.add(at, Event::Message(link, bytes.clone()));

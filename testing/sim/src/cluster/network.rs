@@ -39,8 +39,19 @@ pub struct Limp {
     pub loss_per_thousand: u32,
 }
 
+/// One queue, which all that a machine sends and receives has to share.
+#[derive(Clone, Copy, Debug)]
+pub struct Bottleneck {
+    pub node: NodeId,
+    pub per_byte: Duration,
+    /// No message waits in it for longer.
+    pub longest: Duration,
+}
+
 pub struct Network {
     pub weather: Weather,
+    /// With the time at which it will be empty.
+    bottleneck: Option<(Bottleneck, Time)>,
     latency: Duration,
     nodes: usize,
     links: Vec<LinkState>,
@@ -66,7 +77,7 @@ impl Network {
         let links = vec![LinkState::default(); nodes * nodes];
         let (weather, horizon, last_straggler) = Default::default();
         let limps = vec![Limp::default(); nodes];
-        Self { weather, latency, nodes, links, limps, horizon, last_straggler }
+        Self { weather, bottleneck: None, latency, nodes, links, limps, horizon, last_straggler }
     }
 
     pub fn cut(&mut self, links: &[Link]) {
@@ -83,6 +94,21 @@ impl Network {
 
     pub fn limp(&mut self, sender: NodeId, limp: Limp) {
         self.limps[usize::from(sender.0)] = limp;
+    }
+
+    pub fn narrow(&mut self, bottleneck: Option<Bottleneck>) {
+        self.bottleneck = bottleneck.map(|it| (it, Time::ZERO));
+    }
+
+    /// When a message of that size, which is sent now, is past any bottleneck.
+    pub fn departure(&mut self, (from, to): Link, bytes: usize, now: Time) -> Time {
+        match &mut self.bottleneck {
+            Some((it, empty_at)) if [from, to].contains(&it.node) => {
+                *empty_at = (now.max(*empty_at) + it.per_byte * bytes as u32).min(now + it.longest);
+                *empty_at
+            }
+            _ => now,
+        }
     }
 
     /// Messages that are already on their way still take their time.
