@@ -3,6 +3,10 @@
 //! The timer is ours, because Raft's own draws on randomness that cannot be seeded. It counts ticks,
 //! and a late turn is one tick however late it is, so a follower that was stalled blames nobody.
 //!
+//! A leader that is starved, or behind a full link, is as useless as a silent one, and can do little to
+//! leave. So only a *timely* message is a sign of life. Each echoes the last tick that its sender had
+//! heard of, which shows the follower the round trip with every queue in it, and needs no common clock.
+//!
 //! It can afford to be short. Standing begins with a *pre-vote*, which changes nothing unless a
 //! majority has lost the leader too. And a node's turns are bounded, so a leader that is merely busy
 //! still sends its heartbeats. `journal/quick-failover.md` has the measurements.
@@ -13,7 +17,10 @@ use std::ops::Range;
 pub const HEARTBEAT_TICKS: usize = 2;
 /// After this long without a word a follower gives up on its leader. Until then it helps nobody to
 /// depose it. This is five heartbeats, and a little more than TCP's shortest retransmission timeout.
-const LEASE_TICKS: usize = 10;
+pub const LEASE_TICKS: usize = 10;
+/// A message is late if its echo is older than this. That leaves a round trip of 250 ms beside the
+/// wait for the next heartbeat (guessed, and tried in `journal/a-late-leader.md`).
+pub const TIMELY_TICKS: u64 = 12;
 /// Where a leader has lately been silent and come back, as on a crowded machine, the lease is three
 /// times that silence, up to this. It shrinks again by a tick in each `FORGETTING_TICKS`.
 const LONGEST_LEASE_TICKS: usize = 30;

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use ledgerline_model::{NodeId, Term};
 use ledgerline_protocol::probe;
+use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::election::{ElectionTimer, HEARTBEAT_TICKS};
+use crate::election::{ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, TIMELY_TICKS};
 use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
 
 /// A leader that hears from no majority for this long steps down, and a handover is given this long.
@@ -33,6 +34,8 @@ pub struct Leadership {
     flushing: Wait,
     merging: Wait,
     draining: bool,
+    /// The last tick at which a leader's message came late.
+    heard_late: Option<u64>,
     /// The term that the owner wants to see ended.
     unwanted_term: Option<u64>,
     /// This replica's latest request for a vote.
@@ -53,6 +56,7 @@ impl Leadership {
             flushing: Wait::default(),
             merging: Wait::default(),
             draining: false,
+            heard_late: None,
             unwanted_term: None,
             vote_request: None,
             wanted,
@@ -182,7 +186,21 @@ impl Replica {
 
     /// Has one of the [`heirs`](Self::heirs) stand for election.
     pub fn transfer_leadership(&mut self, heir: NodeId) {
-        self.raft.transfer_leader(self.seat_of(heir).expect("an heir is a member").raft_id());
+        let heir = self.seat_of(heir).expect("an heir is a member");
+        self.raft.transfer_leader(heir.raft_id());
+        // Raft gives the order only once the heir has acknowledged the last entry, and a sick leader may
+        // never hear that in time. This one follows the entries, and counts only if they have arrived.
+        let (term, index) = (self.raft.raft.term, self.last_index());
+        if self.progress(heir).matched < index {
+            let (msg_type, to) = (MessageType::MsgTimeoutNow, heir.raft_id());
+            self.raft.raft.msgs.push(eraftpb::Message {
+                msg_type,
+                to,
+                term,
+                index,
+                ..Default::default()
+            });
+        }
     }
 
     /// Logs an empty entry, so that every replica finds out how quick its disk is.
@@ -233,6 +251,37 @@ impl Replica {
             Fitness::Unfit
         } else {
             Fitness::Fit
+        }
+    }
+
+    /// Gives Raft a message. A late one from the leader is obeyed and answered, but does not keep that
+    /// leader in office.
+    pub(crate) fn step(&mut self, from: Seat, message: eraftpb::Message) {
+        if !self.standing.admits(&message) || self.has_no_room_for(&message) {
+            return;
+        }
+        let is_late = self.links[from.0].lag_ticks > TIMELY_TICKS;
+        let Leadership { heard_late, .. } = &mut self.leadership;
+        let raft = &mut self.raft.raft;
+        let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);
+        let is_late_leader = is_late && follows && message.term == raft.term;
+        match message.msg_type {
+            MessageType::MsgAppend if is_late_leader => {
+                *heard_late = Some(self.ticks);
+                raft.handle_append_entries(&message);
+            }
+            MessageType::MsgHeartbeat if is_late_leader => {
+                *heard_late = Some(self.ticks);
+                raft.handle_heartbeat(message);
+            }
+            MessageType::MsgRequestPreVoteResponse
+                if is_late && heard_late.is_some_and(|at| self.ticks < at + LEASE_TICKS as u64) =>
+            {
+                probe!("a follower would lead as late as its leader does");
+            }
+            MessageType::MsgTimeoutNow if raft.raft_log.last_index() < message.index => {}
+            // An error means only that Raft had no use for the message.
+            _ => drop(self.raft.step(message)),
         }
     }
 
@@ -317,7 +366,7 @@ impl Replica {
         let (voters, raft) = (self.peers().map(Seat::raft_id), &mut self.raft.raft);
         let request = self.leadership.vote_request.as_ref();
         let Some(request) =
-            request.filter(|it| raft.state == raft::StateRole::Candidate && it.term == raft.term)
+            request.filter(|it| raft.state == StateRole::Candidate && it.term == raft.term)
         else {
             return;
         };

@@ -3,6 +3,7 @@
 //! Raft itself is `raft-rs`, and no other crate knows that. This one adds what Raft leaves open:
 //!
 //! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
+//! - `large_entry`: sending an entry in pieces, so that heartbeats do not wait behind it;
 //! - `checkpoint`: truncating the log;
 //! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
 //! - `room`: what to do as the disk fills;
@@ -20,6 +21,7 @@ mod election;
 mod entries;
 mod hearsay;
 mod hollow;
+mod large_entry;
 mod leadership;
 mod link;
 mod message;
@@ -63,6 +65,8 @@ pub struct Replica {
     now: Moment,
     unix_ms: u64,
     next_tick: Moment,
+    /// Since it started.
+    ticks: u64,
 
     raft: RawNode<Entries>,
     disk: Arc<dyn Disk>,
@@ -201,6 +205,7 @@ impl Replica {
         let config = leadership::raft_config(me, applied.index.max(found.entries.base().index));
         let timer =
             election::ElectionTimer::new(me == Seat(0), found.entries.recovered.term, rng.fork());
+        let incarnation = rng.u64(1..);
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut replica = Self {
             persistence: persist::Persistence::new(found.entries.end(), found.provenance),
@@ -209,7 +214,7 @@ impl Replica {
             applied,
             allowance: None,
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
-            links: vec![Link::new(rng.u64(1..)); size],
+            links: Vec::from_iter((0..size).map(|_| Link::new(incarnation))),
             hearsay: hearsay::Hearsay::default(),
             standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
             checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
@@ -224,6 +229,7 @@ impl Replica {
             output: Output::default(),
             stats: StorageStats::default(),
             next_tick: now,
+            ticks: 0,
             group,
             me,
             tuning,
@@ -252,7 +258,14 @@ impl Replica {
             Message::Answer { nonce, term, reach } => self.handle_answer(from, nonce, term, reach),
             // What this replica remembers may be out of date, so it must not act on it.
             _ if self.standing.is_suspect() => {}
-            Message::Raft(message) => self.step(message.into_raft(from, self.me, self.links.len())),
+            Message::Raft(message) => {
+                self.step(from, message.into_raft(from, self.me, self.links.len()))
+            }
+            Message::Announce(announcement) => self.handle_announcement(from, announcement),
+            Message::WantPiece { entry, offset } => self.send_piece(from, entry, offset),
+            Message::Piece { entry, offset, bytes } => {
+                self.handle_piece(from, entry, offset, bytes)
+            }
             Message::Confirm(round) => self.answer_confirm(from, round),
             Message::Confirmed { round, term } => self.handle_confirmed(from, round, term),
             Message::Want { index } => self.handle_want(from, index),
@@ -287,7 +300,7 @@ impl Replica {
     pub fn poll(&mut self) -> Option<Event> {
         if self.now >= self.next_tick {
             let is_late = self.now - self.next_tick >= TICK;
-            self.next_tick = self.now + TICK;
+            (self.next_tick, self.ticks) = (self.now + TICK, self.ticks + 1);
             self.tick_rejoin();
             self.tick_leadership(is_late);
             self.tick_transfers();
@@ -434,13 +447,6 @@ impl Replica {
                 ..self.stats.clone()
             },
             work,
-        }
-    }
-
-    fn step(&mut self, message: raft::eraftpb::Message) {
-        if self.standing.admits(&message) && !self.has_no_room_for(&message) {
-            // An error means only that Raft had no use for the message.
-            let _ = self.raft.step(message);
         }
     }
 

@@ -9,7 +9,8 @@
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Replica, Round, Seat, leadership::Fitness, message::Message};
+use crate::{Envelope, Replica, Round, Seat};
+use crate::{large_entry::Assembly, leadership::Fitness, message::Message};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -19,13 +20,18 @@ pub struct End {
     epoch: u64,
 }
 
-#[derive(Clone, Copy)]
 pub struct Link {
     mine: End,
     theirs: End,
     /// What the peer says of itself.
     pub fitness: Fitness,
     pub silent_ticks: u32,
+    /// The latest of the peer's ticks that this replica has heard of.
+    pub their_tick: u64,
+    /// How old the peer's news of this replica was when its last message arrived: a round trip, with
+    /// the queues at both ends.
+    pub lag_ticks: u64,
+    pub assembly: Option<Assembly>,
     /// How far the peer last said that its disk can rebuild the table.
     pub applied_index: u64,
     /// The latest round in which the peer confirmed that this replica leads.
@@ -40,6 +46,9 @@ impl Link {
             theirs: End::default(),
             fitness: Fitness::Unfit,
             silent_ticks: 0,
+            their_tick: 0,
+            lag_ticks: 0,
+            assembly: None,
             applied_index: 0,
             confirmed: Round::default(),
         }
@@ -66,15 +75,26 @@ impl Replica {
         let link = &self.links[to.0];
         let (fitness, holding) = (self.fitness(), self.holding());
         let rejoins = self.hearsay.rejoins();
-        Envelope { from: link.mine, to: link.theirs, rejoins, fitness, holding, message }
+        let (tick, echo) = (self.ticks, link.their_tick);
+        Envelope {
+            from: link.mine,
+            to: link.theirs,
+            rejoins,
+            tick,
+            echo,
+            fitness,
+            holding,
+            message,
+        }
     }
 
     pub(crate) fn unwrap_envelope(&mut self, from: Seat, envelope: Envelope) -> Option<Message> {
         let link = &mut self.links[from.0];
         if envelope.from.incarnation == link.theirs.incarnation {
             link.theirs.epoch = link.theirs.epoch.max(envelope.from.epoch);
+            link.their_tick = link.their_tick.max(envelope.tick);
         } else {
-            link.theirs = envelope.from;
+            (link.theirs, link.their_tick) = (envelope.from, envelope.tick);
             link.fitness = Fitness::Unfit;
             self.renew_link(from);
         }
@@ -84,6 +104,7 @@ impl Replica {
             return None;
         }
         link.silent_ticks = 0;
+        link.lag_ticks = self.ticks.saturating_sub(envelope.echo);
         link.fitness = envelope.fitness;
         let is_news = self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
         if is_news && self.may_go_unasked() {
@@ -109,6 +130,7 @@ impl Replica {
         let link = &mut self.links[peer.0];
         link.mine.epoch += 1;
         link.applied_index = 0;
+        link.assembly = None;
         let raft = &mut self.raft.raft;
         let votes = raft.prs().votes().clone();
         raft.mut_prs().reset_votes();

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Round, Seat, entries};
+use crate::{Position, Round, Seat, entries, large_entry::Announcement};
 use crate::{checkpoint::Manifest, hollow::Holding, leadership::Fitness, link::End};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub struct Envelope {
     pub(crate) to: End,
     /// See `hearsay`.
     pub(crate) rejoins: u64,
+    /// The sender's count of ticks, and the latest that it had heard from the receiver. See `election`.
+    pub(crate) tick: u64,
+    pub(crate) echo: u64,
     pub(crate) fitness: Fitness,
     pub(crate) holding: Holding,
     pub(crate) message: Message,
@@ -23,6 +26,18 @@ pub enum Message {
     /// Says nothing but what its envelope says.
     Hello,
     Raft(RaftMessage),
+
+    /// See `large_entry`.
+    Announce(Announcement),
+    WantPiece {
+        entry: Position,
+        offset: usize,
+    },
+    Piece {
+        entry: Position,
+        offset: usize,
+        bytes: Bytes,
+    },
 
     /// From a suspect replica: how far did the group get?
     Ask {

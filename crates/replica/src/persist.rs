@@ -10,7 +10,6 @@ use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Manifest;
-use crate::message::{Message, RaftMessage};
 use crate::scrub::{self, Scrub};
 use crate::set_aside::SetAside;
 use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
@@ -214,7 +213,7 @@ impl Replica {
 
     fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
         let to = Seat::from_raft(message.to)?;
-        let message = Message::Raft(RaftMessage::from_raft(message)?);
+        let message = self.wrap(message)?;
         Some((self.group.members[to.0], self.envelope(to, message)))
     }
 }

@@ -25,7 +25,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 33] = [
+const RULES: [(&str, &str); 34] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),

@@ -1,0 +1,112 @@
+//! Keeps a large entry from holding up the heartbeats behind it.
+//!
+//! One commit can write megabytes, which take longer to cross a slow link than a follower waits for
+//! its leader. So the leader only announces such an entry, and the follower fetches it a piece at a
+//! time. Other messages then wait behind one piece at most.
+//!
+//! The leader keeps no state for this. To Raft, the announcement is an append that was lost: the
+//! follower rejects those that come after it, and the leader repeats it with each heartbeat.
+
+use bytes::Bytes;
+use ledgerline_protocol::probe;
+use raft::eraftpb::{self, Entry};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Message, RaftMessage};
+use crate::{Position, Replica, Seat};
+
+/// An entry of up to this many pieces is sent whole, since fetching costs round trips. Three such are
+/// under way at most, and take 250 ms at 100 Mbit/s (calculated).
+const WHOLE_PIECES: usize = 2;
+/// A piece that has not come after this long is asked for again (guessed).
+const RETRY_TICKS: u64 = 10;
+
+/// An append without its one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    append: RaftMessage,
+    entry: Position,
+    bytes: usize,
+}
+
+/// The entry that a follower is fetching.
+pub struct Assembly {
+    announcement: Announcement,
+    data: Vec<u8>,
+    asked_tick: u64,
+}
+
+impl Replica {
+    /// What to send for one of Raft's messages.
+    pub(crate) fn wrap(&self, mut message: eraftpb::Message) -> Option<Message> {
+        match message.entries.as_slice() {
+            [it] if it.data.len() > WHOLE_PIECES * self.tuning.chunk_bytes => {
+                let (entry, bytes) = (Position { term: it.term, index: it.index }, it.data.len());
+                message.entries.clear();
+                let append = RaftMessage::from_raft(message)?;
+                Some(Message::Announce(Announcement { append, entry, bytes }))
+            }
+            _ => RaftMessage::from_raft(message).map(Message::Raft),
+        }
+    }
+
+    pub(crate) fn handle_announcement(&mut self, from: Seat, announcement: Announcement) {
+        let mut append = announcement.append.clone().into_raft(from, self.me, self.links.len());
+        let entry = announcement.entry;
+        if self.raft.raft.raft_log.match_term(entry.index, entry.term) {
+            // The leader has missed the acknowledgment, and gets another.
+            (append.index, append.log_term) = (entry.index, entry.term);
+            return self.step(from, append);
+        }
+        let is_next = self.raft.raft.raft_log.match_term(append.index, append.log_term);
+        let is_wanted = is_next && append.term >= self.raft.raft.term;
+        self.step(from, append);
+        if !is_wanted {
+            return;
+        }
+        let assembly = &mut self.links[from.0].assembly;
+        match assembly.as_mut().filter(|it| it.announcement.entry == entry) {
+            Some(it) if self.ticks < it.asked_tick + RETRY_TICKS => return,
+            Some(it) => it.announcement = announcement,
+            None => *assembly = Some(Assembly { announcement, data: Vec::new(), asked_tick: 0 }),
+        }
+        self.ask_for_piece(from);
+    }
+
+    pub(crate) fn send_piece(&mut self, to: Seat, entry: Position, offset: usize) {
+        let held = self.raft.store().entry(entry.index).filter(|it| it.term == entry.term);
+        if let Some(Entry { data, .. }) = held.filter(|it| offset < it.data.len()) {
+            let bytes = data.slice(offset..data.len().min(offset + self.tuning.chunk_bytes));
+            self.send(to, Message::Piece { entry, offset, bytes });
+        }
+    }
+
+    pub(crate) fn handle_piece(
+        &mut self,
+        from: Seat,
+        entry: Position,
+        offset: usize,
+        bytes: Bytes,
+    ) {
+        let slot = &mut self.links[from.0].assembly;
+        let is_awaited =
+            |it: &&mut Assembly| (it.announcement.entry, it.data.len()) == (entry, offset);
+        let Some(assembly) = slot.as_mut().filter(is_awaited) else { return };
+        assembly.data.extend_from_slice(&bytes);
+        let Some(whole) = slot.take_if(|it| it.data.len() == it.announcement.bytes) else {
+            return self.ask_for_piece(from);
+        };
+        probe!("a large entry arrives in pieces");
+        let mut append = whole.announcement.append.into_raft(from, self.me, self.links.len());
+        let (Position { term, index }, data) = (entry, whole.data.into());
+        append.entries.push(Entry { term, index, data, ..Entry::default() });
+        self.step(from, append);
+    }
+
+    fn ask_for_piece(&mut self, leader: Seat) {
+        let assembly = self.links[leader.0].assembly.as_mut().expect("it has begun");
+        assembly.asked_tick = self.ticks;
+        let (entry, offset) = (assembly.announcement.entry, assembly.data.len());
+        self.send(leader, Message::WantPiece { entry, offset });
+    }
+}
