@@ -1,0 +1,49 @@
+# Healthy majorities that did not serve
+
+An independent review found four ways in which a group with a healthy majority served nobody, or kept changing leader. Each now has a script in
+`testing/sim/tests/scripted/majorities.rs` that failed before.
+
+## Four of five, after a power cut
+
+**Problem.** A rebooted replica takes the furthest log among those that answer it as its *floor*, and votes for nothing below. The old leader is
+nearly always one entry ahead. If it came back for a moment and then died, the floor was an entry that nobody else had. Replicas passed their floors
+on, so the two that came later were stuck too.
+
+**Decision.** A replica of five that is catching up without a leader goes on asking, and keeps the lowest floor of any complete round. Answers
+name only what is on disk. The four now commit after 0.4 s on real processes (one run).
+
+`testing/models/rejoin-of-five.rs` was extended first. It explores every interleaving within small bounds.
+
+| rule | the model says |
+|---|---|
+| The floor is never lowered | Stuck, after two reboots. |
+| It is lowered, but floors are passed on | Stuck: two replicas keep handing each other the old floor. |
+| Two answers lower it | Loses a replicated entry. |
+| Three lower it, and the question does not make its hearer deaf to past lives | Loses a replicated entry. A leader that was not asked at first answers before it has synced its own entry, and then counts an acknowledgment from the previous life. |
+| Three lower it, and each is asked as in the first rounds | Holds in all seven cases of safety, of 1.3 to 49 million states, and in the case of progress, of 13 million. |
+
+**Wrong guess.** The fourth row. It was meant as a harmless simplification of the model. The code was never written that way, because every
+message goes through `link`, but it shows that the deafness is needed in later rounds too.
+
+A group of three does not ask again. It would need an answer from the dead member.
+
+## Syncs of 420 ms
+
+An election takes two syncs in a row, and was given 850 ms at most, after which the candidate threw its votes away. Now the timer stands still
+while a replica's own vote waits for its disk, and each failed election adds 300 ms, up to 1.75 s. Doubling without a limit would elect a leader on any disk, but
+a candidate that died as its group was healed would then cost more than the five seconds (argued, not built).
+
+## A group handed back to a node that cannot serve it
+
+The hand-back compared delays, and silence adds no delay. The preferred leader must now reach as many groups as the present one, and a majority of its own.
+
+## Heartbeats behind a large entry
+
+7.5 MB take 0.6 s at 100 Mbit/s, and followers wait 250 ms. The first two options were argued, not built.
+
+1. *A second connection for heartbeats.* A leader whose entries get nowhere would then keep its group.
+2. *Send it in pieces, each a sign of life.* Everything else still waits 0.6 s, which makes [the leader late](a-late-leader.md).
+3. *The follower fetches an entry of over 1 MiB, 512 KiB at a time.* Chosen. The leader keeps no state, and Raft's own retries cover every loss.
+
+That commit is now logged after 0.7 s, with no election (one run). The price is a round trip for each piece, so such an entry crosses a
+round trip of 70 ms at no more than 7 MB/s (calculated).
