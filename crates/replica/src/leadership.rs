@@ -10,7 +10,7 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::election::{ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, TIMELY_TICKS};
+use crate::election::{ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS};
 use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
 
 /// A leader that hears from no majority for this long steps down, and a handover is given this long.
@@ -260,7 +260,7 @@ impl Replica {
         if !self.standing.admits(&message) || self.has_no_room_for(&message) {
             return;
         }
-        let is_late = self.links[from.0].lag_ticks > TIMELY_TICKS;
+        let is_late = self.links[from.0].is_late;
         let Leadership { heard_late, .. } = &mut self.leadership;
         let raft = &mut self.raft.raft;
         let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);

@@ -11,12 +11,13 @@
 //! - `set_aside`: when files that a start could not use may be deleted;
 //! - `rejoin`, `link` and `hearsay`: coming back safely with an old or empty disk, which Raft
 //!   assumes away;
-//! - `election` and `leadership`: standing, handing over, and confirming that a leader still leads.
+//! - `election`, `effort` and `leadership`: standing, handing over, and confirming that a leader still leads.
 //!
 //! Each turn the owner feeds in messages and finished jobs, calls [`Replica::poll`] until it
 //! returns `None`, perhaps proposes and polls again, and ends with [`Replica::flush`].
 
 mod checkpoint;
+mod effort;
 mod election;
 mod entries;
 mod hearsay;
@@ -67,6 +68,7 @@ pub struct Replica {
     next_tick: Moment,
     /// Since it started.
     ticks: u64,
+    effort: effort::Effort,
 
     raft: RawNode<Entries>,
     disk: Arc<dyn Disk>,
@@ -230,6 +232,7 @@ impl Replica {
             stats: StorageStats::default(),
             next_tick: now,
             ticks: 0,
+            effort: effort::Effort::default(),
             group,
             me,
             tuning,
@@ -247,6 +250,7 @@ impl Replica {
 
     pub fn set_clock(&mut self, clock: Clock) {
         (self.now, self.unix_ms) = (clock.now, clock.unix_ms);
+        self.effort.observe(clock);
     }
 
     pub fn handle_message(&mut self, from: NodeId, envelope: Envelope) {

@@ -10,7 +10,7 @@ use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
 use crate::{Envelope, Replica, Round, Seat};
-use crate::{large_entry::Assembly, leadership::Fitness, message::Message};
+use crate::{election::TIMELY_TICKS, large_entry::Assembly, leadership::Fitness, message::Message};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -28,9 +28,8 @@ pub struct Link {
     pub silent_ticks: u32,
     /// The latest of the peer's ticks that this replica has heard of.
     pub their_tick: u64,
-    /// How old the peer's news of this replica was when its last message arrived: a round trip, with
-    /// the queues at both ends.
-    pub lag_ticks: u64,
+    /// Whether its last message was late, with no work of its own to blame.
+    pub is_late: bool,
     pub assembly: Option<Assembly>,
     /// How far the peer last said that its disk can rebuild the table.
     pub applied_index: u64,
@@ -47,7 +46,7 @@ impl Link {
             fitness: Fitness::Unfit,
             silent_ticks: 0,
             their_tick: 0,
-            lag_ticks: 0,
+            is_late: false,
             assembly: None,
             applied_index: 0,
             confirmed: Round::default(),
@@ -75,13 +74,14 @@ impl Replica {
         let link = &self.links[to.0];
         let (fitness, holding) = (self.fitness(), self.holding());
         let rejoins = self.hearsay.rejoins();
-        let (tick, echo) = (self.ticks, link.their_tick);
+        let (tick, echo, is_busy) = (self.ticks, link.their_tick, self.effort.is_busy());
         Envelope {
             from: link.mine,
             to: link.theirs,
             rejoins,
             tick,
             echo,
+            is_busy,
             fitness,
             holding,
             message,
@@ -104,7 +104,7 @@ impl Replica {
             return None;
         }
         link.silent_ticks = 0;
-        link.lag_ticks = self.ticks.saturating_sub(envelope.echo);
+        link.is_late = !envelope.is_busy && self.ticks > envelope.echo.saturating_add(TIMELY_TICKS);
         link.fitness = envelope.fitness;
         let is_news = self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
         if is_news && self.may_go_unasked() {

@@ -16,6 +16,8 @@ pub struct Envelope {
     /// The sender's count of ticks, and the latest that it had heard from the receiver. See `election`.
     pub(crate) tick: u64,
     pub(crate) echo: u64,
+    /// See `effort`.
+    pub(crate) is_busy: bool,
     pub(crate) fitness: Fitness,
     pub(crate) holding: Holding,
     pub(crate) message: Message,
