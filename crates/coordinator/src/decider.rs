@@ -157,6 +157,11 @@ impl Decider {
         Ok(())
     }
 
+    /// How many attempts are in progress here.
+    pub fn attempts(&self) -> usize {
+        self.driver.as_ref().map_or(0, Driver::attempts)
+    }
+
     pub fn newest_commit(&self) -> Timestamp {
         self.state.newest
     }

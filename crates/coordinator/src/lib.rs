@@ -244,7 +244,8 @@ impl Coordinator {
             decider.turn(shared)?;
         }
         self.gateway.turn(shared);
-        shared.stamper.turn(&shared.topology, shared.clock.now, &mut shared.out);
+        let attempts = self.deciders.iter().map(Decider::attempts).sum();
+        shared.stamper.turn(&shared.topology, attempts, shared.clock.now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind_catalog();
         Ok(())
@@ -325,11 +326,6 @@ impl Coordinator {
         {
             match purpose {
                 Purpose::Read(read) => self.gateway.handle_stamp(read, timestamp, &mut self.shared),
-                Purpose::Commit(attempt) => {
-                    if let Some((driver, mut cx)) = self.driver_of(attempt.group) {
-                        driver.handle_stamp(attempt, timestamp, &mut cx);
-                    }
-                }
                 Purpose::Probe(id) => {
                     if let Some((driver, cx)) = self.driver_of(id.group) {
                         driver.handle_probed(Topology::CATALOG, id, cx.now);

@@ -3,8 +3,12 @@
 //! The leader's timestamps are valid only if a majority, asked after the batch was closed,
 //! is still in the leader's term. Then no later leader existed when they were asked for, so each
 //! is above every timestamp that anyone had been given by then. No clock or lease is involved.
+//!
+//! A read waits for a batch that is closed after it has arrived. A commit need not wait: batches
+//! are fetched while its votes are under way, with a *spare* timestamp for every attempt that is in
+//! progress, and it takes one from the newest batch if that is within its [`Bounds`].
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use ledgerline_model::{GroupId, Membership, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator};
@@ -24,27 +28,41 @@ pub const FORGET_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Commit(AttemptId),
     Read(u64),
     /// Only to see whether the catalog answers.
     Probe(AttemptId),
 }
 
+/// What a commit's timestamp must satisfy.
+#[derive(Clone, Copy, Default)]
+pub struct Bounds {
+    /// It comes from this batch or a later one.
+    pub batch: u64,
+    pub above: Timestamp,
+}
+
 pub struct Stamper {
     waiting: VecDeque<(Moment, Purpose)>,
+    /// Some commit needs the next batch.
+    is_ordered: bool,
+    /// The newest valid batch's number, and those of its spare timestamps that are still unused.
+    newest_batch: u64,
+    spares: Range<u64>,
     /// Under way, oldest first.
     batches: Vec<Batch>,
-    next_batch: u64,
+    last_batch: u64,
     /// The highest valid timestamp seen, and the fences that came with it.
     issued: Timestamp,
     fences: Arc<[Term]>,
     /// The replicas that the last batch did without. The next tries without them too.
-    spared: [bool; Membership::MOST],
+    unasked: [bool; Membership::MOST],
 }
 
 struct Batch {
     number: u64,
     purposes: Vec<Purpose>,
+    /// One timestamp for each purpose, and then the spares.
+    count: u32,
     closed: Moment,
     resend_at: Moment,
     /// Each replica's latest.
@@ -59,8 +77,34 @@ struct Answer {
 
 impl Stamper {
     pub fn new(first_batch: u64) -> Self {
-        let (waiting, issued, fences, spared) = Default::default();
-        Self { waiting, batches: Vec::new(), next_batch: first_batch, issued, fences, spared }
+        let (waiting, issued, fences, unasked) = Default::default();
+        Self {
+            waiting,
+            is_ordered: false,
+            newest_batch: first_batch,
+            spares: 0..0,
+            batches: Vec::new(),
+            last_batch: first_batch,
+            issued,
+            fences,
+            unasked,
+        }
+    }
+
+    /// Has another batch fetched, and returns its number. It will be asked for after this call.
+    pub fn order(&mut self) -> u64 {
+        self.is_ordered = true;
+        self.last_batch + 1
+    }
+
+    pub fn newest_batch(&self) -> u64 {
+        self.newest_batch
+    }
+
+    /// A timestamp that nobody else will get, if the newest batch has one within the bounds.
+    pub fn take(&mut self, bounds: Bounds) -> Option<Timestamp> {
+        let is_fit = self.newest_batch >= bounds.batch && self.spares.start > bounds.above.0;
+        is_fit.then(|| self.spares.next().map(Timestamp)).flatten()
     }
 
     pub fn request(&mut self, purpose: Purpose, now: Moment) {
@@ -81,30 +125,40 @@ impl Stamper {
         self.fences.get(usize::from(shard.0)).copied().unwrap_or_default()
     }
 
-    pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+    /// `attempts` is how many are in progress on this node.
+    pub fn turn(&mut self, topology: &Topology, attempts: usize, now: Moment, out: &mut Outbox) {
         while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
         let is_time = self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP);
-        if is_time && self.batches.len() < BATCHES && !self.waiting.is_empty() {
-            self.next_batch += 1;
+        let is_wanted = self.is_ordered || !self.waiting.is_empty();
+        if is_time && is_wanted && self.batches.len() < BATCHES {
+            self.is_ordered = false;
+            self.last_batch += 1;
             let taken = self.waiting.drain(..self.waiting.len().min(BATCH_STAMPS));
-            let purposes = taken.map(|(_, purpose)| purpose).collect();
-            let (number, answers) = (self.next_batch, Default::default());
-            self.batches.push(Batch { number, purposes, closed: now, resend_at: now, answers });
+            let purposes = Vec::from_iter(taken.map(|(_, purpose)| purpose));
+            let count = (purposes.len() + attempts).max(1) as u32;
+            let (number, answers) = (self.last_batch, Default::default());
+            self.batches.push(Batch {
+                number,
+                purposes,
+                count,
+                closed: now,
+                resend_at: now,
+                answers,
+            });
         }
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
-            let ask =
-                ToCoordinator::Stamp { batch: batch.number, count: batch.purposes.len() as u32 };
-            let spared = mem::take(&mut self.spared);
-            let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(spared);
-            let asked = replicas.filter(|(_, is_spared)| !is_spared);
+            let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.count };
+            let unasked = mem::take(&mut self.unasked);
+            let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(unasked);
+            let asked = replicas.filter(|(_, is_unasked)| !is_unasked);
             out.extend(asked.map(|(replica, _)| (replica, ask.clone().into())));
             let backoff = (now - batch.closed).clamp(RESEND_AFTER, RESEND_BY);
-            let wait = if spared.contains(&true) { ASK_ALL_AFTER } else { backoff };
+            let wait = if unasked.contains(&true) { ASK_ALL_AFTER } else { backoff };
             batch.resend_at = now + wait;
         }
     }
 
-    /// Returns the batch's timestamps once they are valid.
+    /// Returns the timestamps that were requested, once the batch is valid.
     pub fn handle_answer(
         &mut self,
         topology: &Topology,
@@ -125,11 +179,15 @@ impl Stamper {
         let Some(Stamps { first, fences }) = stamps.filter(|_| is_confirmed) else {
             return Vec::new();
         };
-        for (spared, answer) in self.spared.iter_mut().zip(&batch.answers[..members.len()]) {
-            *spared = answer.as_ref().is_none_or(|answer| answer.term != term);
+        for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
+            *unasked = answer.as_ref().is_none_or(|answer| answer.term != term);
         }
-        let purposes = self.batches.remove(at).purposes;
-        let last = Timestamp(first.0 + purposes.len() as u64 - 1);
+        let Batch { purposes, count, .. } = self.batches.remove(at);
+        let last = Timestamp(first.0 + u64::from(count) - 1);
+        if number > self.newest_batch {
+            self.newest_batch = number;
+            self.spares = first.0 + purposes.len() as u64..last.0 + 1;
+        }
         if last >= self.issued {
             (self.issued, self.fences) = (last, fences);
         }

@@ -12,7 +12,7 @@ use ledgerline_protocol::{codec, probe};
 use crate::Key;
 use crate::effect::{Effect, Kind, Reservation};
 use crate::key::FewKeys;
-use crate::locks::{Changer, Claim, Lane, Locks, Obstacle, Owner};
+use crate::locks::{Changer, Claim, Lane, Locks, Observers, Obstacle, Owner, Ticket};
 use crate::version::{Counter, Value};
 
 /// The estimated cost of passing over one touched key.
@@ -88,7 +88,7 @@ impl Changes {
     /// What the branch has done to the key so far. Any claim that it made on the key in an earlier
     /// slice is given up until this one ends, so that the lock table shows only other branches.
     pub fn reopen(&mut self, key: &Key, locks: &mut Locks) -> &Change {
-        let Some(touch) = self.touched.get_mut(key) else { return &Change::None };
+        let touch = self.touched.entry(key);
         if std::mem::take(&mut touch.is_claimed) {
             probe!("a long branch returns to a key that it has claimed");
             // Other additions may have committed since.
@@ -167,6 +167,20 @@ impl Changes {
             if std::mem::take(is_claimed) {
                 locks.withdraw(self.owner, start, Claim::CheckFrom);
             }
+        }
+    }
+
+    /// The latest branch that read, without a timestamp, any key that this one changes.
+    pub fn latest_observer(&self, observers: &Observers) -> Ticket {
+        let changed = self.touched.iter().filter(|(_, it)| !matches!(it.change, Change::None));
+        changed.map(|(key, _)| observers.latest_of(key)).max().unwrap_or_default()
+    }
+
+    /// The branch has been refused, and anything that it has looked at may be the reason.
+    pub fn observe(&self, observers: &mut Observers) {
+        self.touched.iter().for_each(|(key, _)| observers.note_key(key, self.owner.ticket));
+        if !self.ranges.is_empty() {
+            observers.note_range(self.owner.ticket);
         }
     }
 

@@ -5,12 +5,12 @@
 
 use ledgerline_model::{Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{WritesHash, codec};
+use ledgerline_protocol::{Vote, WritesHash, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Key;
-use crate::locks::{Claim, Locks, Owner};
+use crate::locks::{Claim, Locks, Observers, Owner, Ticket};
 use crate::totals::RecentTotals;
 use crate::version::{Value, Version};
 
@@ -21,6 +21,10 @@ const VERSION_WORK: Work = 100;
 pub struct Intent {
     pub txn: TxnId,
     pub owner: Owner,
+    /// As in its [`Vote`].
+    pub observer: Ticket,
+    /// It has confirmed reads of an interactive transaction.
+    pub has_reads: bool,
     /// What it would cost a new leader to evaluate the branch again.
     pub work: Work,
     /// [`Effect`]s, encoded end to end.
@@ -75,6 +79,12 @@ impl Kind<'_> {
 impl Intent {
     pub fn effects(&self) -> impl Iterator<Item = Effect<'_>> {
         codec::decode_each(&self.effects).map(|effect| effect.expect("we encoded it"))
+    }
+
+    /// `issued` is the highest timestamp that the shard has seen by now.
+    pub fn vote(&self, issued: Timestamp) -> Vote {
+        let (arrival, observer) = (self.owner.ticket, self.observer);
+        Vote { writes: self.writes_hash(), above: issued, arrival, observer }
     }
 
     /// Covers what must come out the same when a new leader runs the branch again.
@@ -138,6 +148,19 @@ impl Intent {
         }
     }
 
+    /// The attempt has been aborted, perhaps for a failed operation in another shard. That reason
+    /// implies that the reads here were still true at the time, which may be as late as `now`.
+    pub fn observe_reads(&self, now: Ticket, observers: &mut Observers) {
+        for Effect { key, kind } in self.effects() {
+            match kind {
+                // A key that is both read and written has only the write.
+                Kind::Check | Kind::Write(_) => observers.note_key(key, now),
+                Kind::CheckFrom => observers.note_range(now),
+                Kind::Add(_) | Kind::Append(..) => {}
+            }
+        }
+    }
+
     /// Frees its keys. That is all that an abort has to do.
     pub fn release(&self, locks: &mut Locks) {
         for Effect { key, kind } in self.effects() {
@@ -158,7 +181,9 @@ mod tests {
         let encode = |(key, kind): (&str, _)| codec::encode(&Effect { key: key.as_bytes(), kind });
         let effects = effects.into_iter().flat_map(encode).collect();
         let txn = "01900000-0000-7000-8000-000000000000".parse().unwrap();
-        Intent { txn, owner: Owner::REPLAY, work: 0, effects }.writes_hash().0
+        Intent { txn, owner: Owner::REPLAY, observer: 0, has_reads: false, work: 0, effects }
+            .writes_hash()
+            .0
     }
 
     fn put(text: &str) -> Kind<'_> {

@@ -117,8 +117,11 @@ impl Evaluation {
             (Err(Stop::TooLarge), _) => Verdict::Refused(Reason::TooLarge, op),
             (_, Some(obstacle)) => Verdict::Blocked(obstacle),
             (Err(Stop::Blocked), None) => unreachable!("whatever blocks a branch is noted"),
-            (Ok(()), None) => self.conclude(locks),
+            (Ok(()), None) => self.conclude(!body.reads.is_empty(), locks),
         };
+        if matches!(verdict, Verdict::Refused(..)) {
+            self.changes.observe(&mut locks.observers);
+        }
         if !matches!(verdict, Verdict::Valid(_) | Verdict::Paused) {
             self.abandon(locks);
         }
@@ -246,7 +249,7 @@ impl Evaluation {
         Ok(())
     }
 
-    fn conclude(&mut self, locks: &mut Locks) -> Verdict {
+    fn conclude(&mut self, has_reads: bool, locks: &mut Locks) -> Verdict {
         let before = work::spent();
         let effects = self.changes.take_effects();
         if effects.len() > self.most_effects_bytes {
@@ -256,6 +259,8 @@ impl Evaluation {
             return Verdict::Blocked(obstacle);
         }
         let work = self.steps_work + (work::spent() - before);
-        Verdict::Valid(Intent { txn: self.txn, owner: self.changes.owner(), work, effects })
+        let (txn, owner) = (self.txn, self.changes.owner());
+        let observer = self.changes.latest_observer(&locks.observers);
+        Verdict::Valid(Intent { txn, owner, observer, has_reads, work, effects })
     }
 }

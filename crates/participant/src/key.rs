@@ -92,10 +92,6 @@ impl<V> Default for FewKeys<V> {
 }
 
 impl<V: Default> FewKeys<V> {
-    pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
-        self.search(key).ok().map(|rank| &mut self.entries[self.order[rank] as usize].1)
-    }
-
     pub fn entry(&mut self, key: &Key) -> &mut V {
         let rank = self.search(key).unwrap_or_else(|rank| {
             self.order.insert(rank, self.entries.len() as u32);

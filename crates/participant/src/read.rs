@@ -1,10 +1,10 @@
 //! One shard's part of a snapshot read, a slice at a time. It takes no locks and holds up no writer.
 //!
-//! A read brings a timestamp, `now`, that was issued after it began, and its snapshot is no later. A
-//! commit gets its timestamp only after its last vote. So every commit up to `now` had been voted for
-//! before the read arrived: it waits for the decisions on those intents, and then the versions are all
-//! there. This leader may have been deposed, but unless the read brings a later fence, no successor had
-//! voted for anything when `now` was issued.
+//! A read brings a timestamp, `now`, that was issued after it began, and its snapshot is no later.
+//! Once it has arrived, the shard votes only for commits above `now`. So every commit up to `now` had
+//! been voted for before that: the read waits for the decisions on those intents, and then the versions
+//! are all there. This leader may have been deposed, but unless the read brings a later fence, whatever
+//! a successor votes for will commit above `now`.
 
 use ledgerline_model::{Limits, Query, Timestamp};
 use ledgerline_protocol::work::{self, Work};

@@ -23,7 +23,7 @@ pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
-    ShardRead, Stage, Stamps, ToCoordinator, ToShard,
+    ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};

@@ -151,7 +151,7 @@ pub struct Stamps {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     /// A yes vote: the branch is valid, and this leader holds its keys until it hears a decision.
-    Voted(WritesHash),
+    Voted(Vote),
     /// Nothing is held.
     Refused {
         reason: Reason,
@@ -167,6 +167,20 @@ pub enum Reply {
     Queued,
     /// The answer to a [`ToShard::Probe`]. It says nothing about the branch.
     Probed,
+}
+
+/// What a yes vote says of its branch, and demands of the commit's timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub writes: WritesHash,
+    /// The shard has served reads or applied commits up to this timestamp, all without this branch.
+    pub above: Timestamp,
+    /// The branch's number in the order of arrival at this leader. The first is 1.
+    pub arrival: u64,
+    /// The latest arrival that read, with no timestamp of its own, a key that this branch changes.
+    /// The commit's timestamp must be one that was asked for after that arrival. The abort of a
+    /// branch that had confirmed reads counts as such an arrival.
+    pub observer: u64,
 }
 
 /// What became of these attempts?

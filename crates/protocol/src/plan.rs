@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Query, Read, ReadRequest, Timestamp, Topology, Transaction,
-    TxnId, doc, kv, ledger,
+    TxnId, doc, kv, ledger, partition_hash,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,14 +33,15 @@ pub struct CommitPlan {
     /// In order of shard: the global order in which it is safe to wait. Shared, since the
     /// gateway keeps the plan in case it must send it again.
     pub branches: Arc<[Branch]>,
-    /// The branch most likely to be refused, which is validated before the others are sent.
-    pub first: usize,
 }
 
 /// A transaction's part for one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     pub shard: GroupId,
+    /// A hash of the partition in which the branch is most likely to be refused or to have to wait.
+    /// `None` if it only adds to counters without bounds, as when it credits an account.
+    pub contended_partition: Option<u16>,
     /// An encoded [`BranchBody`].
     pub body: Bytes,
 }
@@ -73,39 +74,31 @@ impl CommitPlan {
         let (ops, reads) = (canonical::ops(limits, &txn.ops)?, canonical::reads(limits, reads)?);
 
         let mut bodies = ByShard::new();
-        let empty = || BranchBody {
-            snapshot,
-            conditions_first,
-            reads: Vec::new(),
-            steps: SmallVec::<[_; 8]>::new(),
-        };
-        let mut likeliest = None;
-        let mut consider = |shard, risk| {
-            if likeliest.is_none_or(|(_, highest)| risk > highest) {
-                likeliest = Some((shard, risk));
-            }
+        let empty = || {
+            let (reads, steps) = (Vec::new(), SmallVec::<[_; 8]>::new());
+            (BranchBody { snapshot, conditions_first, reads, steps }, Riskiest::default())
         };
         for (index, op) in ops.iter().enumerate() {
             let store = check::op(topology, op).map_err(|bad| bad.within("ops", index))?;
             for (leg, partition) in op.action.partitions().enumerate() {
                 let shard = store.shard_of(partition);
                 let step = Step { op: index as u16, leg: leg as u8, action: &op.action };
-                bodies.entry(shard, empty).steps.push(step);
-                consider(shard, Risk::of(&op.action));
+                let (body, riskiest) = bodies.entry(shard, empty);
+                body.steps.push(step);
+                riskiest.consider(Risk::of(&op.action, leg), partition);
             }
         }
         for (index, read) in reads.iter().enumerate() {
             let shard = shard_of(topology, read, index)?;
-            bodies.entry(shard, empty).reads.push(&read.query);
-            consider(shard, Risk::Stale);
+            let (body, riskiest) = bodies.entry(shard, empty);
+            body.reads.push(&read.query);
+            riskiest.consider(Risk::Stale, read.query.partition());
         }
 
         let branches = encode_together(&bodies.0);
         let digest = ContentDigest::of(txn.id, &ops, snapshot, &reads, conditions_first);
-        let (first, _) = likeliest.expect("there is an operation or a read");
-        let first = branches.partition_point(|branch| branch.shard < first);
         let key = TxnKey { id: txn.id, app };
-        let plan = Self { key, digest, snapshot, conditions_first, branches, first };
+        let plan = Self { key, digest, snapshot, conditions_first, branches };
         check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)
     }
@@ -116,39 +109,59 @@ impl CommitPlan {
 }
 
 /// The bodies share one allocation. It is freed on another thread, which is dear.
-fn encode_together(bodies: &[(GroupId, impl Serialize)]) -> Arc<[Branch]> {
+fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Branch]> {
     let lengths: SmallVec<[_; 8]> =
-        bodies.iter().map(|(_, body)| codec::encoded_len(body)).collect();
+        bodies.iter().map(|(_, (body, _))| codec::encoded_len(body)).collect();
     let mut all = Vec::with_capacity(lengths.iter().sum());
-    bodies.iter().for_each(|(_, body)| codec::encode_into(body, &mut all));
+    bodies.iter().for_each(|(_, (body, _))| codec::encode_into(body, &mut all));
     let mut all = Bytes::from(all);
-    let branch = |(&(shard, _), &length)| Branch { shard, body: all.split_to(length) };
+    let branch = |((shard, (_, riskiest)), &length): (&(_, (_, Riskiest)), _)| Branch {
+        shard: *shard,
+        contended_partition: riskiest.partition_hash(),
+        body: all.split_to(length),
+    };
     bodies.iter().zip(&lengths).map(branch).collect()
 }
 
-/// How likely a branch is to lose a race, judged by its form alone. Ties go to the earlier
-/// operation. A wrong guess costs a second attempt, never a wrong answer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// How likely an operation is to lose a race, judged by its form alone.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
+    #[default]
     None,
-    GuardedDocument,
-    Funds,
+    Write,
     Stale,
-    GuardedKey,
+    Guarded,
 }
 
 impl Risk {
-    fn of(action: &Action) -> Self {
+    fn of(action: &Action, leg: usize) -> Self {
         use kv::Change::Add;
         match action {
-            Action::Kv(kv::Op { condition: Some(_), .. }) => Self::GuardedKey,
-            Action::Kv(kv::Op { change: Add { min, max, .. }, .. }) if min.or(*max).is_some() => {
-                Self::GuardedKey
-            }
-            Action::Ledger(ledger::Op::Transfer { .. }) => Self::Funds,
-            Action::Doc(doc::Op { condition: Some(_), .. }) => Self::GuardedDocument,
-            _ => Self::None,
+            Action::Kv(kv::Op { condition: Some(_), .. })
+            | Action::Doc(doc::Op { condition: Some(_), .. }) => Self::Guarded,
+            Action::Kv(kv::Op { change: Add { min: None, max: None, .. }, .. }) => Self::None,
+            Action::Kv(kv::Op { change: Add { .. }, .. }) => Self::Guarded,
+            Action::Ledger(ledger::Op::Transfer { .. }) if leg == 0 => Self::Guarded,
+            Action::Ledger(ledger::Op::Transfer { .. }) => Self::None,
+            _ => Self::Write,
         }
+    }
+}
+
+/// The partition of a branch's riskiest operation. Ties go to the earlier one.
+#[derive(Default)]
+struct Riskiest<'a>(Risk, &'a str);
+
+impl<'a> Riskiest<'a> {
+    fn consider(&mut self, risk: Risk, partition: &'a str) {
+        if risk > self.0 {
+            *self = Self(risk, partition);
+        }
+    }
+
+    /// The hash's high bits, since its low ones choose the shard.
+    fn partition_hash(&self) -> Option<u16> {
+        (self.0 > Risk::None).then(|| (partition_hash(self.1) >> 48) as u16)
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
-use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Topology};
+use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Timestamp, Topology};
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
     self as protocol, Admin, Clock, Moment, Place, Reply, Request, RequestId, Response, Stage,
@@ -172,7 +172,8 @@ impl Rig {
         let end = &mut self.feed_ends[usize::from(shard.0)];
         match message {
             ToShard::Stage(stage) => {
-                let vote = Reply::Voted(WritesHash([0; 8]));
+                let (writes, above) = (WritesHash([0; 8]), Timestamp::default());
+                let vote = Reply::Voted(protocol::Vote { writes, above, arrival: 1, observer: 1 });
                 if let Some(reply) = if shard == HOT { self.hot_reply } else { Some(vote) } {
                     self.tell(shard, from, ToCoordinator::Reply(stage.attempt, reply));
                 }

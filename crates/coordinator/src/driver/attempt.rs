@@ -1,11 +1,11 @@
-//! One try at a transaction: votes, then a timestamp.
+//! One try at a transaction: its votes, and then its commit or abort.
 //!
-//! The branch most likely to be refused goes first and alone, so a buyer who has lost the race
-//! costs one message. It may queue, since the attempt holds nothing yet. The other branches go
-//! together and may not, since by then it does. If one of them is blocked, the attempt is undone and
-//! that branch goes first. If that fails too, the branches go one at a time in the global order of
-//! shards, in which waiting can close no cycle. So there is neither deadlock nor livelock, and the
-//! application sees none of this.
+//! As a rule all branches go at once, and none may queue for a key, since the attempt holds others.
+//! If a branch is likely to be refused, it goes first and alone, so a buyer who has lost a race
+//! costs one message. That one may queue, since the attempt holds nothing yet. If a branch that may
+//! not queue is blocked, the attempt is undone and that branch goes first. If that fails too, the
+//! branches go one at a time in the global order of shards, in which waiting can close no cycle. So
+//! there is neither deadlock nor livelock, and the application sees none of this.
 
 use std::time::Duration;
 
@@ -16,9 +16,9 @@ use ledgerline_protocol::{
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::{Context, Driver, admission::Admission};
+use super::{Context, Driver, admission::Admission, stamping::Stamping};
 use crate::budget::cost;
-use crate::stamper::{self, Purpose};
+use crate::stamper::{self, Bounds};
 
 /// Stage requests that have no vote yet are sent again after this, then half as often.
 const RESEND_AFTER: Duration = Duration::from_millis(400);
@@ -34,10 +34,13 @@ pub struct Attempt {
     order: Order,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
-    /// An interactive transaction's operation has failed. That branch counts as having voted until
-    /// the others have checked their reads: if one is stale, the reason is a conflict instead.
-    /// A transaction that puts its conditions first does not wait for that.
+    /// An interactive transaction has been refused for a reason that another shard's might outrank.
+    /// That branch counts as having voted until the others have replied.
     failure: Option<(Reason, Option<u16>)>,
+    /// What the votes so far demand of its timestamp.
+    bounds: Bounds,
+    /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
+    has_met_conflict: bool,
     phase: Phase,
     /// When the first branch was sent, by the earliest of the attempts that were lost one after
     /// another with a shard's leader. An election must not give it the same keys for as long again.
@@ -47,8 +50,9 @@ pub struct Attempt {
 
 #[derive(Clone, Copy)]
 enum Order {
-    /// The plan's guess at the contended branch, then the rest.
-    Guessed,
+    Together,
+    /// The branch that is likely to be refused, then the rest.
+    Guessed(usize),
     /// The branch that blocked the last attempt, then the rest.
     Learned(usize),
     OneByOne,
@@ -58,8 +62,9 @@ enum Order {
 enum Progress {
     /// Never sent, or turned away: the shard holds nothing.
     Idle,
-    /// To or by the shard's leader of that term, and lost if that leader is.
-    Sent(Term),
+    /// To or by the shard's leader of that term, and lost if that leader is. With the latest of
+    /// that leader's [arrivals](ledgerline_protocol::Vote::arrival) that had been heard of by then.
+    Sent(Term, u64),
     /// The hash is `None` for a branch whose `failure` counts as a vote.
     Voted(Term, Option<WritesHash>),
 }
@@ -76,18 +81,23 @@ enum Phase {
 
 impl Progress {
     fn term(self) -> Option<Term> {
-        if let Self::Sent(term) | Self::Voted(term, _) = self { Some(term) } else { None }
+        if let Self::Sent(term, _) | Self::Voted(term, _) = self { Some(term) } else { None }
     }
 }
 
 impl Attempt {
-    pub fn first(plan: CommitPlan, deadline: Moment) -> Box<Self> {
+    /// `contended` is the branch that should go first, if any should.
+    pub fn first(plan: CommitPlan, contended: Option<usize>, deadline: Moment) -> Box<Self> {
+        // A lone branch holds nothing else, so it may as well queue.
+        let first = contended.or((plan.branches.len() == 1).then_some(0));
         Box::new(Self {
             plan,
             deadline,
-            order: Order::Guessed,
+            order: first.map_or(Order::Together, Order::Guessed),
             progress: SmallVec::new(),
             failure: None,
+            bounds: Bounds::default(),
+            has_met_conflict: false,
             phase: Phase::Validating,
             trying_since: None,
             phase_began: Moment::default(),
@@ -97,7 +107,7 @@ impl Attempt {
     /// The shards that have been sent a branch and have not voted.
     fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
         let branches = self.plan.branches.iter().zip(&self.progress);
-        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(_)));
+        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(..)));
         awaited.map(|(branch, _)| branch.shard)
     }
 
@@ -118,8 +128,8 @@ impl Attempt {
     fn front(&self) -> Option<usize> {
         let awaited = |&at: &usize| !matches!(self.progress[at], Progress::Voted(..));
         match self.order {
-            Order::Guessed => Some(self.plan.first).filter(awaited),
-            Order::Learned(first) => Some(first).filter(awaited),
+            Order::Together => None,
+            Order::Guessed(first) | Order::Learned(first) => Some(first).filter(awaited),
             Order::OneByOne => (0..self.progress.len()).find(awaited),
         }
     }
@@ -139,6 +149,14 @@ impl Attempt {
         shards.find(|(shard, it)| it.term().is_some_and(|it| it < term_of(*shard))).map(|it| it.0)
     }
 
+    /// By default a stale read goes before a failed operation. `conditions_first` reverses that.
+    fn may_be_outranked(&self, reason: Reason) -> bool {
+        match self.plan.conditions_first {
+            true => reason == Reason::Conflict,
+            false => self.plan.snapshot.is_some() && !reason.is_transient(),
+        }
+    }
+
     /// Returns the reply, unless it counts as a vote.
     fn note_reply(
         &mut self,
@@ -148,12 +166,8 @@ impl Attempt {
         cx: &mut Context,
     ) -> Option<Reply> {
         self.progress[at] = match reply {
-            Reply::Voted(writes) => Progress::Voted(term, Some(writes)),
-            Reply::Refused { reason, op }
-                if self.plan.snapshot.is_some()
-                    && !self.plan.conditions_first
-                    && !reason.is_transient() =>
-            {
+            Reply::Voted(vote) => Progress::Voted(term, Some(vote.writes)),
+            Reply::Refused { reason, op } if self.may_be_outranked(reason) => {
                 // A branch that is too large may have left reads unchecked, and then no operation
                 // can be blamed for what it found.
                 if self.failure.is_none() || reason == Reason::TooLarge {
@@ -173,7 +187,7 @@ impl Attempt {
     fn note_blocked(&mut self, at: usize) {
         self.trying_since = None;
         self.order = match self.order {
-            Order::Guessed => Order::Learned(at),
+            Order::Together | Order::Guessed(_) => Order::Learned(at),
             Order::Learned(_) | Order::OneByOne => {
                 probe!("an attempt takes its branches one by one");
                 Order::OneByOne
@@ -196,7 +210,7 @@ impl Attempt {
         &mut self,
         (id, floor): (AttemptId, u64),
         again: bool,
-        admission: &mut Admission,
+        (admission, stamping): (&mut Admission, &Stamping),
         cx: &mut Context,
     ) {
         let front = self.front();
@@ -206,10 +220,15 @@ impl Attempt {
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
                     admission.sent(branch.shard, id.sequence, branch.body.len(), cx.now);
-                    *progress = Progress::Sent(leader.term);
+                    let heard = stamping.note_sent(
+                        (branch.shard, leader.term),
+                        &mut self.bounds,
+                        &mut cx.shared.stamper,
+                    );
+                    *progress = Progress::Sent(leader.term, heard);
                     leader.term
                 }
-                Progress::Sent(term) if again => term,
+                Progress::Sent(term, _) if again => term,
                 _ => continue,
             };
             let stage = Stage {
@@ -231,11 +250,16 @@ impl Driver {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.next_sequence;
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
-        attempt.failure = None;
+        (attempt.failure, attempt.bounds) = (None, Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
         work::charge(cost::STEP);
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
-        attempt.send((self.attempt_id(sequence), self.floor()), false, &mut self.admission, cx);
+        attempt.send(
+            (self.attempt_id(sequence), self.floor()),
+            false,
+            (&mut self.admission, &self.stamping),
+            cx,
+        );
         self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
         self.attempts.insert(sequence, attempt);
         self.next_sequence += 1;
@@ -243,7 +267,11 @@ impl Driver {
 
     pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
         let (floor, sequence) = (self.floor(), id.sequence);
-        if id.term != self.term || self.note_load(sequence, shard, reply, cx.now) {
+        if id.term != self.term {
+            return;
+        }
+        self.note_load(sequence, shard, reply, cx.now);
+        if reply == Reply::Probed {
             return;
         } else if reply == Reply::Freed {
             let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);
@@ -252,11 +280,31 @@ impl Driver {
         work::charge(cost::VISIT);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
         let Some(at) = attempt.branch_of(shard) else { return };
-        let Progress::Sent(term) = attempt.progress[at] else { return };
-        if term < self.fences[usize::from(shard.0)] {
+        let Progress::Sent(term, heard) = attempt.progress[at] else { return };
+        // A transaction counts once, however often it is blocked or queued before it is refused.
+        match (reply, attempt.has_met_conflict) {
+            (_, true) => {}
+            (Reply::Voted(_), _) => self.contention.note_vote(&attempt.plan.branches[at]),
+            _ => {
+                attempt.has_met_conflict = true;
+                self.contention.note_conflict(&attempt.plan.branches[at]);
+            }
+        }
+        if reply == Reply::Queued {
+            return;
+        } else if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
             cx.shared.directory.doubt(shard);
             return self.restart(sequence, cx);
+        }
+        if let Reply::Voted(vote) = reply {
+            self.stamping.note_vote(
+                (shard, term),
+                heard,
+                vote,
+                &mut attempt.bounds,
+                &mut cx.shared.stamper,
+            );
         }
         match attempt.note_reply(at, term, reply, cx) {
             Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
@@ -270,36 +318,47 @@ impl Driver {
                 self.restart(sequence, cx);
             }
             _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(..))) => {
-                attempt.send((id, floor), false, &mut self.admission, cx);
+                attempt.send((id, floor), false, (&mut self.admission, &self.stamping), cx);
             }
             _ => match attempt.failure {
-                // Only now, so that a read at a later timestamp finds every key already held.
                 None => {
                     self.admission.sent(Topology::CATALOG, sequence, 0, cx.now);
                     attempt.enter(Phase::Stamping, cx);
-                    cx.shared.stamper.request(Purpose::Commit(id), cx.now);
+                    self.try_to_commit(sequence, cx);
                 }
                 Some((reason, op)) => self.abort(sequence, reason, op, cx),
             },
         }
     }
 
-    pub fn handle_stamp(&mut self, id: AttemptId, at: Timestamp, cx: &mut Context) {
-        if id.term != self.term {
-            return;
+    /// Gives timestamps to the attempts that were waiting for a batch that has now come.
+    pub(super) fn stamp_waiting(&mut self, cx: &mut Context) {
+        let slice = cx.shared.budget.slice();
+        while cx.shared.budget.allows(slice)
+            && let Some(sequence) = self.stamping.pop_ready(&cx.shared.stamper)
+        {
+            self.try_to_commit(sequence, cx);
         }
-        self.admission.answered(Topology::CATALOG, id.sequence, cx.now);
-        let Some(attempt) = self.attempts.get_mut(&id.sequence) else { return };
+    }
+
+    /// Proposes the commit of an attempt that has all its votes, unless it must wait for a timestamp.
+    fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
+        let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
+        let stamper = &mut cx.shared.stamper;
+        let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, stamper) else {
+            return;
+        };
+        self.admission.answered(Topology::CATALOG, sequence, cx.now);
         if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a vote is fenced before its commit");
             cx.shared.directory.doubt(shard);
-            return self.restart(id.sequence, cx);
+            return self.restart(sequence, cx);
         } else if attempt.plan.snapshot >= Some(at) {
             // The client made the snapshot up, so nobody can say what it would have read.
-            return self.abort(id.sequence, Reason::Conflict, None, cx);
+            return self.abort(sequence, Reason::Conflict, None, cx);
         } else if !self.room.take(&attempt.plan.branches) {
             probe!("the feeds have no room for a commit");
-            return self.abort(id.sequence, Reason::Busy, None, cx);
+            return self.abort(sequence, Reason::Busy, None, cx);
         }
         attempt.enter(Phase::Committing, cx);
         let CommitPlan { key, digest, .. } = attempt.plan;
@@ -399,7 +458,7 @@ impl Driver {
     fn send(&mut self, sequence: u64, again: bool, cx: &mut Context) {
         let header = (self.attempt_id(sequence), self.floor());
         let attempt = self.attempts.get_mut(&sequence).expect("it is live");
-        attempt.send(header, again, &mut self.admission, cx);
+        attempt.send(header, again, (&mut self.admission, &self.stamping), cx);
     }
 
     fn attempt_id(&self, sequence: u64) -> AttemptId {

@@ -33,7 +33,8 @@ impl Driver {
             } else {
                 pending.first_sequence = self.next_sequence;
                 self.note_admitted(&plan, cx);
-                self.begin(Attempt::first(plan, deadline), cx);
+                let contended = self.contention.predict(&plan.branches, cx.now);
+                self.begin(Attempt::first(plan, contended, deadline), cx);
             }
         }
     }
@@ -46,14 +47,8 @@ impl Driver {
             || self.pending_bytes > tuning.transaction_bytes / 2
     }
 
-    /// Takes any reply of this term, and returns true if it was only about load.
-    pub(super) fn note_load(
-        &mut self,
-        sequence: u64,
-        shard: GroupId,
-        reply: Reply,
-        now: Moment,
-    ) -> bool {
+    /// Takes any reply of this term, even to an attempt that has ended.
+    pub(super) fn note_load(&mut self, sequence: u64, shard: GroupId, reply: Reply, now: Moment) {
         match reply {
             Reply::Probed => self.admission.probe_answered(shard, sequence, now),
             // A finish overtakes the branches that wait for the shard's thread.
@@ -65,7 +60,6 @@ impl Driver {
         {
             self.admission.queued(self.pending[&attempt.plan.key].first_sequence);
         }
-        matches!(reply, Reply::Probed | Reply::Queued)
     }
 
     /// Each probe goes the way that the group's real work does.

@@ -1,8 +1,8 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
-//! `admission` and `load` say when it may, `proposals` has what waits for the log, and `collect`
-//! lets old records go.
+//! `admission` and `load` say when it may, `contention` in what order, and `stamping` gives it its
+//! timestamp. `proposals` has what waits for the log, and `collect` lets old records go.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -10,8 +10,10 @@
 mod admission;
 mod attempt;
 mod collect;
+mod contention;
 mod load;
 mod proposals;
+mod stamping;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,7 +29,7 @@ use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
 use self::admission::{Admission, Applicant};
-use self::{attempt::Attempt, proposals::Proposals};
+use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
 use crate::budget::cost;
 use crate::feeds::{self, Room};
 use crate::outcomes::{self, Decided, Record, State};
@@ -59,6 +61,8 @@ pub struct Driver {
     /// The abort that is being timed, and since when.
     timed_undo: Option<(u64, Moment)>,
     admission: Admission,
+    contention: Contention,
+    stamping: Stamping,
     collector: collect::Collector,
     chores: Every,
 }
@@ -112,6 +116,8 @@ impl Driver {
             lookups: VecDeque::new(),
             timed_undo: None,
             admission: Admission::new(group, is_shard, shared.tuning.attempts),
+            contention: Contention::default(),
+            stamping: Stamping::new(shared.topology.groups().len()),
             collector: collect::Collector::new(shared),
             chores: Every::new(Duration::from_millis(20)),
         }
@@ -119,6 +125,10 @@ impl Driver {
 
     pub fn in_flight(&self) -> usize {
         self.pending.len()
+    }
+
+    pub fn attempts(&self) -> usize {
+        self.attempts.len()
     }
 
     pub fn handle_request(
@@ -167,7 +177,7 @@ impl Driver {
         let attempt = self.end_attempt(pending.sequence, committed_at, cx);
         if let (Some(expired), None) = (attempt, committed_at) {
             // It was to commit, and had taken room in the feeds.
-            for Branch { shard, body } in &*expired.plan.branches {
+            for Branch { shard, body, .. } in &*expired.plan.branches {
                 self.room.give_back(*shard, feeds::size(body));
             }
         }
@@ -232,6 +242,7 @@ impl Driver {
             self.survey(cx);
             self.send_probes(cx);
         }
+        self.stamp_waiting(cx);
         self.reroute(cx);
         self.check_timers(cx);
         self.answer_lookups(cx)?;

@@ -15,7 +15,7 @@ use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
     self as protocol, Admin, AttemptId, BranchBody, Clock, Commit, Decision, Fence, Finish, Moment,
     Page, Place, Readings, Reply, Request, RequestId, ShardRead, Stage, Step, ToCoordinator,
-    ToShard, Tuning, TxnKey, codec, work,
+    ToShard, Tuning, TxnKey, Vote, codec, work,
 };
 use ledgerline_storage::MemoryDisk;
 use rustix::time::{ClockId, clock_gettime};
@@ -126,7 +126,7 @@ impl Rig {
 
     /// Commits a branch that has been voted for, and returns the finish without sending it.
     pub fn decide(&mut self, branch: Branch, at: Timestamp) -> ToShard {
-        let (body, Some(Reply::Voted(writes))) = self.branches[branch].clone() else {
+        let (body, Some(Reply::Voted(Vote { writes, .. }))) = self.branches[branch].clone() else {
             panic!("branch {branch} got {:?}", self.reply_to(branch))
         };
         let place = Place(self.feed.len() as u64 + 1);

@@ -59,7 +59,13 @@ impl Leader {
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
             }
-            Decision::Abort => cx.stats.undone += 1,
+            Decision::Abort => {
+                if holder.intent.has_reads {
+                    let now = self.take_ticket();
+                    holder.intent.observe_reads(now, &mut self.keys.locks.observers);
+                }
+                cx.stats.undone += 1;
+            }
         }
         holder.intent.release(&mut self.keys.locks);
         self.unblock_reads(holder.intent.owner.ticket, cx.now);

@@ -114,7 +114,14 @@ pub mod tests {
         let mut holders = Holders::default();
         for sequence in 0..count {
             let txn = "01900000-0000-7000-8000-000000000000".parse().unwrap();
-            let intent = Intent { txn, owner: Owner::REPLAY, work: 7, effects: Vec::new() };
+            let intent = Intent {
+                txn,
+                owner: Owner::REPLAY,
+                observer: 0,
+                has_reads: false,
+                work: 7,
+                effects: Vec::new(),
+            };
             holders.insert(attempt(sequence), intent, Moment::default());
         }
         holders

@@ -63,7 +63,7 @@ pub struct Leader {
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
-    /// The highest timestamp known to have been issued.
+    /// The highest timestamp of any read or commit that it has seen. Its votes are for commits above it.
     issued: Timestamp,
     /// The last turn ended with work still to do.
     has_more: bool,
@@ -267,6 +267,7 @@ impl Leader {
         let has_more = takeover.resume(&mut self.keys, &mut self.batches, cx)?;
         if takeover.is_done() {
             self.phase = Phase::Serving { since: cx.now };
+            // A branch that depends on one of the predecessors' commits must commit above it.
             self.issued = self.issued.max(self.batches.progress.newest);
             for (flow, ticket) in self.branches.flows().chain(self.reads.flows()) {
                 self.run_queue.push(flow, ticket);

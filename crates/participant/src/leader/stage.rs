@@ -74,7 +74,7 @@ impl Leader {
                 reply(cx.out, from, attempt, Reply::Blocked);
             }
             AttemptState::Open => match self.holders.get(attempt) {
-                Some(it) => reply(cx.out, from, attempt, Reply::Voted(it.intent.writes_hash())),
+                Some(it) => reply(cx.out, from, attempt, Reply::Voted(it.intent.vote(self.issued))),
                 None => return self.branches.ticket_of(attempt).is_none(),
             },
         }
@@ -92,7 +92,7 @@ impl Leader {
         let before = work::spent();
         match self.evaluate(&mut branch, cx)? {
             Verdict::Valid(intent) => {
-                let vote = Reply::Voted(intent.writes_hash());
+                let vote = Reply::Voted(intent.vote(self.issued));
                 self.holders.insert(branch.attempt, intent, cx.now);
                 self.answer(branch, vote, cx);
             }

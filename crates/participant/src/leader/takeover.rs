@@ -197,8 +197,9 @@ impl Takeover {
 
     /// Of the feeds' next commits, the one with the lowest timestamp.
     ///
-    /// If one commit depends on another, that one and all before it in its feed were decided before
-    /// this one got its timestamp. So this order respects both the feeds and the dependencies.
+    /// If one commit depends on another, that one and all before it in its feed had been applied
+    /// when this one was voted for, and the vote demanded a timestamp above them all. So this order
+    /// respects both the feeds and the dependencies.
     fn next_replay(&mut self, cx: &Context) -> Option<Box<Replay>> {
         let heads = self.feeds.iter_mut().filter(|(_, feed)| !feed.commits.is_empty());
         let (&group, feed) = heads.min_by_key(|(_, feed)| feed.commits[0].at)?;

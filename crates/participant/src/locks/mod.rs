@@ -4,6 +4,7 @@
 //! interactive transaction's scan holds a range, which keeps every key in it from changing.
 
 mod escrow;
+mod observers;
 mod queues;
 
 use std::collections::BTreeSet;
@@ -11,8 +12,8 @@ use std::collections::BTreeSet;
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::work::{self, Work};
 
-pub use self::escrow::Escrow;
 pub use self::queues::{Lane, Obstacle, Urgency, WaitQueues};
+pub use self::{escrow::Escrow, observers::Observers};
 use crate::effect::Reservation;
 use crate::key::{Key, KeyMap, partition_prefix};
 use crate::version::Counter;
@@ -27,8 +28,8 @@ pub type Ticket = u64;
 /// A branch, as the lock table knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Owner {
-    /// A timestamp that was issued before the branch was voted for. A commit gets its timestamp
-    /// after its last vote, so it will be above this one.
+    /// A timestamp that the shard had seen before it voted for the branch. The vote tells the
+    /// coordinator to commit above it.
     pub above: Timestamp,
     pub ticket: Ticket,
 }
@@ -72,6 +73,7 @@ pub struct Locks {
     /// The starts of the checked ranges, with their owners' tickets.
     ranges: BTreeSet<(Key, Ticket)>,
     pub queues: WaitQueues,
+    pub observers: Observers,
 }
 
 impl Locks {

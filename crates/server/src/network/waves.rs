@@ -3,10 +3,6 @@
 //! A write, and the wake-up that it causes, cost the same for one message as for fifty. So messages
 //! go in *waves*, each followed by a rest in proportion to the peers that it wrote to. A quiet node
 //! hardly waits, and a busy one makes a bounded number of writes a second.
-//!
-//! Two kinds of wave take turns. One carries attempts' first branches. Their votes come back during
-//! its rest, and release the later branches just in time for the other. So an attempt waits for a
-//! wave once, and not twice. Reads are few as a rule, and then need not wait at all.
 
 use std::{mem, time::Duration};
 
@@ -19,21 +15,13 @@ const LONGEST_REST: Duration = Duration::from_millis(4);
 /// Writes that may be made between two waves for messages that are wanted soon.
 const EARLY_WRITES: usize = 12;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     /// At the end of this turn.
     Now,
-    /// Likewise if there are few such, and otherwise in the next first wave.
+    /// Likewise if there are few such, and otherwise in the next wave.
     Soon,
-    In(Wave),
-    /// In the kind of wave that the peer was last written to in.
-    Whenever,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Wave {
-    First,
-    Later,
+    NextWave,
 }
 
 impl Urgency {
@@ -42,42 +30,31 @@ impl Urgency {
             return Self::Now;
         };
         match message {
-            ToShard::Stage(stage) if !stage.may_wait => Self::In(Wave::Later),
-            ToShard::Stage(_) => Self::In(Wave::First),
             ToShard::Read(_) => Self::Soon,
             // It frees keys that someone else could be buying.
-            ToShard::Finish(finish) if finish.decision == Decision::Abort => Self::Now,
-            _ => Self::Whenever,
+            ToShard::Finish(finish) if finish.decision == Decision::Abort => Self::Soon,
+            _ => Self::NextWave,
         }
     }
 }
 
 pub struct Waves {
     /// By node.
-    slots: Vec<Slot>,
+    is_waiting: Vec<bool>,
     waiting: Vec<NodeId>,
-    last: Wave,
     rested_at: Moment,
     /// Those that have been written to early since the last wave, and when.
     early: Vec<(NodeId, Moment)>,
 }
 
-#[derive(Clone, Copy)]
-struct Slot {
-    kind: Wave,
-    is_waiting: bool,
-}
-
 impl Waves {
     pub fn new(nodes: usize) -> Self {
         let (waiting, rested_at, early) = Default::default();
-        let slots = vec![Slot { kind: Wave::Later, is_waiting: false }; nodes];
-        Self { slots, waiting, last: Wave::Later, rested_at, early }
+        Self { is_waiting: vec![false; nodes], waiting, rested_at, early }
     }
 
     /// Returns true if the peer is to be written to at the end of this turn. Otherwise a wave will.
     pub fn schedule(&mut self, peer: NodeId, urgency: Urgency, now: Moment) -> bool {
-        let Slot { kind, is_waiting } = &mut self.slots[usize::from(peer.0)];
         match urgency {
             Urgency::Now => return true,
             Urgency::Soon if self.early.contains(&(peer, now)) => return true,
@@ -85,11 +62,9 @@ impl Waves {
                 self.early.push((peer, now));
                 return true;
             }
-            Urgency::Soon => *kind = Wave::First,
-            Urgency::In(wave) => *kind = wave,
-            Urgency::Whenever => {}
+            Urgency::Soon | Urgency::NextWave => {}
         }
-        if !mem::replace(is_waiting, true) {
+        if !mem::replace(&mut self.is_waiting[usize::from(peer.0)], true) {
             self.waiting.push(peer);
         }
         false
@@ -104,13 +79,10 @@ impl Waves {
         if self.due().is_none_or(|due| now < due) {
             return;
         }
-        let kind = |peer: &NodeId| self.slots[usize::from(peer.0)].kind;
-        self.last = self.waiting.iter().map(kind).find(|&it| it != self.last).unwrap_or(self.last);
+        self.rested_at = now + LONGEST_REST.min(REST_PER_PEER * self.waiting.len() as u32);
         self.early.clear();
-        let before = peers.len();
-        peers.extend(self.waiting.extract_if(.., |peer| kind(peer) == self.last));
-        peers[before..].iter().for_each(|peer| self.slots[usize::from(peer.0)].is_waiting = false);
-        self.rested_at = now + LONGEST_REST.min(REST_PER_PEER * (peers.len() - before) as u32);
+        self.waiting.iter().for_each(|peer| self.is_waiting[usize::from(peer.0)] = false);
+        peers.append(&mut self.waiting);
     }
 }
 
@@ -121,9 +93,9 @@ mod tests {
 
     use super::*;
 
-    fn add(waves: &mut Waves, wave: Wave, peers: impl IntoIterator<Item = u16>) {
+    fn add(waves: &mut Waves, peers: impl IntoIterator<Item = u16>) {
         for peer in peers.into_iter().map(NodeId) {
-            assert!(!waves.schedule(peer, Urgency::In(wave), Moment(0)));
+            assert!(!waves.schedule(peer, Urgency::NextWave, Moment(0)));
         }
     }
 
@@ -137,32 +109,16 @@ mod tests {
     fn a_wave_is_followed_by_a_rest_in_proportion_and_never_a_long_one() {
         for (peers, rest) in [(1, REST_PER_PEER), (10, 10 * REST_PER_PEER), (999, LONGEST_REST)] {
             let (mut waves, now) = (Waves::new(1_000), Moment(5));
-            add(&mut waves, Wave::First, 0..peers);
+            add(&mut waves, 0..peers);
             assert_eq!(take(&mut waves, now), Vec::from_iter(0..peers));
             assert_eq!(waves.due(), None);
 
-            add(&mut waves, Wave::First, [7]);
+            add(&mut waves, [7]);
             let rested = now + rest;
             assert_eq!(waves.due(), Some(rested));
             assert!(take(&mut waves, Moment(rested.0 - 1)).is_empty());
             assert_eq!(take(&mut waves, rested), [7]);
         }
-    }
-
-    #[test]
-    fn the_kinds_take_turns_so_that_neither_starves() {
-        let mut waves = Waves::new(4);
-        let next = |waves: &mut Waves| take(waves, waves.due().expect("somebody waits"));
-        add(&mut waves, Wave::Later, [2, 3]);
-        add(&mut waves, Wave::First, [0, 1]);
-        assert_eq!(next(&mut waves), [0, 1]);
-        add(&mut waves, Wave::First, [1]);
-        assert_eq!(next(&mut waves), [2, 3]);
-        // With no wave named, it goes in the kind that it went in before.
-        waves.schedule(NodeId(3), Urgency::Whenever, Moment(0));
-        assert_eq!(next(&mut waves), [1]);
-        assert_eq!(next(&mut waves), [3]);
-        assert_eq!(waves.due(), None);
     }
 
     #[test]
@@ -185,7 +141,7 @@ mod tests {
             Urgency::of(&Message::Protocol(ToShard::Finish(finish).into()))
         };
         let commit = Decision::Commit { at: Timestamp::default(), place: Place(1) };
-        assert!(matches!(urgency(Decision::Abort), Urgency::Now));
-        assert!(matches!(urgency(commit), Urgency::Whenever));
+        assert!(matches!(urgency(Decision::Abort), Urgency::Soon));
+        assert!(matches!(urgency(commit), Urgency::NextWave));
     }
 }

@@ -36,8 +36,7 @@ fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
         digest: codec::decode(&[0; 16]).expect("any sixteen bytes are a digest"),
         snapshot: None,
         conditions_first: false,
-        branches: [Branch { shard, body: Default::default() }].into(),
-        first: 0,
+        branches: [Branch { shard, contended_partition: None, body: Default::default() }].into(),
     };
     Applicant { plan, arrived, deadline: arrived + timeout }
 }

@@ -1,0 +1,90 @@
+//! Which timestamp a commit may take, when that was fetched while its votes were under way.
+//!
+//! A timestamp that is asked for after the last vote is always safe, but costs a round trip. An
+//! earlier one is just as good if it meets three conditions, and nearly every commit finds one:
+//!
+//! 1. It was asked for after the attempt began. So it is above every commit that had been
+//!    acknowledged by then, and every read that had been answered.
+//! 2. It is above every vote's [`above`](Vote::above). So it is above every read that missed one of
+//!    the attempt's intents, and every commit that the attempt may depend on.
+//! 3. It was asked for after every vote's [`observer`](Vote::observer) had arrived at its shard. That
+//!    is a refusal, or a read at one of the shard's earlier leaders, which saw the keys unchanged and
+//!    whose place in the order the shard does not know.
+//!
+//! No clock says what came after what. If this leader had heard of a shard's arrival number before it
+//! ordered a batch, the batch was asked for after that arrival and all earlier ones.
+//! `testing/models/timestamps.rs` shows what goes wrong without each condition.
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::{GroupId, Term, Timestamp};
+use ledgerline_protocol::{Vote, probe};
+
+use crate::stamper::{Bounds, Stamper};
+
+/// A shard, and the term of the leader that a branch was sent to.
+type ShardLeader = (GroupId, Term);
+
+pub struct Stamping {
+    /// Indexed by group: its latest leader that has voted, and the latest arrival voted for.
+    heard: Vec<(Term, u64)>,
+    /// Attempts that have all their votes: the batch that each waits for, and its sequence number.
+    waiting: BTreeSet<(u64, u64)>,
+}
+
+impl Stamping {
+    pub fn new(groups: usize) -> Self {
+        Self { heard: vec![Default::default(); groups], waiting: BTreeSet::new() }
+    }
+
+    /// A branch is being sent. Returns the latest arrival there that precedes the attempt's batch.
+    pub fn note_sent(&self, to: ShardLeader, bounds: &mut Bounds, stamper: &mut Stamper) -> u64 {
+        let (shard, term) = to;
+        bounds.batch = stamper.order();
+        let (heard_term, arrival) = self.heard[usize::from(shard.0)];
+        if heard_term == term { arrival } else { 0 }
+    }
+
+    /// `heard` is what [`note_sent`](Self::note_sent) returned for the branch.
+    pub fn note_vote(
+        &mut self,
+        (shard, term): ShardLeader,
+        heard: u64,
+        vote: Vote,
+        bounds: &mut Bounds,
+        stamper: &mut Stamper,
+    ) {
+        let latest = &mut self.heard[usize::from(shard.0)];
+        *latest = (term, vote.arrival).max(*latest);
+        bounds.above = bounds.above.max(vote.above);
+        if vote.observer > heard {
+            probe!("a commit needs a timestamp from after its vote");
+            bounds.batch = stamper.order();
+        }
+    }
+
+    /// A timestamp for the attempt. Without one, [`pop_ready`](Self::pop_ready) will name it again.
+    pub fn take_or_wait(
+        &mut self,
+        sequence: u64,
+        bounds: Bounds,
+        stamper: &mut Stamper,
+    ) -> Option<Timestamp> {
+        let taken = stamper.take(bounds);
+        if taken.is_none() {
+            let next = stamper.newest_batch() + 1;
+            if bounds.batch < next {
+                probe!("a timestamp that was fetched ahead is too low");
+                stamper.order();
+            }
+            self.waiting.insert((bounds.batch.max(next), sequence));
+        }
+        taken
+    }
+
+    /// An attempt whose batch has come. It may have ended meanwhile.
+    pub fn pop_ready(&mut self, stamper: &Stamper) -> Option<u64> {
+        self.waiting.first().filter(|(batch, _)| *batch <= stamper.newest_batch())?;
+        self.waiting.pop_first().map(|(_, sequence)| sequence)
+    }
+}

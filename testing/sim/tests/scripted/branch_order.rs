@@ -1,0 +1,60 @@
+//! Whether a transaction's branches go together, or the contended one goes first.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::Op;
+use ledgerline_node::Message;
+use ledgerline_protocol::{self as protocol, ToCoordinator};
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::{C2, PAYMENTS, SEATS, Script};
+
+fn checkout(seat: usize, buyer: usize) -> Vec<Op> {
+    let buyer = format!("buyer-{buyer}");
+    vec![ops::take("block", &seat.to_string(), &buyer), ops::open(&buyer, false)]
+}
+
+fn undone_payments(script: &mut Script) -> Result<u64> {
+    Ok(script.shard_stats(PAYMENTS[0]).context("it is up")?.undone)
+}
+
+#[test]
+fn every_branch_is_sent_before_any_vote_is_heard() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.hold = Some(Box::new(|_, message: &Message| {
+        matches!(
+            message,
+            Message::Protocol(protocol::Message::Coordinator(ToCoordinator::Reply(..)))
+        )
+    }));
+    script.begin(C2, checkout(1, 1));
+    for leader in [SEATS[0], PAYMENTS[0]] {
+        ensure!(script.shard_stats(leader).is_some_and(|it| it.staged == 1));
+    }
+    script.release();
+    script.finish()
+}
+
+/// The whole crowd has arrived before the first refusal can have come back.
+#[test]
+fn most_losers_of_a_sudden_race_never_reach_another_store() -> Result<()> {
+    let mut script = Script::new();
+    for buyer in 0..200 {
+        let ask = script.transaction(checkout(buyer % 5, buyer));
+        script.send(C2, ask, ms(5_000));
+    }
+    script.run_for(ms(1_000));
+    let undone = undone_payments(&mut script)?;
+    ensure!(undone <= 32, "{undone} payments were undone");
+    script.finish()
+}
+
+#[test]
+fn nor_do_those_who_come_one_by_one_for_a_seat_that_is_sold() -> Result<()> {
+    let mut script = Script::new();
+    for buyer in 0..30 {
+        script.begin(C2, checkout(1, buyer));
+    }
+    let undone = undone_payments(&mut script)?;
+    ensure!(undone <= 3, "{undone} payments were undone");
+    script.finish()
+}
