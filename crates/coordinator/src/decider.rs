@@ -92,7 +92,10 @@ impl Decider {
 
     /// Some other group has a new leader.
     pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
-        self.driver.iter_mut().for_each(|driver| driver.handle_new_leader(group, topology));
+        if let Some(driver) = &mut self.driver {
+            driver.reopen_window(group, topology);
+            driver.handle_new_leader(group, topology);
+        }
     }
 
     pub fn ask(&mut self, from: NodeId, question: Question) {
@@ -168,10 +171,11 @@ impl Decider {
 
     pub fn status(&self, now: Moment) -> ReplicaStatus {
         let in_flight = self.driver.as_ref().map_or(0, Driver::in_flight) as u64;
+        let throttled = self.driver.as_ref().map_or_else(Vec::new, Driver::throttled);
         let kept = self.state.feeds.commits() as u64;
         let halt = self.roll_call.as_ref().and_then(RollCall::halt);
-        let work =
-            Work::Decision(DecisionStats { halt, in_flight, kept, ..self.stats.clone() }.into());
+        let stats = DecisionStats { halt, in_flight, throttled, kept, ..self.stats.clone() };
+        let work = Work::Decision(stats.into());
         ReplicaStatus { serving: self.is_serving(now), ..self.replica.status(work) }
     }
 

@@ -383,6 +383,7 @@ impl Gateway {
             self.occupancy.stop_awaiting(group, call.places);
         }
         self.occupancy.give_back(call.places + call.answer_places);
+        debug_assert!(!self.calls.is_empty() || self.occupancy.is_empty(), "places have leaked");
         if matches!(response, Response::Gathered(_)) {
             self.read_times.record(shared.clock.now - call.began);
         }

@@ -39,6 +39,10 @@ impl Occupancy {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.taken == 0 && self.awaiting.iter().all(|&places| places == 0)
+    }
+
     /// Whether even the calls that load must not crowd out have no room.
     pub fn is_overfull(&self) -> bool {
         self.taken >= 2 * self.capacity

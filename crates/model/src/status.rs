@@ -144,6 +144,8 @@ pub struct DecisionStats {
     pub halt: Option<Halt>,
     /// Transactions being driven now.
     pub in_flight: u64,
+    /// The groups whose windows are shut now, so that new transactions which need them must wait.
+    pub throttled: Vec<GroupId>,
     /// Committed branches that it keeps now, because their shards may not have logged them.
     pub kept: u64,
     pub committed: u64,
@@ -178,6 +180,8 @@ pub struct ShardStats {
     /// How long the oldest of the holders has held its keys. Zero if there is none.
     pub oldest_lock_ms: u64,
     pub waiters: u64,
+    /// Branches and reads that it has yet to answer, whatever they wait for.
+    pub unanswered: u64,
     /// Stage requests and finishes received from coordinators.
     pub messages: u64,
     /// Branches voted for.

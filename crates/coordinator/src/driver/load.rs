@@ -1,7 +1,7 @@
 //! What the driver does for [`Admission`](super::admission::Admission): it begins or sheds those
 //! whose wait is over, reports what the shards say about their load, and sends the probes.
 
-use ledgerline_model::{GroupId, Topology};
+use ledgerline_model::{GroupId, GroupKind, Topology};
 use ledgerline_protocol::{AttemptId, CommitPlan, Moment, Reply, ToShard, probe};
 
 use super::admission::{Applicant, Verdict};
@@ -83,6 +83,17 @@ impl Driver {
         if id.term == self.term {
             self.admission.probe_answered(group, id.sequence, now);
         }
+    }
+
+    /// A shard's new leader has none of what was sent to the old one, or was meant for it.
+    pub fn reopen_window(&mut self, group: GroupId, topology: &Topology) {
+        if matches!(topology.group(group).kind, GroupKind::Shard { .. }) {
+            self.admission.reopen(group);
+        }
+    }
+
+    pub fn throttled(&self) -> Vec<GroupId> {
+        self.admission.shut().collect()
     }
 
     /// A transaction is in its decision group's window from now until its outcome is replicated.

@@ -23,6 +23,7 @@ impl Leader {
             stats.halt = takeover.halt();
         }
         stats.waiters = self.keys.locks.queues.waiters() as u64;
+        stats.unanswered = (self.branches.flows().count() + self.reads.flows().count()) as u64;
         stats.hottest = self.heat.hottest(now);
     }
 

@@ -132,6 +132,15 @@ impl Admission {
         self.window(group).probe_answered(sequence, now);
     }
 
+    pub fn reopen(&mut self, group: GroupId) {
+        self.window(group).reopen();
+    }
+
+    /// The groups whose windows are shut.
+    pub fn shut(&self) -> impl Iterator<Item = GroupId> {
+        (0..self.lanes.len() as u16).map(GroupId).filter(|&it| !self.lane(it).window.is_open())
+    }
+
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the driver
     /// `is_crowded`, lanes absorb only small bursts.
     pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {

@@ -110,6 +110,11 @@ impl Window {
         self.resize(self.size.saturating_sub((before - self.weight).div_ceil(2)));
     }
 
+    pub fn reopen(&mut self) {
+        self.unanswered.clear();
+        self.weight = 0;
+    }
+
     /// Returns when the newest of the attempts that this clears was sent, if it clears any.
     fn clear_through(&mut self, sequence: u64, now: Moment) -> Option<Moment> {
         let mut sent_at = None;
