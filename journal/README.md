@@ -66,6 +66,7 @@ Read in this order, they explain the system.
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
 - [Admission](admission.md), and [a coordinator's turns](a-coordinators-turns.md)
+- [A shut window probes its group](probing-a-shut-window.md), and [clients that keep asking](forwarding.md)
 - Since replaced: ranking ids by date, in an [overload](overload.md) and [after an outage](after-an-outage.md)
 - [Work that can be paused](resumable-work.md), and [a counter that everyone watches](hot-counters.md)
 - [What a real network changed](real-networks.md)

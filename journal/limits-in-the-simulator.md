@@ -80,6 +80,8 @@ Each of these made seeds fail with nothing wrong in the system, and each correct
 
 ### Still open
 
+This has since been [fixed](forwarding.md).
+
 Two of 1,067 fresh `rush` runs missed the five seconds (seeds 30199 and 30716 when this was written). Both had a slowdown
 of 128, and clients that sent 4,000 to 6,000 `resolve`s a second with a timeout of 400 ms and no backoff. The decision
 leader was busy all the time, and at most a few hundred a second got an answer. As far as the traces show, a gateway

@@ -28,7 +28,7 @@ struct Mistake {
 enum Catcher {
     /// One of the simulator's seeds from 0 up to this.
     Seeds(u64),
-    /// The same for its `rush` story, which is told only on request.
+    /// The same for its `rush` story, which `Seeds` leaves out.
     RushSeeds(u64),
     /// The simulator's scripted test of this name.
     Test(String),

@@ -35,6 +35,14 @@ pub fn seeds_of_both_sizes(seeds: Range<u64>) -> Vec<u64> {
     seeds.flat_map(|seed| [Some(seed), twin(seed)]).flatten().collect()
 }
 
+/// Fails if either does, and tells of every failure.
+fn both(first: anyhow::Result<()>, second: anyhow::Result<()>) -> anyhow::Result<()> {
+    match (first, second) {
+        (Err(first), Err(second)) => anyhow::bail!("{first:#}. And then: {second:#}"),
+        (first, second) => first.and(second),
+    }
+}
+
 thread_local! {
     /// Whether this thread's run prints every event.
     pub static TRACING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };

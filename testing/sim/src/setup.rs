@@ -14,6 +14,9 @@ pub const SEATS: &str = "seats";
 pub const PAYMENTS: &str = "payments";
 pub const ORDERS: &str = "orders";
 
+/// The longest that a message takes on average, one way, when nothing is wrong.
+pub const LONGEST_LINK: Duration = ms(5);
+
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub topology: Arc<Topology>,
@@ -65,7 +68,7 @@ impl Setup {
             retention,
         };
         let pace = Pace {
-            network: dice.span(us(50), ms(5)),
+            network: dice.span(us(50), LONGEST_LINK),
             turn: dice.span(us(10), ms(2)),
             log: dice.span(us(200), ms(15)),
             background: dice.span(ms(1), ms(80)),

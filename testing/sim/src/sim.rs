@@ -13,7 +13,7 @@ use ledgerline_protocol::{Admin, CommitPlan, ReadPlan, Request, RequestId, Respo
 
 use crate::clients::ops;
 use crate::cluster::Cluster;
-use crate::{Dice, History, Setup, Time, ms, recovery, trace, unix_ms};
+use crate::{Dice, History, Setup, Time, both, ms, recovery, trace, unix_ms};
 
 /// How often [`Sim::wait`] looks.
 const POLL: Duration = ms(100);
@@ -162,7 +162,11 @@ impl Sim {
 
     /// Heals everything, settles every id, reads all the data, and checks the whole history.
     pub fn finish(&mut self) -> Result<()> {
-        recovery::converges(self).context("converging")?;
+        let converged = recovery::converges(self).context("converging");
+        both(converged, self.check_history())
+    }
+
+    fn check_history(&mut self) -> Result<()> {
         self.read_everything().context("reading everything")?;
         let retention = self.setup.topology.file().retention;
         let fastest_start_unix_ms = unix_ms(self.setup.pace.skew);

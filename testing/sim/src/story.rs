@@ -9,7 +9,8 @@ use crate::clients::{Clients, Crowd, Everyday, Extremes};
 use crate::cluster::network::both_ways;
 use crate::nemesis::Nemesis;
 use crate::recovery::{self, BOUND};
-use crate::{Dice, FIRST_SEED_OF_FIVE, Setup, Sim, Time, ms, trace};
+use crate::setup::LONGEST_LINK;
+use crate::{Dice, FIRST_SEED_OF_FIVE, Setup, Sim, Time, both, ms, trace};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Story {
@@ -24,7 +25,7 @@ pub enum Story {
 }
 
 impl Story {
-    /// `Rush` is told only on request, because about one seed in 300 still fails: see `docs/testing.md`.
+    /// A run of `Rush` costs five times as much as these, so CI tells it for fewer seeds, on its own.
     pub const ROUTINE: [Self; 3] = [Self::Storm, Self::Limits, Self::Slog];
 
     /// Forms a random cluster, loads it, demands that it recovers from whatever was done to it, and
@@ -41,24 +42,43 @@ impl Story {
         };
         trace!(Time::ZERO, "{setup:?}");
         let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
-        match self {
+        // With dice of its own, so that old seeds keep their faults.
+        spread_out(&mut sim, &mut Dice::new(!seed));
+        let told = match self {
             Self::Storm => {
                 let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
-                storm(&mut sim, &mut clients, &mut dice)?;
+                storm(&mut sim, &mut clients, &mut dice)
             }
-            Self::Limits | Self::Slog => limits(&mut sim, &mut dice)?,
-            Self::Rush => rush(&mut sim, &mut dice)?,
-        }
+            Self::Limits | Self::Slog => limits(&mut sim, &mut dice),
+            Self::Rush => rush(&mut sim, &mut dice),
+        };
         // The last checks ask for digests, for which a replica copies its newest rows in one turn.
         sim.cluster.checks_turns = false;
-        sim.finish()?;
-        Ok(sim)
+        // A run that was late may have given wrong answers too, which would matter more.
+        both(told, sim.finish()).map(|()| sim)
     }
 }
 
 impl fmt::Display for Story {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// In half of the seeds, some groups and some nodes are further away than the rest, for the whole run.
+/// Replies then come in an order that equal links seldom give, and do so every time.
+fn spread_out(sim: &mut Sim, dice: &mut Dice) {
+    if dice.bool() {
+        return;
+    }
+    let topology = sim.setup.topology.clone();
+    let shards = topology.shards().iter().map(|shard| shard.members.to_vec());
+    for nodes in topology.nodes().map(|node| vec![node]).chain(shards) {
+        if dice.percent(if nodes.len() > 1 { 40 } else { 15 }) {
+            let distance = dice.span(ms(1), LONGEST_LINK);
+            trace!(sim.now(), "{nodes:?} are {distance:?} away");
+            nodes.into_iter().for_each(|node| sim.cluster.network.move_away(node, distance));
+        }
     }
 }
 

@@ -4,6 +4,8 @@
 //! lanes in rotation. A lane may grow only while it is smaller than the room that is left. So a
 //! sender that floods the node gets at most half of the queue, is the first to be turned away, and
 //! delays the others by one turn.
+//!
+//! The simulator has a model of these rules and numbers: keep `testing/sim/src/cluster/inbox.rs` in step.
 
 use std::collections::{HashMap, VecDeque};
 

@@ -3,6 +3,8 @@
 //! Every peer that has sent something gets an equal share of every turn. So one that floods the
 //! node delays another's heartbeats and votes by one short turn, however long the flood lasts. What
 //! does not fit stays in the sockets, where TCP slows the sender, and the next turn follows at once.
+//!
+//! The simulator has a model of this: keep `testing/sim/src/cluster/inbox.rs` in step.
 
 /// As many as a turn takes requests from the API, since each request leads to some messages.
 const MESSAGES_PER_TURN: usize = 4_096;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_model::GroupId;
 use ledgerline_node::{Done, Node, Output};
-use ledgerline_protocol::{Clock, Moment, RequestId};
+use ledgerline_protocol::{Clock, Moment, RequestId, Response, Unavailable};
 use ledgerline_storage::{Fault, Job, Lane};
 
 use super::drive::Drive;
@@ -96,6 +96,8 @@ pub(super) struct Process {
     pub busy_until: Time,
     /// When the work that it has been charged for is done, and its messages leave.
     pub worked_until: Time,
+    /// Its latest turn left work for the next.
+    pub has_backlog: bool,
     pub lanes: BTreeMap<(GroupId, Lane), JobQueue>,
     /// Requests that it owes a response, and by when.
     pub owed: BTreeMap<RequestId, Time>,
@@ -119,6 +121,7 @@ impl Process {
             wake_at: Time::MAX,
             busy_until: Time::ZERO,
             worked_until: Time::ZERO,
+            has_backlog: false,
             lanes: BTreeMap::new(),
             owed: BTreeMap::new(),
         }
@@ -126,12 +129,15 @@ impl Process {
 
     pub fn turn(&mut self, now: Time, clock: Clock, output: &mut Output) -> Result<Moment, Fault> {
         self.node.set_clock(clock);
-        let inputs = self.inbox.take();
+        let inputs = self.inbox.take(now);
         self.intake.latest = inputs.len() as u64;
         self.intake.fullest = self.intake.fullest.max(self.intake.latest);
         for input in inputs {
             match input {
                 Input::Message(from, message) => self.node.handle_message(from, message)?,
+                Input::Request(id, _, Duration::ZERO) => {
+                    output.responses.push((id, Response::Unavailable(Unavailable::TimedOut)));
+                }
                 Input::Request(id, request, timeout) => {
                     self.node.handle_request(id, request, timeout)?;
                 }
@@ -139,17 +145,18 @@ impl Process {
                 Input::PeerGone(peer) => self.node.handle_peer_gone(peer),
             }
         }
-        // A node's timeouts run from when it is handed the request.
+        // A node cannot answer before it is handed the request.
         for input in self.inbox.waiting() {
             if let Input::Request(id, _, timeout) = input {
                 self.owed.insert(*id, now + *timeout);
             }
         }
         let due = self.node.turn(output)?;
-        Ok(if self.inbox.waiting().is_empty() { due } else { clock.now })
+        Ok(if self.inbox.waiting().len() == 0 { due } else { clock.now })
     }
 
     pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {
+        self.has_backlog = has_backlog;
         self.node.record_turn(wall, cpu, has_backlog);
     }
 }

@@ -1,8 +1,11 @@
 //! What has arrived at a process, and how much of it one turn takes.
 //!
-//! The server gives a turn a bounded number of requests and of messages, the latter shared equally
-//! among the peers, and it sheds requests once too many wait. The same is done here, in proportion to
-//! the machine's speed. A machine whose work takes no time is given everything at once.
+//! This follows the server, in proportion to the machine's speed. A turn takes a bounded number of
+//! messages, shared equally among the peers (`crates/server/src/network/intake.rs`), and a bounded
+//! number of requests (`crates/api/src/channel/queue.rs`). A few resolves overtake the other requests.
+//! The rest wait in one queue, which sheds once it is full, and the wait counts against their timeouts.
+//!
+//! A machine whose work takes no time is given everything at once, however old it is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +14,11 @@ use ledgerline_model::{GroupId, NodeId};
 use ledgerline_node::{Done, Message};
 use ledgerline_protocol::{Request, RequestId};
 
-/// As in `crates/server/src/network/intake.rs`. The server takes only a quarter as many requests
-/// (`crates/api/src/channel/queue.rs`), so its turns are no longer than these.
-const PER_TURN: u64 = 4_096;
+use crate::Time;
+
+const MESSAGES_PER_TURN: u64 = 4_096;
+const REQUESTS_PER_TURN: u64 = 1_024;
+const URGENT_RESOLVES: u64 = 512;
 const QUEUED_REQUESTS: u64 = 32_768;
 
 pub enum Input {
@@ -24,69 +29,90 @@ pub enum Input {
 }
 
 pub struct Inbox {
-    waiting: Vec<Input>,
-    per_turn: usize,
-    most_requests: usize,
+    slowdown: u64,
+    waiting: Vec<(Source, Time, Input)>,
+    /// How many of those are in each source.
+    counts: BTreeMap<Source, usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
+    /// The operator, the disk and the kernel, which never wait.
+    Host,
+    UrgentResolves,
     Clients,
-    /// The server lets these overtake other requests.
-    Resolvers,
     Peer(NodeId),
-}
-
-impl Input {
-    /// `None` if it never waits.
-    fn source(&self) -> Option<Source> {
-        match self {
-            Self::Message(peer, _) => Some(Source::Peer(*peer)),
-            Self::Request(_, Request::Admin(..), _) | Self::Done(..) | Self::PeerGone(_) => None,
-            Self::Request(_, Request::Resolve(_), _) => Some(Source::Resolvers),
-            Self::Request(..) => Some(Source::Clients),
-        }
-    }
 }
 
 impl Inbox {
     pub fn new(slowdown: u64) -> Self {
-        let scaled = |count: u64| count.checked_div(slowdown).map_or(usize::MAX, |it| it as usize);
-        let (per_turn, most_requests) = (scaled(PER_TURN), scaled(QUEUED_REQUESTS));
-        Self { waiting: Vec::new(), per_turn, most_requests }
+        Self { slowdown, waiting: Vec::new(), counts: BTreeMap::new() }
     }
 
     pub fn has_room_for(&self, input: &Input) -> bool {
-        let is_queued = |input: &Input| input.source() == Some(Source::Clients);
-        !is_queued(input)
-            || self.waiting.len() < self.most_requests
-            || self.waiting.iter().filter(|it| is_queued(it)).count() < self.most_requests
+        self.source_of(input) != Source::Clients || self.is_below(Source::Clients, QUEUED_REQUESTS)
     }
 
-    pub fn push(&mut self, input: Input) {
-        self.waiting.push(input);
+    pub fn push(&mut self, input: Input, now: Time) {
+        let source = self.source_of(&input);
+        *self.counts.entry(source).or_default() += 1;
+        self.waiting.push((source, now, input));
     }
 
-    pub fn waiting(&self) -> &[Input] {
-        &self.waiting
+    pub fn waiting(&self) -> impl ExactSizeIterator<Item = &Input> {
+        self.waiting.iter().map(|(.., input)| input)
     }
 
-    /// One turn's inputs, in the order in which they came.
-    pub fn take(&mut self) -> Vec<Input> {
-        if self.waiting.len() <= self.per_turn {
-            return std::mem::take(&mut self.waiting);
+    /// One turn's inputs, in the order in which they came. A client's request has what is left of
+    /// its timeout, which may be nothing.
+    pub fn take(&mut self, now: Time) -> Vec<Input> {
+        let peers = self.counts.keys().filter(|it| matches!(it, Source::Peer(_))).count();
+        let mut shares = self.counts.clone();
+        for (source, share) in &mut shares {
+            *share = (*share).min(match source {
+                Source::Host | Source::UrgentResolves => usize::MAX,
+                Source::Clients => self.scaled(REQUESTS_PER_TURN),
+                Source::Peer(_) => self.scaled(MESSAGES_PER_TURN).div_ceil(peers),
+            });
         }
-        let mut taken = BTreeMap::from_iter(self.waiting.iter().map(|it| (it.source(), 0)));
-        let peers = taken.keys().filter(|it| matches!(it, Some(Source::Peer(_)))).count();
-        let fits = |input: &mut Input| {
-            let count = taken.entry(input.source()).or_default();
-            *count += 1;
-            match input.source() {
-                None => true,
-                Some(Source::Peer(_)) => *count <= self.per_turn.div_ceil(peers),
-                Some(Source::Clients | Source::Resolvers) => *count <= self.per_turn,
+        self.counts.retain(|source, count| {
+            *count -= shares[source];
+            *count > 0
+        });
+        let taken = self.waiting.extract_if(.., |(source, ..)| {
+            let share = shares.get_mut(source).expect("it was counted");
+            share.checked_sub(1).map(|rest| *share = rest).is_some()
+        });
+        let is_slow = self.slowdown > 0;
+        let aged = |(source, since, input)| match input {
+            Input::Request(id, request, timeout) if is_slow && source != Source::Host => {
+                Input::Request(id, request, timeout.saturating_sub(now - since))
             }
+            input => input,
         };
-        self.waiting.extract_if(.., fits).collect()
+        taken.map(aged).collect()
+    }
+
+    fn source_of(&self, input: &Input) -> Source {
+        match input {
+            Input::Message(peer, _) => Source::Peer(*peer),
+            Input::Request(_, Request::Admin(..), _) | Input::Done(..) | Input::PeerGone(_) => {
+                Source::Host
+            }
+            Input::Request(_, Request::Resolve(_), _)
+                if self.is_below(Source::UrgentResolves, URGENT_RESOLVES) =>
+            {
+                Source::UrgentResolves
+            }
+            Input::Request(..) => Source::Clients,
+        }
+    }
+
+    fn is_below(&self, source: Source, bound: u64) -> bool {
+        self.counts.get(&source).is_none_or(|&count| count < self.scaled(bound))
+    }
+
+    fn scaled(&self, count: u64) -> usize {
+        count.checked_div(self.slowdown).map_or(usize::MAX, |it| it as usize)
     }
 }

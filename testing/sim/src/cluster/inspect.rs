@@ -8,6 +8,7 @@ use ledgerline_protocol::{Admin, Request, RequestId, Response};
 use ledgerline_storage::Lane;
 
 use super::host::Doubt;
+use super::idleness::Sighting;
 use super::inbox::Input;
 use super::{Cluster, Event};
 use crate::{TRACING, growth, ms, trace};
@@ -46,9 +47,9 @@ impl Cluster {
     pub fn ask(&mut self, node: NodeId, request: Request) -> Option<Response> {
         self.inspector.asked += 1;
         let id = RequestId(!self.inspector.asked);
-        let host = self.host(node);
+        let (now, host) = (self.now, self.host(node));
         let process = host.process.as_mut().filter(|_| !host.paused)?;
-        process.inbox.push(Input::Request(id, request, ms(1_000)));
+        process.inbox.push(Input::Request(id, request, ms(1_000)), now);
         let life = host.life;
         self.inspector.answer = None;
         self.turn(node);
@@ -59,13 +60,14 @@ impl Cluster {
 
     /// The operator takes no time, so neither does the job that a digest needs.
     fn run_digests(&mut self, node: NodeId) {
+        let now = self.now;
         let Some(process) = self.process(node) else { return };
         let lanes = process.lanes.iter_mut().filter(|((_, lane), _)| *lane == Lane::Digest);
         let jobs = lanes
             .flat_map(|(&(group, _), queue)| queue.jobs.drain(..).map(move |job| (group, job)));
         let done: Vec<_> = jobs.map(|(group, job)| Input::Done(group, job.run())).collect();
         if !done.is_empty() {
-            done.into_iter().for_each(|done| process.inbox.push(done));
+            done.into_iter().for_each(|done| process.inbox.push(done, now));
             self.turn(node);
         }
     }
@@ -114,15 +116,25 @@ impl Cluster {
 
     pub(super) fn inspect(&mut self) {
         self.agenda.add(self.now + INSPECT_EVERY, Event::Inspect);
+        let (now, mut seen) = (self.now, Vec::new());
         for node in self.topology.nodes() {
-            if self.status(node).is_none() {
-                continue;
+            let Some(status) = self.status(node) else { continue };
+            let host = self.host(node);
+            let has_quick_disk = host.stalled.is_empty() && host.disk_delay.is_zero();
+            let process = host.process.as_ref().filter(|it| it.inbox.waiting().len() == 0);
+            if let Some(has_work_left) = process.filter(|_| has_quick_disk).map(|it| it.has_backlog)
+            {
+                let sight = |replica| Sighting { node, replica, has_work_left };
+                seen.extend(status.replicas.into_iter().map(sight));
             }
-            let now = self.now;
             let mut owed = self.process(node).into_iter().flat_map(|process| &process.owed);
             if let Some((id, due)) = owed.find(|(_, due)| **due + GRACE < now) {
                 panic!("node {node} has not answered {id:?}, which timed out at {due:?}");
             }
+        }
+        // A group that has gone back to old disks uses its terms, and so its attempts' names, again.
+        if !self.has_lost_data {
+            self.idleness.inspect(&self.topology, &seen, now);
         }
     }
 

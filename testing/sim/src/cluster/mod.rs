@@ -7,6 +7,7 @@
 mod control;
 pub mod drive;
 mod host;
+mod idleness;
 mod inbox;
 mod inspect;
 pub mod network;
@@ -56,6 +57,7 @@ pub struct Cluster {
     agenda: Agenda<Event>,
     replies: VecDeque<Reply>,
     inspector: inspect::Inspector,
+    idleness: idleness::Idleness,
     output: Output,
     fingerprint: u64,
 }
@@ -105,6 +107,7 @@ impl Cluster {
             agenda: Agenda::default(),
             replies: VecDeque::new(),
             inspector: inspect::Inspector::default(),
+            idleness: idleness::Idleness::default(),
             output: Output::default(),
             fingerprint: 0,
             topology,
@@ -172,6 +175,7 @@ impl Cluster {
             Event::Message((from, to), bytes) => {
                 let message = codec::decode(&bytes).expect("a message decodes as it was encoded");
                 trace!(self.now, "{from} -> {to} {message:?}");
+                self.idleness.note_arrived(&self.topology, from, &message);
                 self.deliver(to, Input::Message(from, message));
             }
             Event::Request(node, id, request, timeout) => {
@@ -213,7 +217,7 @@ impl Cluster {
     fn deliver(&mut self, node: NodeId, input: Input) {
         let now = self.now;
         let Some(process) = self.process(node) else { return };
-        process.inbox.push(input);
+        process.inbox.push(input, now);
         match process.busy_until {
             free if free <= now => self.turn(node),
             free => self.wake(node, free),
@@ -294,10 +298,12 @@ impl Cluster {
         let mut bytes = codec::encode(message);
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
         if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
+            self.idleness.note_sent(&self.topology, link, message, (self.now, None));
             return self.held.push((link, bytes));
         }
         let at = self.network.departure(link, bytes.len(), at);
         let [first, second] = self.network.arrivals(link, at, &mut self.dice);
+        self.idleness.note_sent(&self.topology, link, message, (self.now, first));
         if let Some(at) = second {
             self.agenda.add(at, Event::Message(link, bytes.clone()));
         }

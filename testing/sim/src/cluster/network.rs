@@ -53,6 +53,8 @@ pub struct Network {
     /// With the time at which it will be empty.
     bottleneck: Option<(Bottleneck, Time)>,
     latency: Duration,
+    /// By node: what takes the place of `latency` on its links, if it is longer. No healing ends this.
+    distances: Vec<Duration>,
     nodes: usize,
     links: Vec<LinkState>,
     /// By sender.
@@ -76,8 +78,24 @@ impl Network {
     pub fn new(nodes: usize, latency: Duration) -> Self {
         let links = vec![LinkState::default(); nodes * nodes];
         let (weather, horizon, last_straggler) = Default::default();
+        let distances = vec![latency; nodes];
         let limps = vec![Limp::default(); nodes];
-        Self { weather, bottleneck: None, latency, nodes, links, limps, horizon, last_straggler }
+        Self {
+            weather,
+            bottleneck: None,
+            latency,
+            distances,
+            nodes,
+            links,
+            limps,
+            horizon,
+            last_straggler,
+        }
+    }
+
+    /// From now on, messages between this node and any other take that long on average, or longer.
+    pub fn move_away(&mut self, node: NodeId, distance: Duration) {
+        self.distances[usize::from(node.0)] = distance.max(self.latency);
     }
 
     pub fn cut(&mut self, links: &[Link]) {
@@ -113,8 +131,9 @@ impl Network {
 
     /// Messages that are already on their way still take their time.
     pub fn heal(&mut self) {
-        let horizon = self.horizon;
-        *self = Self { horizon, last_straggler: horizon, ..Self::new(self.nodes, self.latency) };
+        let (horizon, distances) = (self.horizon, std::mem::take(&mut self.distances));
+        let healed = Self::new(self.nodes, self.latency);
+        *self = Self { horizon, last_straggler: horizon, distances, ..healed };
     }
 
     pub fn is_cut(&mut self, link: Link) -> bool {
@@ -127,7 +146,8 @@ impl Network {
         if self.is_cut(link) || dice.u32(..1000) < weather.lost {
             return [None, None];
         }
-        let mut latency = self.latency(dice);
+        let [from, to] = [link.0, link.1].map(|node| self.distances[usize::from(node.0)]);
+        let mut latency = around(from.max(to), dice);
         let Limp { delay, loss_per_thousand } = self.limps[usize::from(link.0.0)];
         if !delay.is_zero() {
             latency += delay + dice.within(delay / 2);
@@ -146,12 +166,16 @@ impl Network {
     }
 
     pub fn latency(&self, dice: &mut Dice) -> Duration {
-        self.latency / 2 + dice.within(self.latency)
+        around(self.latency, dice)
     }
 
     fn link(&mut self, (from, to): Link) -> &mut LinkState {
         &mut self.links[usize::from(from.0) * self.nodes + usize::from(to.0)]
     }
+}
+
+fn around(mean: Duration, dice: &mut Dice) -> Duration {
+    mean / 2 + dice.within(mean)
 }
 
 /// Every link from one of `from` to one of `to`.

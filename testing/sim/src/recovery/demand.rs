@@ -100,17 +100,8 @@ impl Demand {
 
     pub fn meet(mut self, sim: &mut Sim, deadline: Time) -> Result<Verdict> {
         sim.cluster.beheaded.retain(|_, since| *since + BOUND > deadline);
-        while sim.now() < deadline {
-            let poll_at = deadline.min(sim.now() + POLL);
-            if self.all_keys_are_free(sim).is_ok() && self.has_served && sim.unsettled.is_empty() {
-                return Ok(Verdict::Met);
-            }
-            self.ask(sim);
-            while let Some(call) = sim.run_until(poll_at) {
-                if self.note_end(sim, call) {
-                    self.ask(sim);
-                }
-            }
+        if self.is_met_by(sim, deadline) {
+            return Ok(Verdict::Met);
         }
         self.judge(sim).with_context(|| format!("at {deadline:?}"))?;
         self.try_leftovers(sim).with_context(|| format!("after {deadline:?}"))?;
@@ -124,6 +115,23 @@ impl Demand {
             return Ok(Verdict::Met);
         }
         Ok(Verdict::MetElsewhere { rest_by: self.next_deadline(sim) })
+    }
+
+    /// Keeps asking until the demand is met in full, or else until the deadline.
+    pub fn is_met_by(&mut self, sim: &mut Sim, deadline: Time) -> bool {
+        while sim.now() < deadline {
+            let poll_at = deadline.min(sim.now() + POLL);
+            if self.all_keys_are_free(sim).is_ok() && self.has_served && sim.unsettled.is_empty() {
+                return true;
+            }
+            self.ask(sim);
+            while let Some(call) = sim.run_until(poll_at) {
+                if self.note_end(sim, call) {
+                    self.ask(sim);
+                }
+            }
+        }
+        false
     }
 
     /// A shard that loses its leader after the deadline, to damage or to a log that has stalled, is as

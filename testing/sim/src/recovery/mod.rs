@@ -5,7 +5,7 @@ mod under_load;
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::status::{Standing, Work};
 use ledgerline_model::{Group, NodeId};
 use ledgerline_protocol::{Admin, Response};
@@ -19,7 +19,7 @@ use crate::cluster::network::both_ways;
 use crate::cluster::platter::Directory;
 use crate::cluster::{Cluster, Doubt};
 use crate::nemesis::some_links_of;
-use crate::{Dice, Sim, ms, trace};
+use crate::{Dice, Sim, Time, ms, trace};
 
 /// For things that are promised, but not by any time.
 pub const PATIENCE: Duration = ms(60_000);
@@ -144,11 +144,20 @@ fn demand_progress(sim: &mut Sim, minority: &[NodeId]) -> Result<()> {
         if !matches!(verdict, Ok(Verdict::Met)) {
             sim.cluster.trace_replicas();
         }
-        let Verdict::MetElsewhere { rest_by } = verdict? else { return Ok(()) };
+        let verdict = verdict.with_context(|| lateness(sim, minority, deadline))?;
+        let Verdict::MetElsewhere { rest_by } = verdict else { return Ok(()) };
         deadline = rest_by;
         topology.groups().iter().for_each(|group| vouch_if_in_doubt(&mut sim.cluster, group));
     }
     bail!("groups keep needing an operator")
+}
+
+/// Goes on with a run that has missed its deadline, and says by how much.
+fn lateness(sim: &mut Sim, minority: &[NodeId], deadline: Time) -> String {
+    match Demand::new(sim, minority).is_met_by(sim, deadline + PATIENCE) {
+        true => format!("met {:.1}s late", sim.now().saturating_sub(deadline).as_secs_f64()),
+        false => format!("not met {PATIENCE:?} later either"),
+    }
 }
 
 /// With one disk lost while another is rebooted, nobody on the hosts can know the truth, and the

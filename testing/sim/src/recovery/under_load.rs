@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::LockState;
 use ledgerline_model::{NodeId, Outcome, Transaction, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 
 use super::demand::{BOUND, HANDOVER, POLL, TIMEOUT, locks_of, write_everywhere};
-use super::heal_a_majority;
+use super::{PATIENCE, heal_a_majority};
 use crate::clients::Clients;
 use crate::{Dice, Sim, Time, ms};
 
@@ -35,21 +35,37 @@ pub fn within_five_seconds_under_load(
         in_doubt.map(|&id| (id, None)).collect();
     let mut canaries = Vec::new();
 
-    while sim.now() < deadline {
+    let mut missed = None;
+    loop {
+        let has_served = any_committed(sim, &canaries);
+        let owed = match questions.first_key_value() {
+            Some((id, _)) => Some(format!("{} ids have no outcome, such as {id}", questions.len())),
+            None => (!has_served).then(|| "no new transaction has committed".into()),
+        };
+        if sim.now() >= deadline {
+            // A run that is late goes on, to show by how much.
+            let late = sim.now() - deadline;
+            match (missed.or(owed.clone()), owed) {
+                (None, _) => break,
+                (Some(it), None) => bail!("met {late:.1?} late: at {deadline:?}, {it}"),
+                (Some(it), Some(still)) if late >= PATIENCE => {
+                    bail!("at {deadline:?}, {it}. {PATIENCE:?} later, {still}")
+                }
+                (it, Some(_)) => missed = it,
+            }
+        }
         for (&id, call) in &mut questions {
             if is_over(sim, *call) {
                 *call = Some(sim.send(dice.pick(&nodes), Ask::Resolve(id), TIMEOUT));
             }
         }
-        if !any_committed(sim, &canaries) {
+        if !has_served {
             canaries.push(send_canary(sim, dice.pick(&nodes)));
         }
-        clients.run_until(sim, deadline.min(sim.now() + POLL));
+        let poll_at = sim.now() + POLL;
+        clients.run_until(sim, if missed.is_some() { poll_at } else { poll_at.min(deadline) });
         questions.retain(|id, _| sim.unsettled.contains(id));
     }
-    let (count, first) = (questions.len(), questions.keys().next());
-    ensure!(count == 0, "at {deadline:?}, {count} ids have no outcome, such as {first:?}");
-    ensure!(any_committed(sim, &canaries), "at {deadline:?}, no new transaction has committed");
     keys_keep_clearing(sim, clients, deadline + ms(1_000))
 }
 
