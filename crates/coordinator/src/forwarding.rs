@@ -6,8 +6,9 @@
 //! that it has read that far. A call that times out frees no room, since its request is still there.
 //!
 //! The other calls are held here, where a timeout removes them at no cost to the leader. The newest
-//! goes first, because the oldest would get its answer too late. Resolves take turns with all
-//! other requests, so neither new work nor clients that keep asking can starve the other.
+//! goes first, because the oldest would get its answer too late. Resolves go before new work,
+//! since they end somebody's doubt. But the others keep a share, or clients that never stop asking
+//! would stop all commits.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -20,6 +21,8 @@ use crate::budget::cost;
 const TURNS: u64 = 2;
 /// However short the turns are meant to be. Guessed.
 const LEAST: u64 = 32;
+/// While both kinds are held, one in so many of the requests that go is not a resolve. Measured: `journal/forwarding.md`.
+const OTHERS_EVERY: u64 = 8;
 /// A ping or its echo may be lost. Guessed.
 const PING_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
@@ -32,7 +35,6 @@ pub struct Forwarding {
     last_ping: Moment,
     /// The numbers of the calls that are held, by [`Kind`].
     held: [BTreeSet<u64>; 2],
-    last_released: Kind,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +47,7 @@ impl Forwarding {
     pub fn new(tuning: &Tuning) -> Self {
         let most = (TURNS * tuning.turn_work / cost::STEP).max(LEAST);
         let (sent, pinged, read, last_ping, held) = Default::default();
-        Self { most, sent, pinged, read, last_ping, held, last_released: Kind::Other }
+        Self { most, sent, pinged, read, last_ping, held }
     }
 
     /// Returns true if the call's request may be sent now. Otherwise it is held.
@@ -68,13 +70,12 @@ impl Forwarding {
         if !self.has_room() {
             return None;
         }
-        let kinds = match self.last_released {
-            Kind::Resolve => [Kind::Other, Kind::Resolve],
-            Kind::Other => [Kind::Resolve, Kind::Other],
+        let kinds = match self.sent.is_multiple_of(OTHERS_EVERY) {
+            true => [Kind::Other, Kind::Resolve],
+            false => [Kind::Resolve, Kind::Other],
         };
-        let newest = |kind| Some((kind, self.held[kind as usize].pop_last()?));
-        let (kind, number) = kinds.into_iter().find_map(newest)?;
-        (self.last_released, self.sent) = (kind, self.sent + 1);
+        let number = kinds.into_iter().find_map(|kind| self.held[kind as usize].pop_last())?;
+        self.sent += 1;
         Some(number)
     }
 
@@ -138,13 +139,13 @@ mod tests {
     }
 
     #[test]
-    fn resolves_take_turns_with_the_rest_and_the_newest_of_each_goes_first() {
+    fn resolves_go_first_but_leave_a_share_and_the_newest_of_each_kind_goes_first() {
         let mut forwarding = full();
-        assert!((100..105).all(|number| !forwarding.offer(number, Kind::Resolve)));
-        assert!((200..202).all(|number| !forwarding.offer(number, Kind::Other)));
+        assert!((100..109).all(|number| !forwarding.offer(number, Kind::Resolve)));
+        assert!((200..203).all(|number| !forwarding.offer(number, Kind::Other)));
         forwarding.forget(101, Kind::Resolve);
         forwarding.handle_new_leader();
         let released = Vec::from_iter(iter::from_fn(|| forwarding.release()));
-        assert_eq!(released, [104, 201, 103, 200, 102, 100]);
+        assert_eq!(released, [202, 108, 107, 106, 105, 104, 103, 102, 201, 100, 200]);
     }
 }
