@@ -12,7 +12,7 @@ room filled, and it spent its time turning requests away.
 
 - A gateway has only two turns' worth of requests on their way to a leader: 5,000 by default. It sends a ping behind them, and
   only the echo makes room. Other calls wait in the gateway, where a timeout costs the leader nothing.
-- Of those, the newest goes first, and resolves take turns with everything else. Resolves do not simply go first, because
+- Of those, the newest goes first, and resolves get seven places in eight. They do not get all, because
   then a client that keeps asking could stop all commits.
 - Requests for timestamps back off. Eight batches, each repeated every 20 ms, and their answers, were 650 of the 900 messages a second on one such connection.
 
@@ -36,7 +36,19 @@ In each, every id in doubt was asked about. These are the runs in which some id 
 | **both** | 6 | **0** |
 
 So the corrected model still shows the collapse, but about half as often. Under the old one, seeds 812000000273 and 812000000404 still fail.
-With both parts and the server's rules, the slowest of the 133 took 4.0 s, and eight took over 3 s. Those have thousands of ids in doubt, which stand for
+
+In that table resolves had every second place. Then an unrelated change left 812000000273 late by 0.3 s, with no waste left to remove: the leader
+was busy with new commits. So we compared these, on the 231 hardest runs of seeds 900000 to 905000.
+
+| | outcomes took over 3 s | late | the slowest | 812000000273 |
+|---|--:|--:|--:|--:|
+| Resolves get every second place | 17 | 2 | | 5.0 s |
+| **Seven places in eight** | 11 | 0 | 4.6 s | 4.4 s |
+| And the leader sheds commits while a sixteenth of its room is cancellations | 5 | 0 | 4.1 s | 3.5 s |
+
+The last was left out. It is another rule, and delayed the first new commit to 4.1 s. It is the next thing to try if seeds are late again.
+
+**The margin is thin.** The slowest runs have thousands of ids in doubt, which stand for
 several hundred thousand on real machines. The promise depends on capacity: a leader cannot decide more ids in five seconds than it has time for.
 
 **Wrong guesses.**
