@@ -10,8 +10,9 @@
 //! since they end somebody's doubt. But the others keep a share, or clients that never stop asking
 //! would stop all commits.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
+use ledgerline_protocol::timing::PROBE_AFTER;
 use ledgerline_protocol::{Moment, Tuning};
 
 use crate::budget::cost;
@@ -23,8 +24,6 @@ const TURNS: u64 = 2;
 const LEAST: u64 = 32;
 /// While both kinds are held, one in so many of the requests that go is not a resolve. Measured: `journal/forwarding.md`.
 const OTHERS_EVERY: u64 = 8;
-/// A ping or its echo may be lost. Guessed.
-const PING_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Forwarding {
     most: u64,
@@ -94,7 +93,7 @@ impl Forwarding {
 
     /// If a ping is due, the count that it carries.
     pub fn poll_ping(&mut self, now: Moment) -> Option<u64> {
-        let is_overdue = !self.has_room() && now - self.last_ping >= PING_AGAIN_AFTER;
+        let is_overdue = !self.has_room() && now - self.last_ping >= PROBE_AFTER;
         if self.sent - self.pinged < self.most / 2 && !is_overdue {
             return None;
         }
@@ -132,7 +131,7 @@ mod tests {
         let mut forwarding = full();
         (0..LEAST).for_each(|number| forwarding.forget(number, Kind::Other));
         assert!(!forwarding.offer(100, Kind::Other));
-        let pings = [0, 0, 1].map(|times| forwarding.poll_ping(NOW + PING_AGAIN_AFTER * times));
+        let pings = [0, 0, 1].map(|times| forwarding.poll_ping(NOW + PROBE_AFTER * times));
         assert_eq!((pings, forwarding.release()), ([Some(LEAST), None, Some(LEAST)], None));
         forwarding.handle_echo(LEAST);
         assert_eq!(forwarding.release(), Some(100));

@@ -11,6 +11,7 @@ use std::{mem, time::Duration};
 
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
+use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE};
 use ledgerline_protocol::{
     CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
     RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable, probe, work,
@@ -21,17 +22,11 @@ use crate::occupancy::{self, Occupancy};
 use crate::timers::{Timers, Walk};
 use crate::{Shared, budget::cost, stamper::Purpose};
 
-const RESEND_AFTER: Duration = Duration::from_millis(400);
 /// At most this many calls go again in each period. After an outage there may be a hundred times as
 /// many, and a new leader that got them all at once could only turn most of them away.
 const RESENDS_AT_ONCE: usize = 1_000;
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
-/// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is
-/// given only what is left of this time, or else the least. However patient its client is, it then
-/// cannot hold keys through one leader after another while it waits for a store that is away.
-const RESENT_PATIENCE: Duration = Duration::from_secs(4);
-const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
 /// Calls that came together time out together, and their answers are owed on time. So however short
 /// its slices are, a turn has room to answer 64 of them.
 const LEAST_TIMER_WORK: work::Work = 64 * (cost::VISIT + cost::MESSAGE);

@@ -11,7 +11,7 @@
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use ledgerline_model::{GroupId, Membership, NodeId, Term, Timestamp, Topology};
-use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator};
+use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator, timing};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 /// A batch goes again after as long as it has already waited, within these bounds. Without that backoff,
@@ -24,7 +24,7 @@ const BATCHES: usize = 8;
 /// So that closing a batch is a short step. Eight of these cover the peak over a round trip of 0.4 s.
 const BATCH_STAMPS: usize = 4_096;
 /// By now whoever wanted the timestamp has given up or asked again.
-pub const FORGET_AFTER: Duration = Duration::from_secs(3);
+pub const FORGET_AFTER: Duration = timing::GIVE_UP_AFTER;
 
 #[derive(Clone, Copy)]
 pub enum Purpose {

@@ -14,6 +14,7 @@ mod plan;
 pub mod probe;
 mod request;
 mod time;
+pub mod timing;
 mod tuning;
 pub mod work;
 

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
 use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
 
-use super::inquiry::IN_DOUBT_AFTER;
 use crate::effect::Intent;
 
 pub struct Holder {

@@ -3,15 +3,13 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use ledgerline_model::{GroupId, Term};
+use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, INQUIRE_AGAIN_AFTER};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{AttemptId, Every, Inquiry, Moment, Outbox, ToCoordinator};
 
-use super::ASK_FOR_HELP_AFTER;
 use super::holders::Holders;
 use crate::Setup;
 
-pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(500);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The estimated cost of looking at one holder.
 const HOLDER_WORK: Work = 20;
@@ -65,7 +63,7 @@ impl Inquirer {
             let Some((attempt, holder)) = rest.next_if(|(it, _)| it.group == group) else { break };
             work::charge(HOLDER_WORK);
             if holder.ask_at <= now || doubts.get(&group).is_some_and(|it| attempt.term <= *it) {
-                holder.ask_at = now + ASK_AGAIN_AFTER;
+                holder.ask_at = now + INQUIRE_AGAIN_AFTER;
                 doubted.needs_help |= now - holder.since >= ASK_FOR_HELP_AFTER;
                 doubted.attempts.push(attempt);
             }

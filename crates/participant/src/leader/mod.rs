@@ -40,8 +40,6 @@ use crate::locks::{Locks, Ticket};
 use crate::read::{Progress, SnapshotRead};
 use crate::{Setup, state::State, totals::RecentTotals, view::View};
 
-/// By now the leader may be the one replica that is cut off from the coordinators.
-const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
 /// The longest that a branch waits after a long one has given up its key. Not tuned.
 const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
 /// Unfinished requests may hold this many times `Tuning::backlog_bytes`: by default 128 MiB, of which

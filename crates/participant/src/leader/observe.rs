@@ -5,8 +5,8 @@ use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 use itertools::Itertools;
 use ledgerline_model::status::{LockHolder, LockState, ShardStats};
 use ledgerline_protocol::Moment;
+use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 
-use super::inquiry::IN_DOUBT_AFTER;
 use super::{Leader, Phase};
 use crate::{effect::Kind, key};
 

@@ -15,6 +15,7 @@
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
 use ledgerline_model::{GroupId, Limits, NodeId, Term, status::Halt};
+use ledgerline_protocol::timing::ASK_FOR_HELP_AFTER;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
@@ -23,7 +24,7 @@ use ledgerline_protocol::{
 use ledgerline_storage::Fault;
 
 use super::batch::Batches;
-use super::{ASK_FOR_HELP_AFTER, Context, Keys};
+use super::{Context, Keys};
 use crate::evaluation::{Evaluation, Verdict};
 use crate::state::{Progress, State};
 use crate::{Setup, locks::Owner, view::BYTE_WORK};

@@ -1,7 +1,6 @@
 //! A branch that cannot be voted on at once waits for the thread, or for a key, but not for long.
 
-use std::time::Duration;
-
+use ledgerline_protocol::timing::BRANCH_WAIT;
 use ledgerline_protocol::{Reply, probe};
 use ledgerline_storage::Fault;
 
@@ -11,9 +10,6 @@ use super::session::AttemptState;
 use super::{Context, Leader, reply, room};
 use crate::locks::{Lane, Obstacle};
 
-/// A branch is refused as busy once it has waited for this long, or has had the long branches' slot
-/// for this long.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// One key's queue may grow to this many times the places that are still free in all queues.
 const QUEUE_SHARE: usize = 4;
 
@@ -127,7 +123,7 @@ impl Leader {
         let running = self.long_branches.slot();
         let others = self.branches.iter().map(|branch| (branch.ticket, branch.since));
         let oldest = others.filter(|(it, _)| running.is_none_or(|(slot, _)| slot != *it)).take(1);
-        let is_late = |(_, since): &_| self.time_served(*since, cx.now) > LONGEST_WAIT;
+        let is_late = |(_, since): &_| self.time_served(*since, cx.now) > BRANCH_WAIT;
         let late = oldest.chain(running).find(is_late);
         if let Some((ticket, _)) = late {
             probe!("a waiter gives up");

@@ -18,6 +18,7 @@ mod window;
 use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::{GroupId, Topology};
+use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
 use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 
 use self::window::Window;
@@ -25,10 +26,6 @@ use self::window::Window;
 /// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
 /// At most, that carries a decision group's share of the peak to one shard that is 190 ms away.
 const SHARD_PART: usize = 4;
-/// An answer is timely if it comes within this, for each round trip that it takes: one to a shard or
-/// the catalog, and from one refusal to its logged abort, two. It is more than twice the round trip
-/// of the slowest link that we test, and well short of the time after which a branch is resent.
-const TIMELY: Duration = Duration::from_millis(250);
 /// A message counts once more for each of these, so that a window also bounds bytes.
 const WEIGHT_BYTES: usize = 4 << 10;
 /// A lane holds this many times the largest window in a burst...
@@ -38,8 +35,6 @@ const BURST_WINDOWS: usize = 4;
 const STANDING_AFTER: Duration = Duration::from_millis(100);
 /// The part of that burst which a lane holds while the driver is short of room.
 const CROWDED_PART: usize = 32;
-/// Long enough for an election. After that the client had better hear that it is not being served.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Admission {
     /// The decision group. Transactions whose windows are all open wait for the thread in its lane.
@@ -81,7 +76,7 @@ fn weight_of(bytes: usize) -> usize {
 
 impl Applicant {
     fn has_waited_enough(&self, now: Moment) -> bool {
-        now >= self.deadline.min(self.arrived + LONGEST_WAIT)
+        now >= self.deadline.min(self.arrived + ADMISSION_WAIT)
     }
 
     fn weight(&self) -> usize {
@@ -97,6 +92,7 @@ impl Admission {
                 true => (attempts.div_ceil(SHARD_PART), Unavailable::Stalled),
                 false => (attempts, Unavailable::Overloaded),
             };
+            // From a refusal to its logged abort there are two round trips.
             let timely = if group == own.0 { 2 * TIMELY } else { TIMELY };
             let (window, waiting) = (Window::new(size, timely), VecDeque::new());
             Lane { window, waiting, weight: 0, is_standing: false, cause }

@@ -15,9 +15,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_protocol::Moment;
+use ledgerline_protocol::timing::PROBE_AFTER;
 
-/// A shut window probes after this much silence, and then as often. Guessed.
-const PROBE_AFTER: Duration = Duration::from_millis(100);
 /// A window is never smaller than this part of its largest size, nor than this many, if that is more.
 const LEAST_PART: usize = 64;
 const LEAST: usize = 32;

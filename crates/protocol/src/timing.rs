@@ -1,0 +1,64 @@
+//! The timeouts of two-phase commit that depend on each other, and the order that they must keep.
+//!
+//! None of them decides an outcome: a wrong value costs time, never a right answer. All are
+//! guessed, and the simulator holds them to the [`PROMISE`] together. Raft's own timeouts are in
+//! `crates/replica/src/election.rs`.
+//!
+//! One conflict is known. A request may wait for admission and then for a key for longer than
+//! [`RESEND_AFTER`], so a long queue causes repeats. They are recognised, and cost a message each.
+
+use std::time::Duration;
+
+/// Once majorities can reach each other, outcomes are known and keys are free within this time.
+pub const PROMISE: Duration = Duration::from_secs(5);
+
+/// A shut window probes its group after this much silence, and a gateway repeats its ping.
+pub const PROBE_AFTER: Duration = Duration::from_millis(100);
+/// A window grows while each round trip takes no longer. It is more than twice the round trip of
+/// the slowest link that we test.
+pub const TIMELY: Duration = Duration::from_millis(250);
+/// A request that has had no answer is sent again.
+pub const RESEND_AFTER: Duration = Duration::from_millis(400);
+
+/// A shard asks about an attempt that has held keys for so long...
+pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(500);
+/// ...and asks again this often...
+pub const INQUIRE_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// ...and by now also through its followers, in case it alone is cut off from the coordinators.
+pub const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
+
+/// A transaction that has waited this long for admission is shed. That is long enough for an
+/// election, and after it the client had better hear that it is not being served.
+pub const ADMISSION_WAIT: Duration = Duration::from_secs(1);
+/// A branch is refused as busy once it has waited for this long, or has had the long branches' slot
+/// for this long.
+pub const BRANCH_WAIT: Duration = Duration::from_secs(2);
+/// An attempt that has got nowhere by now is aborted, however patient its client is.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+
+/// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is
+/// given only what is left of this time, or else the least. However patient its client is, it then
+/// cannot hold keys through one leader after another while it waits for a store that is away.
+pub const RESENT_PATIENCE: Duration = Duration::from_secs(4);
+pub const LEAST_PATIENCE: Duration = Duration::from_millis(1_250);
+
+const _: () = {
+    // A window shrinks before the delay that it allows causes repeats.
+    assert!(TIMELY.as_millis() < RESEND_AFTER.as_millis());
+    // A window that was shut by lost answers opens before those who wait for it are shed.
+    assert!(PROBE_AFTER.as_millis() + TIMELY.as_millis() < ADMISSION_WAIT.as_millis());
+    // A branch that was lost is sent again before the other shards begin to ask about the attempt.
+    assert!(RESEND_AFTER.as_millis() < IN_DOUBT_AFTER.as_millis());
+    // A shard asks twice by itself before it troubles its followers.
+    let two_inquiries = IN_DOUBT_AFTER.as_millis() + 2 * INQUIRE_AGAIN_AFTER.as_millis();
+    assert!(two_inquiries <= ASK_FOR_HELP_AFTER.as_millis());
+    // A client whose key is contended hears "busy" and not "unavailable", even after a lost message.
+    assert!(RESEND_AFTER.as_millis() + BRANCH_WAIT.as_millis() < GIVE_UP_AFTER.as_millis());
+    // An attempt is seen to have given up at its next resend, two periods later at most. If its
+    // finish is then lost, the shard's next inquiry frees the keys.
+    let freed = GIVE_UP_AFTER.as_millis() + 2 * RESEND_AFTER.as_millis();
+    assert!(freed + INQUIRE_AGAIN_AFTER.as_millis() < PROMISE.as_millis());
+    // A commit that goes again has time for admission, and its patience ends within the promise.
+    assert!(ADMISSION_WAIT.as_millis() < LEAST_PATIENCE.as_millis());
+    assert!(RESENT_PATIENCE.as_millis() < PROMISE.as_millis());
+};
