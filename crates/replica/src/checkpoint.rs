@@ -67,6 +67,7 @@ pub enum Compaction {
 struct Taking {
     position: Position,
     retention: Retention,
+    is_urgent: bool,
     step: Step,
 }
 
@@ -120,9 +121,10 @@ impl Replica {
             || self.checkpoints.hurried.is_some_and(|at| self.now - at < URGENT_GAP);
         self.checkpoints.hurried = is_urgent.then_some(self.now);
         let mut flush = self.table.flush(&retention);
-        flush.is_urgent = is_urgent || self.checkpoints.is_awaited_by_peer();
+        flush.is_urgent = is_urgent;
         let step = Step::Frozen(flush);
-        self.checkpoints.taking = Some(Taking { position: self.applied, retention, step });
+        self.checkpoints.taking =
+            Some(Taking { position: self.applied, retention, is_urgent, step });
         self.checkpoints.logged_bytes = 0;
         self.checkpoints.due_percent = self.rng.u64(60..=100);
     }
@@ -139,6 +141,7 @@ impl Replica {
 
     /// Starts the flush once the table is ready for its result. Returns whether it is not yet.
     pub(crate) fn advance_checkpoint(&mut self) -> bool {
+        self.hurry_flush_for_peer();
         let is_ready = self.table.prepare_for_adoption(Allowance::of(self.tuning.turn_work));
         if let Some(Taking { step: Step::Flushing { held_back, .. }, .. }) =
             &mut self.checkpoints.taking
@@ -147,6 +150,24 @@ impl Replica {
             self.spawn(job, Finished::Flush);
         }
         !is_ready
+    }
+
+    /// A hollow peer waits for this checkpoint or the next, and on busy cores one that stands back
+    /// for other work takes tens of seconds.
+    fn hurry_flush_for_peer(&mut self) {
+        if self.checkpoints.is_awaited_by_peer()
+            && let Some(Taking {
+                retention, is_urgent, step: Step::Flushing { held_back, .. }, ..
+            }) = &mut self.checkpoints.taking
+            && !mem::replace(is_urgent, true)
+        {
+            held_back
+                .get_or_insert_with(|| {
+                    probe!("a flush begins again, to hurry for a hollow peer");
+                    self.table.flush_again(retention)
+                })
+                .is_urgent = true;
+        }
     }
 
     /// Whether a checkpoint that has begun holds nothing up yet.
@@ -184,7 +205,7 @@ impl Replica {
 
     pub(crate) fn handle_flushed(&mut self, written: Written) {
         if self.table.adopt(written) {
-            let Some(Taking { position, retention, step: Step::Flushing { state, .. } }) =
+            let Some(Taking { position, retention, step: Step::Flushing { state, .. }, .. }) =
                 self.checkpoints.taking.take()
             else {
                 unreachable!("it was flushing")

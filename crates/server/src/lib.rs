@@ -124,12 +124,13 @@ fn listen(address: &str) -> Result<TcpListener> {
         .with_context(|| format!("cannot listen on {address}"))
 }
 
-/// A process that was killed a moment ago may still hold its lock and its ports.
+/// A process that was killed a moment ago may still hold its lock and its ports. On busy cores its threads
+/// of low priority take seconds to end. The wait is guessed: see `journal/giving-room-back.md`.
 fn outwait_predecessor<T>(
     held: io::ErrorKind,
     mut take: impl FnMut() -> io::Result<T>,
 ) -> io::Result<T> {
-    let deadline = Instant::now() + Duration::from_secs(2);
+    let deadline = Instant::now() + Duration::from_secs(10);
     loop {
         match take() {
             Err(error) if error.kind() == held && Instant::now() < deadline => {
@@ -143,6 +144,18 @@ fn outwait_predecessor<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_port_is_taken_over_from_a_predecessor_that_needs_seconds_to_end() {
+        let bind = std::net::TcpListener::bind;
+        let held = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = held.local_addr().unwrap();
+        thread::spawn(move || {
+            thread::sleep(Duration::from_secs(3));
+            drop(held);
+        });
+        outwait_predecessor(io::ErrorKind::AddrInUse, || bind(address)).unwrap();
+    }
 
     #[test]
     fn only_a_loopback_address_is_listened_on_as_it_is() {

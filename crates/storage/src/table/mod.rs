@@ -21,6 +21,7 @@ mod run;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{cell::Cell, io, mem, ops::ControlFlow, sync::Arc};
 
 use ledgerline_protocol::work::{self, Allowance};
@@ -52,6 +53,8 @@ pub struct Table {
     active: Memtable,
     /// Being written as the next run.
     frozen: Option<Frozen>,
+    /// Tells the job that is writing it to stop.
+    is_flush_abandoned: Arc<AtomicBool>,
     layers: Layers,
     /// Since the last flush, and whether that was many between the last two.
     lookups: Cell<usize>,
@@ -74,7 +77,9 @@ pub struct Written {
 }
 
 enum Rewritten {
-    Memtable,
+    Memtable {
+        is_abandoned: Arc<AtomicBool>,
+    },
     /// Up to but excluding this key, or else to their end.
     Layers {
         next_key: Option<Vec<u8>>,
@@ -103,6 +108,7 @@ impl Table {
             policy: Policy { width: tuning.merge_runs, run_bytes: tuning.run_bytes },
             active: Memtable::new(4 * tuning.checkpoint_table_bytes + tuning.backlog_bytes),
             frozen: None,
+            is_flush_abandoned: Arc::default(),
             layers,
             lookups: Cell::new(0),
             is_read_often: false,
@@ -310,12 +316,22 @@ impl Table {
         if self.unflushed_bytes() > 0 {
             self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
         }
-        let rows = self.frozen.insert(self.active.freeze()).logged();
+        self.frozen = Some(self.active.freeze());
+        self.flush_again(retention)
+    }
+
+    /// Another job for the flush that is under way, since a job's priority cannot be raised once it has
+    /// begun. The earlier one stops at its next row, and its result is not adopted.
+    pub fn flush_again(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
+        mem::take(&mut self.is_flush_abandoned).store(true, Relaxed);
+        let is_abandoned = self.is_flush_abandoned.clone();
+        let rows = self.frozen.as_ref().expect("a flush is under way").logged();
         let is_oldest = self.runs().next().is_none();
         let (rewrite, generation) = (self.rewrite(retention, is_oldest, u64::MAX), self.generation);
         Job::new(Lane::Checkpoint, move || {
-            let run = rewrite.run(&mut Cursor::over(&[&rows], &[])?)?;
-            Ok(Written { generation, run, source: Rewritten::Memtable })
+            let run =
+                rewrite.run(&mut Cursor::over(&[&rows], &[])?, || is_abandoned.load(Relaxed))?;
+            Ok(Written { generation, run, source: Rewritten::Memtable { is_abandoned } })
         })
     }
 
@@ -352,7 +368,7 @@ impl Table {
         let generation = self.generation;
         let mut job = Job::new(Lane::Merge, move || {
             let mut cursor = Cursor::over(&[], &step.inputs)?;
-            let run = rewrite.run(&mut cursor)?;
+            let run = rewrite.run(&mut cursor, || false)?;
             let next_key = cursor.row().map(|(key, _)| key.to_vec());
             Ok(Written { generation, run, source: Rewritten::Layers { next_key } })
         });
@@ -360,7 +376,7 @@ impl Table {
         Some(job)
     }
 
-    /// Returns false if the table has been replaced since the job began.
+    /// Returns false if the table has been replaced since the job began, or the job was abandoned.
     pub fn adopt(&mut self, Written { generation, run, source }: Written) -> bool {
         match source {
             _ if generation != self.generation => {
@@ -368,7 +384,11 @@ impl Table {
                 self.obsolete.extend(run.map(|run| run.info.name));
                 return false;
             }
-            Rewritten::Memtable => {
+            Rewritten::Memtable { is_abandoned } if is_abandoned.load(Relaxed) => {
+                self.obsolete.extend(run.map(|run| run.info.name));
+                return false;
+            }
+            Rewritten::Memtable { .. } => {
                 self.prepare_for_adoption(Allowance::of(work::Work::MAX));
                 let frozen = self.frozen.take();
                 self.drop_later(frozen);

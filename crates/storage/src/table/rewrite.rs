@@ -49,10 +49,16 @@ pub struct Rewrite {
 impl Rewrite {
     /// Leaves the cursor at the first key that it has not dealt with. If it keeps no row, it
     /// makes no file.
-    pub fn run(&self, cursor: &mut Cursor) -> Result<Option<Run>, Fault> {
+    pub fn run(
+        &self,
+        cursor: &mut Cursor,
+        must_stop: impl Fn() -> bool,
+    ) -> Result<Option<Run>, Fault> {
         let mut writer: Option<Writer> = None;
         let mut finished_key = Vec::new();
-        while let Some((key, value)) = cursor.row() {
+        while let Some((key, value)) = cursor.row()
+            && !must_stop()
+        {
             if writer
                 .as_ref()
                 .is_some_and(|it| it.bytes() >= self.run_bytes && it.last_key() != key)

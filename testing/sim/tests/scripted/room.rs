@@ -282,6 +282,25 @@ fn a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other() -> Resul
 }
 
 #[test]
+fn a_copy_hurries_a_checkpoint_that_had_begun_before_it() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.cluster.crash(node);
+    (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.run_for(ms(3_000));
+    let source = script.await_leader(script.group_of(node))?;
+    script.cluster.stall(source, &[Lane::Checkpoint]);
+    (100..103).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.run_for(ms(1_000));
+    let urgent = script.cluster.urgent_checkpoints;
+    script.cluster.start(node);
+    script.run_for(ms(800));
+    ensure!(script.cluster.urgent_checkpoints == urgent + 1, "the flush still stands back");
+    script.cluster.stall(source, &[]);
+    awaits_a_copy(&mut script, node)?;
+    script.finish()
+}
+
+#[test]
 fn a_slow_copy_does_not_fill_the_disk_of_its_source() -> Result<()> {
     let (mut script, node) = (with_small_files(), SEATS[1]);
     script.limit_disks(&[SEATS[0], SEATS[2]], DISK_BYTES);
