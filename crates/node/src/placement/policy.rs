@@ -22,8 +22,8 @@ const MARGIN_MS: u64 = 40;
 /// in every round. So it takes four rounds on end, or more than one round in three for longer.
 const EVIDENCE_PER_ROUND: u32 = 3;
 const ENOUGH_EVIDENCE: u32 = 9;
-/// A follower that queues for a core twice as long as it works has a crowded machine. Round trips from
-/// there vary by hundreds of milliseconds, so they are not compared, and all else takes twice as long to prove.
+/// A follower that queues for a core twice as long as it works has a crowded machine. Nodes seem to
+/// come and go from there, so that it reaches more than its leader takes twice as long to prove.
 const CROWDED: u16 = 200;
 /// A disk with this delay has as good as stalled. A decision waits for two syncs, and so outlasts a
 /// client's timeout of 400 ms. Other groups' delays are divided by three, so theirs takes 600 ms to sync.
@@ -87,6 +87,9 @@ pub struct Policy {
 #[derive(Default)]
 struct Tenure {
     rounds: u32,
+    /// When this round began, and whether the last took half as long again as it should have.
+    began: Moment,
+    was_overdue: bool,
     mine: Health,
     followers: BTreeMap<NodeId, Follower>,
     /// Good rounds on end of the preferred leader.
@@ -160,7 +163,8 @@ impl Policy {
             mine.waiting_ms = 0;
         }
         let term = self.term.get_or_insert_default();
-        (term.rounds, term.mine) = (term.rounds + 1, mine);
+        term.was_overdue = term.rounds > 0 && now - term.began >= super::ROUND * 3 / 2;
+        (term.rounds, term.began, term.mine) = (term.rounds + 1, now, mine);
         for follower in term.followers.values_mut() {
             follower.evidence = follower.evidence.saturating_sub(1);
         }
@@ -187,12 +191,10 @@ impl Policy {
         }
         follower.round = term.rounds;
         let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps;
-        let is_crowded = theirs.contention >= CROWDED;
-        let avoidable_ms = if is_crowded { mine.disk_ms.into() } else { mine.delay_ms() };
         // What a leader reaches is no reason to keep it once its disk has stalled: it serves nobody.
         let has_stalled = mine.disk_ms >= STALLED_DISK_MS;
         let is_quicker = (has_stalled || theirs.gaps.leaders <= mine.gaps.leaders)
-            && avoidable_ms > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
+            && mine.delay_ms() > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
         // A shard's new leader can do nothing at all until it has heard from every decision group,
         // so one that is still of some use stays.
         let would_stop = matches!(self.kind, GroupKind::Shard { .. })
@@ -208,10 +210,13 @@ impl Policy {
             if follower.evidence == 0 || follower.first_gaps.is_some_and(|it| mine.gaps <= it) {
                 (follower.evidence, follower.first_gaps) = (0, reaches_more.then_some(theirs.gaps));
             }
-            // A cut has two ends. If the decision leader moves first, the many shards need not.
-            let is_urgent = reaches_more && matches!(self.kind, GroupKind::Decision);
+            // A cut has two ends. If the decision leader moves first, the many shards need not. And a
+            // leader too starved to keep its rounds on time would otherwise be the slowest to leave.
+            let is_urgent = reaches_more && matches!(self.kind, GroupKind::Decision)
+                || is_quicker && term.was_overdue;
+            let is_doubtful = !is_quicker && theirs.contention >= CROWDED;
             let evidence = follower.evidence
-                + match (is_crowded, is_urgent) {
+                + match (is_doubtful, is_urgent) {
                     (true, _) => EVIDENCE_PER_ROUND - 1,
                     (false, true) => 2 * EVIDENCE_PER_ROUND,
                     (false, false) => EVIDENCE_PER_ROUND,

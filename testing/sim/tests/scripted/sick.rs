@@ -77,6 +77,16 @@ fn a_busy_decision_leader_with_a_twelfth_of_a_core_is_replaced() -> Result<()> {
     Script::with(setup).keeps_selling(|it| it.cluster.host(C2).rivals = 11)
 }
 
+/// A third of a core is still four times what the leader has.
+#[test]
+fn a_starved_leader_is_replaced_though_its_followers_machines_are_crowded() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.pace.slowdown = 25;
+    let mut script = Script::with(setup);
+    [C0, C1].into_iter().for_each(|node| script.cluster.host(node).rivals = 2);
+    script.keeps_selling(|it| it.cluster.host(C2).rivals = 11)
+}
+
 /// The leader takes no part: not even its probes get out.
 #[test]
 fn followers_replace_a_leader_whose_messages_are_late_within_a_second() -> Result<()> {

@@ -82,12 +82,12 @@ fn a_follower_is_judged_by_what_its_machine_would_do_with_the_leaders_work() {
 }
 
 #[test]
-fn a_follower_on_a_crowded_machine_is_a_refuge_only_from_a_slow_disk_or_a_cut() {
+fn a_follower_on_a_crowded_machine_takes_longer_to_prove_a_cut() {
     let crowded = Health { contention: CROWDED, ..waiting(1) };
     let against = |mine| Leader::of(GroupKind::Decision).against(mine, crowded);
     assert_eq!(
         [waiting(900), disk(900), lacking(1, waiting(1))].map(against),
-        [None, Some(8), Some(8)]
+        [Some(4), Some(4), Some(8)]
     );
 }
 
@@ -98,6 +98,18 @@ fn a_hiccup_now_and_then_moves_nobody_and_one_in_every_other_round_does() {
         Leader::of(SHARD).moves_after(OTHER, 1_000, healths)
     };
     assert_eq!((slow_in(1, 4), slow_in(3, 15), slow_in(1, 2)), (None, None, Some(14)));
+}
+
+#[test]
+fn a_leader_whose_rounds_are_overdue_needs_only_two_and_one_long_pause_is_not_enough() {
+    let moves = |pauses_ms: [u64; 2]| {
+        let mut leader = Leader::of(SHARD);
+        pauses_ms.map(|pause_ms| {
+            leader.now = leader.now + Duration::from_millis(pause_ms);
+            leader.moves_after(OTHER, 1, |_| (waiting(400), waiting(1))).is_some()
+        })
+    };
+    assert_eq!([[100, 100], [5_000, 0]].map(moves), [[false, true], [false, false]]);
 }
 
 #[test]
