@@ -57,6 +57,8 @@ pub struct Ending {
 struct Flight {
     call: Call,
     tag: u64,
+    /// The gate takes the time since then for the cluster's pace. A wait for a coordinator that has
+    /// failed says nothing of that, so a resend starts it again.
     began: Instant,
     sends: u32,
     state: State,
@@ -254,8 +256,14 @@ impl Flight {
             request: Some(self.call.request.clone()),
         };
         let link = routes.target(self.call.route);
+        if matches!(self.state, State::Sent { link: before, .. } if before != link) {
+            self.call.pass.iter().for_each(|pass| pass.note(Signal::Rerouted, now));
+        }
         self.state = match links[link].send(call) {
             Some(stream) => {
+                if self.sends > 0 {
+                    self.began = now;
+                }
                 self.sends += 1;
                 State::Sent { link, stream, at: now }
             }
@@ -310,6 +318,22 @@ mod tests {
             driver.take_reply(0, pb::Reply { tag, response: Some(response) });
             assert_eq!(ending.try_recv().unwrap().pass.is_some(), keeps);
         }
+    }
+
+    #[test]
+    fn calls_that_waited_for_a_failed_leader_do_not_make_the_gate_hold_others_back() {
+        let ((mut driver, _), gate) = (driver_with(0), crate::gate::Gate::new());
+        let _endings = Vec::from_iter((0..100).map(|key| start(&mut driver, gate.enter(key).ok())));
+        driver.now += 7 * SLOW;
+        driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
+        driver.sweep();
+        for tag in Vec::from_iter(driver.flights.iter().map(|(_, flight)| flight.tag)) {
+            let response = Some(Response::Outcome(Default::default()));
+            driver.take_reply(1, pb::Reply { tag, response });
+        }
+        assert!(driver.flights.is_empty());
+        let passes = Vec::from_iter((100..1_000).map_while(|key| gate.enter(key).ok()));
+        assert_eq!(passes.len(), 900);
     }
 
     #[test]

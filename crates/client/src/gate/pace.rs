@@ -55,6 +55,8 @@ pub enum Signal {
     Overloaded,
     /// No answer, for a reason that says nothing about other calls.
     Unanswered,
+    /// It is being sent again, to another coordinator. Any overload was that of the one before.
+    Rerouted,
 }
 
 pub struct Pace {
@@ -146,6 +148,7 @@ impl Pace {
                 };
                 self.backlog.size = self.backlog.size.max(share * self.newcomers.out);
             }
+            (Signal::Rerouted, _) => (self.last_shed, self.mean_delay) = (None, Duration::ZERO),
             (Signal::Overloaded, Lane::Newcomers) => self.narrow_for_newcomers(1.0, now),
             (Signal::Unanswered, Lane::Newcomers) => {}
             (_, Lane::Backlog) => self.backlog.shrink(BACKLOG_STEP * ANSWERS_PER_SHED),
@@ -334,6 +337,16 @@ mod tests {
         pace.note(Lane::Newcomers, Signal::Overloaded, now);
         (0..10_000).for_each(|_| pace.note(Lane::Backlog, Signal::Answered(500 * MS), now));
         assert!(!pace.has_room(Lane::Backlog));
+    }
+
+    #[test]
+    fn a_new_leader_takes_the_backlog_of_an_overloaded_one_at_once() {
+        let mut model = Model::new();
+        model.backlog = 5_000;
+        model.pace.note(Lane::Newcomers, Signal::Overloaded, model.now);
+        model.pace.note(Lane::Newcomers, Signal::Rerouted, model.now);
+        model.run(20, 500);
+        assert_eq!(model.backlog, 0);
     }
 
     #[test]
