@@ -5,7 +5,7 @@ had a twelfth of a core, and keys held for 7.2 s when a leader's traffic shared 
 [the placement policy](one-placement-policy.md) could move it, and that ran on the leader. It needed four round trips for its evidence, and the handover
 needed another within 500 ms. Behind a second of queue, one leader began nine handovers and finished none.
 
-**Decision.** Two mechanisms were mended, and none was added.
+**Decision.** The two mechanisms that failed were mended.
 
 - *Followers count only timely messages as signs of life.* Each message echoes the last tick that its sender had heard of. If that is over 300 ms old, the
   message is still logged and answered, but the follower's 250 ms run on. The usual pre-vote follows, and the leader takes no part.
@@ -23,6 +23,24 @@ All but the last were argued, not built.
 If every link is slow, each successor would be late too. So a follower that still hears a late leader ignores pre-votes that are late themselves.
 Without that, `late-followers-go-round` shows a group that commits nothing. [Large entries](majorities-that-did-not-serve.md) go in pieces, or they would make a healthy leader late.
 
+## Wrong guesses
+
+- **That only a sick leader is late.** A swamped one reads its followers' messages late too: 7 of 400 `rush` runs had an election with no fault. So a leader
+  that is busy for half of the time says so, and is excused. At first only its own work counted. With three clusters side by side on eight cores, far beyond
+  what they could carry, that gave 4 and 4 elections in two runs, against 1 and 0 with lateness ignored. Counting the wait for a core as well gave 4 and 0, two of them handovers.
+- **That the starved leader had the same trouble as the one behind a queue.** It was seldom late for long enough. Its health, logged in each round, showed the cause: it waited
+  100 to 500 ms and its followers under 15 ms, but the policy ignored any follower that queued for a core twice as long as it worked. On one shared machine nearly all do.
+  That exemption is gone, since a follower is already judged by what its machine would do with the leader's work. Proof against a slow leader now takes four rounds there too, not eight.
+- **That four rounds take 0.8 s.** A starved leader's took 300 to 500 ms each, and it left after 2.3 s. An overdue round now counts double.
+
+So a leader that queues for a core still has to send one message to leave, unless it falls silent.
+
+## Where the buyers' other seconds went
+
+A successor led after 0.55 s, yet buyers waited 1.9 to 3 s. The Rust client timed each call from its first send, so the wait for the failed leader looked like an
+overload. It then allowed its backlog 16 calls at a time for a second. A trace showed just that: 1.2 s at 16, while answers took 9 to 21 ms. Now a resend starts the clock
+again, and a change of coordinator ends the overload.
+
 ## Measurements
 
 In the simulator, with a sale every millisecond, the longest that an outcome or a key took:
@@ -31,7 +49,7 @@ In the simulator, with a sale every millisecond, the longest that an outcome or 
 |---|--:|--:|
 | The decision leader is behind 8 Mbit/s | 6.9 s | 0.8 s |
 | The shard's leader is | not run | 0.8 s |
-| The decision leader has a twelfth of a core, and was about 55% busy | 1.6 s | 1.6 s |
-| The same, about 75% busy | 2.7 s | 2.4 s |
+| The decision leader has a twelfth of a core, and its followers a third | 5.3 s | under 3 s |
+| The same, with followers that have a whole core | 1.6 s | 1.6 s |
 
-So the simulator does not reproduce the starved leader's 7.3 s. Its turns stay short, because it has no API threads to use up the quota.
+`cargo xtask chaos --shape medium --sick starved,narrow` tries each fault twenty times on real processes, at the attack's rates.

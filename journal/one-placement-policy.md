@@ -37,7 +37,7 @@ The first three were argued, not built.
   ones. The slowest node is now left out of the mean. So a path that is slow between just two leaders moves nobody, until it is silent.
 - **A crowded machine.** In a run of 35 s whose nodes queued for a core 10 to 90 times as long as they worked, with three pauses, there were ten
   handovers for being outdone. Nine were for reach: leader and follower missed the same silent node, or found it again, a round or two apart. A follower now needs
-  a later answer than its leader does, and one that is itself crowded is no refuge from waiting.
+  a later answer than its leader does, and one that is itself crowded was no refuge from waiting. That last rule [kept a starved leader](a-late-leader.md), and is gone.
 - **A majority with a stalled disk**: see [groups of five](groups-of-five.md).
 
 ## The constants

@@ -1,16 +1,15 @@
-//! Whether this node is hard at work, which excuses it for being late (see `election`).
+//! Whether this node is busy, which excuses it for being late (see `election`).
 //!
-//! A swamped leader reads its followers' messages late, but so would whoever took its place. One that
-//! is starved of CPU, or waits for its link, is late while it gets little done.
+//! A swamped leader reads its followers' messages late, but so would whoever took its place. Time spent
+//! queueing for a core counts as busy too: only a comparison can tell whether a follower would queue less,
+//! and the owner makes that. A leader that waits for its link, or is stopped, is late while it is idle.
 
 use std::time::Duration;
 
 use ledgerline_protocol::Clock;
 
-/// Long enough to span the pauses of a CPU quota, and short beside a follower's lease.
+/// Long enough to span the pauses of a CPU quota, and short beside a follower's lease (guessed).
 const PERIOD: Duration = Duration::from_millis(100);
-/// A node is busy if it runs for one part in so many. On a crowded machine it may get only half a core (guessed).
-const BUSY_ONE_IN: u32 = 3;
 
 #[derive(Default)]
 pub struct Effort {
@@ -22,12 +21,13 @@ impl Effort {
     pub fn observe(&mut self, clock: Clock) {
         let elapsed = clock.now - self.began.now;
         if elapsed >= PERIOD {
-            self.is_busy = clock.worked.saturating_sub(self.began.worked) * BUSY_ONE_IN >= elapsed;
+            let runnable = |clock: &Clock| clock.worked + clock.queued;
+            self.is_busy = runnable(&clock).saturating_sub(runnable(&self.began)) >= elapsed / 2;
             self.began = clock;
         }
     }
 
-    /// As of the last whole period.
+    /// It was running, or ready to, for at least half of the last whole period.
     pub fn is_busy(&self) -> bool {
         self.is_busy
     }
@@ -38,14 +38,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn half_a_core_is_busy_and_a_twelfth_is_not_even_if_it_comes_in_bursts() {
+    fn working_or_queueing_for_half_of_a_period_is_busy_and_a_short_burst_is_not() {
         let (mut effort, mut clock) = (Effort::default(), Clock::default());
-        let verdicts = [(100, 50), (8, 8), (92, 0), (8, 8), (592, 40)].map(|(wall_ms, cpu_ms)| {
+        let turns = [(100, 50, 0), (8, 8, 0), (92, 0, 0), (8, 8, 0), (592, 40, 0), (100, 10, 60)];
+        let verdicts = turns.map(|(wall_ms, worked_ms, queued_ms)| {
             clock.now = clock.now + Duration::from_millis(wall_ms);
-            clock.worked += Duration::from_millis(cpu_ms);
+            clock.worked += Duration::from_millis(worked_ms);
+            clock.queued += Duration::from_millis(queued_ms);
             effort.observe(clock);
             effort.is_busy()
         });
-        assert_eq!(verdicts, [true, true, false, false, false]);
+        assert_eq!(verdicts, [true, true, false, false, false, true]);
     }
 }

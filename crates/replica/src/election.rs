@@ -3,10 +3,10 @@
 //! The timer is ours, because Raft's own draws on randomness that cannot be seeded. It counts ticks,
 //! and a late turn is one tick however late it is, so a follower that was stalled blames nobody.
 //!
-//! A leader that is starved, or behind a full link, is as useless as a silent one, and can do little to
+//! A leader that keeps being stopped, or is behind a full link, is as useless as a silent one, and can do little to
 //! leave. So only a *timely* message is a sign of life. Each echoes the last tick that its sender had
 //! heard of, which shows the follower the round trip with every queue in it, and needs no common clock.
-//! A leader that is late because it works hard is excused: see `effort`.
+//! A leader that is late because it is busy is excused: see `effort`.
 //!
 //! It can afford to be short. Standing begins with a *pre-vote*, which changes nothing unless a
 //! majority has lost the leader too. And a node's turns are bounded, so a leader that is merely busy
