@@ -23,7 +23,9 @@ compacts when less than three reserves are free, and again each time that this h
 number of times. Three is a guess: it is 85% on a small disk, the documented limit, and leaves the merge some room to begin. The price is that a
 deletion may wait for as long as space has been low already, unless the reserve is reached or the node restarts, and that on a roomy disk deleted keys still slow scans.
 
-**Two mistakes on the way.**
+**Three mistakes on the way.**
 
+- In one lane, a flush had waited for the removals before it, which bounded them. In a lane of their own they queued up, merges waited behind them, and a decision group
+  stopped for 3 s (seed 5000000000897 of `limits`, on `2ce695f`). A replica now has one such job out at a time, which takes all that is due.
 - With the table down to 5 MB, the shard still refused writes. It wanted a quarter of its reserve free again, which was 250 MB, more than it had ever stored. That margin is now at most 64 MiB.
 - A checkpoint of an empty memtable counted as "read often", so the compaction after it used LZ4 in place of Zstandard, and a table of 450 MB grew to 591.

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledgerline_protocol::{Moment, probe, work::Allowance};
 use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
-use ledgerline_storage::{Fault, Job, Table};
+use ledgerline_storage::{Fault, Job, Lane, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::{Finished, Position, Replica, persist::Record};
@@ -39,6 +39,9 @@ pub struct Checkpoints {
     taking: Option<Taking>,
     /// Waiting for their record to be synced.
     recorded: VecDeque<Recorded>,
+    /// Synced, and waiting for their obsolete runs to be removed.
+    released: Vec<Recorded>,
+    is_cleaning_up: bool,
     /// The frame that records the last checkpoint that was copied from a peer.
     pub installed_frame: u64,
     /// The frame that records the last step of a merge, until the runs that it replaced are removed.
@@ -91,6 +94,8 @@ impl Checkpoints {
             retention: Retention::everything(),
             taking: None,
             recorded: VecDeque::new(),
+            released: Vec::new(),
+            is_cleaning_up: false,
             installed_frame: 0,
             merged_frame: None,
             wanted_index: 0,
@@ -230,6 +235,7 @@ impl Replica {
 
     /// The runs that were obsolete as of the checkpoint in this frame are gone.
     pub(crate) fn handle_removed(&mut self, frame: u64) {
+        self.checkpoints.is_cleaning_up = false;
         if self.checkpoints.merged_frame.take_if(|merged| *merged <= frame).is_some() {
             self.measure_room();
             self.continue_merging();
@@ -306,7 +312,27 @@ impl Replica {
         let synced = self.log.synced_frame();
         while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= synced) {
             self.log.release_before(done.first_frame);
-            self.spawn(done.remove_obsolete, move |()| Finished::Removed { frame: done.frame });
+            self.checkpoints.released.push(done);
         }
+    }
+
+    /// Closes and removes, in one job, all that has come due since the last. Merges wait for removals,
+    /// so those must not queue up behind the garbage of many checkpoints.
+    pub(crate) fn clean_up(&mut self) {
+        if self.checkpoints.is_cleaning_up {
+            return;
+        }
+        let (garbage, released) =
+            (self.table.drop_garbage(), mem::take(&mut self.checkpoints.released));
+        if garbage.is_none() && released.is_empty() {
+            return;
+        }
+        self.checkpoints.is_cleaning_up = true;
+        let frame = released.last().map_or(0, |done| done.frame);
+        let job = Job::new(Lane::Cleanup, move || {
+            garbage.into_iter().for_each(Job::run);
+            released.into_iter().try_for_each(|done| done.remove_obsolete.run())
+        });
+        self.spawn(job, move |()| Finished::Removed { frame });
     }
 }

@@ -348,9 +348,7 @@ impl Replica {
         self.write_frame();
         let is_indexing = self.advance_checkpoint();
         self.table.trim_cache(Allowance::of(self.tuning.turn_work));
-        if let Some(job) = self.table.drop_garbage() {
-            self.spawn(job.map(Ok::<(), Fault>), |()| Finished::Chore);
-        }
+        self.clean_up();
         // Only now, because an acknowledgment may have waited for its sync while an answer left.
         for (_, envelope) in &mut self.output.messages {
             envelope.rejoins = self.hearsay.rejoins();

@@ -178,6 +178,20 @@ fn merged_runs_are_removed_while_a_checkpoint_is_stuck() -> Result<()> {
 }
 
 #[test]
+fn removals_that_have_fallen_behind_catch_up_in_one_go() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.cluster.stall(node, &[Lane::Cleanup]);
+    (0..150).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    let merges = script.storage(node)?.merges;
+    ensure!(merges == 1, "{LOST_TRACK}: {merges} merges");
+    script.cluster.host(node).disk_delay = ms(20);
+    script.cluster.stall(node, &[]);
+    let goes_on = |script: &mut Script| script.storage(node).is_ok_and(|it| it.merges > 1);
+    script.until(script.now() + ms(500), "the merge goes on", goes_on)?;
+    script.finish()
+}
+
+#[test]
 fn a_follower_whose_disk_has_stalled_keeps_little_of_what_it_cannot_write() -> Result<()> {
     let mut setup = with_small_files().setup.clone();
     (setup.tuning.backlog_bytes, setup.tuning.catch_up_bytes) = (32 << 10, 4 << 20);
