@@ -24,4 +24,7 @@ That check's runs of `surge.toml`, next to each other on one host of 32 cores:
 Dropping nice -10 alone was not tried. **Figures from before this change cannot be compared with later ones**: the servers have fewer cores at a steady peak, and
 more in a surge. To compare builds, run both under one generator with `--node-binary`.
 
+**The search needs more than a quarter.** With one core of four, the generator was saturated in the bursts of four seeds out of the first six, and up to 3.6 s late, while in two of
+them the stores used under one core. So a run now has three cores for the nodes and three for the generator. Those runs shared the machine with other work.
+
 **The rule on old locks** used to be off while any node was dead or copying. It is now off only while some group lacks a majority.

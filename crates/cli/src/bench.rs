@@ -7,7 +7,7 @@ use anyhow::Result;
 use ledgerline_bench::ledgerline::{Cluster, Fault};
 use ledgerline_bench::{Overrides, Part, Workload, generator_threads};
 use ledgerline_client::{Client, Credentials};
-use ledgerline_local::{LocalCluster, Shape};
+use ledgerline_local::{GeneratorShare, LocalCluster, Shape};
 use ledgerline_model::access::{Grant, Permission};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -34,6 +34,10 @@ pub struct Args {
     /// generator
     #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
     node_binary: Option<PathBuf>,
+    /// Keep this many cores for the generator, and that cluster off them: up to half of all
+    /// [default: one for each of its threads, up to a quarter]
+    #[arg(long, value_name = "N", conflicts_with = "cluster")]
+    generator_cores: Option<usize>,
     /// Drive the running cluster of this cluster file
     #[arg(long, value_name = "FILE", conflicts_with = "coordinator_replicas")]
     cluster: Option<PathBuf>,
@@ -82,7 +86,9 @@ pub fn run(args: Args) -> Result<()> {
         let binary = args.node_binary.map_or_else(std::env::current_exe, Ok)?;
         let replicas = args.replicas.coordinator_replicas;
         let shape = args.shape.unwrap_or_default().with_coordinator_replicas(replicas);
-        let local = start_cluster(&binary, &shape, &workload, args.dir.as_deref(), args.secure)?;
+        let usual = GeneratorShare::Threads(generator_threads(&workload));
+        let generator = args.generator_cores.map_or(usual, GeneratorShare::Cores);
+        let local = start_cluster(&binary, &shape, generator, args.dir.as_deref(), args.secure)?;
         Cluster::ours(&local, args.faults)
             .with_credentials(enrol(&local)?)
             .bench(title, workload, overrides)?
@@ -113,14 +119,14 @@ fn enrol(local: &LocalCluster) -> Result<Credentials> {
 pub fn start_cluster(
     binary: &Path,
     shape: &Shape,
-    workload: &Workload,
+    generator: GeneratorShare,
     dir: Option<&Path>,
     secure: bool,
 ) -> Result<Arc<LocalCluster>> {
     let replicas = shape.layout().coordinator_replicas;
     eprintln!("starting a cluster ({shape}), with coordinators in groups of {replicas}");
     let cluster = crate::dev::prepare(binary, shape, dir, secure)?;
-    let cluster = Arc::new(cluster.beside_generator(generator_threads(workload))?.launch()?);
+    let cluster = Arc::new(cluster.beside_generator(generator)?.launch()?);
     let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());
     thread::spawn(move || {
         crate::block_on::<()>(async {

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result};
 use ledgerline_bench::report::{Class, INFINITE_MS, Report};
 use ledgerline_bench::{Overrides, Workload, ledgerline::Cluster};
-use ledgerline_local::Shape;
+use ledgerline_local::{GeneratorShare, Shape};
 
 use crate::bench::start_cluster;
 
@@ -43,7 +43,8 @@ pub fn run(args: Args) -> Result<()> {
     let overrides = Overrides::default();
     let workload = Workload::parse(WORKLOAD, &overrides)?;
     let faults = FAULTS.into_iter().map(str::parse).collect::<Result<_>>()?;
-    let local = start_cluster(&std::env::current_exe()?, &Shape::Small, &workload, None, false)?;
+    let generator = GeneratorShare::Threads(1);
+    let local = start_cluster(&std::env::current_exe()?, &Shape::Small, generator, None, false)?;
     // The first member leads, and is the one that is killed.
     let coordinator = local.topology().decision_groups()[0].members[1];
     println!("While it runs, watch it in the console: {}\n", local.url(coordinator));

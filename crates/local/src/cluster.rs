@@ -21,7 +21,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::cores::{self, Cores};
+use crate::cores::{self, Cores, GeneratorShare};
 use crate::{Host, Shape, health::answers, ports::Ports};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -75,9 +75,9 @@ impl LocalCluster {
         Ok(self)
     }
 
-    /// Keeps a prepared cluster's nodes off some cores, for a load generator of so many threads.
-    pub fn beside_generator(mut self, threads: usize) -> Result<Self> {
-        self.cores = Cores::new(cores::count()?, threads);
+    /// Keeps a prepared cluster's nodes off some cores, for a load generator.
+    pub fn beside_generator(mut self, share: GeneratorShare) -> Result<Self> {
+        self.cores = Cores::new(cores::count()?, share);
         Ok(self)
     }
 
@@ -120,7 +120,7 @@ impl LocalCluster {
             dir,
             children: Mutex::new(topology.nodes().map(|_| None).collect()),
             topology,
-            cores: Cores::new(cores::count()?, 0),
+            cores: Cores::new(cores::count()?, GeneratorShare::Cores(0)),
             lifeline: io::pipe()?,
             ports: Mutex::new(ports),
             temporary,

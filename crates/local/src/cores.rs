@@ -23,10 +23,22 @@ pub struct Cores {
     nodes: usize,
 }
 
+/// How many cores a load generator gets.
+#[derive(Clone, Copy, Debug)]
+pub enum GeneratorShare {
+    /// One for each of so many threads, up to a quarter of all (guessed).
+    Threads(usize),
+    /// So many, up to half of all.
+    Cores(usize),
+}
+
 impl Cores {
-    /// Leaves a core for each of a generator's threads, up to a quarter of all (guessed).
-    pub(crate) fn new(all: usize, generator_threads: usize) -> Self {
-        Self { all, nodes: all - generator_threads.min(all / 4) }
+    pub(crate) fn new(all: usize, generator: GeneratorShare) -> Self {
+        let spared = match generator {
+            GeneratorShare::Threads(threads) => threads.min(all / 4),
+            GeneratorShare::Cores(cores) => cores.min(all / 2),
+        };
+        Self { all, nodes: all - spared }
     }
 
     /// How many are the generator's alone.
@@ -121,10 +133,12 @@ mod tests {
     #[test]
     fn no_node_runs_on_the_generators_cores() {
         let nodes = |cores: Cores, shards| [true, false].map(|it| cores.for_node(it, shards));
-        assert_eq!(nodes(Cores::new(32, 0), 50), [0..12, 12..32]);
-        assert_eq!(nodes(Cores::new(32, 4), 50), [0..10, 10..28]);
-        assert_eq!(nodes(Cores::new(32, 11), 50), [0..9, 9..24]);
-        assert_eq!(nodes(Cores::new(4, 5), 3), [0..3, 0..3]);
-        assert_eq!(nodes(Cores::new(2, 5), 3), [0..2, 0..2]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(0)), 50), [0..12, 12..32]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(4)), 50), [0..10, 10..28]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(11)), 50), [0..9, 9..24]);
+        assert_eq!(nodes(Cores::new(4, GeneratorShare::Threads(5)), 3), [0..3, 0..3]);
+        assert_eq!(nodes(Cores::new(2, GeneratorShare::Threads(5)), 3), [0..2, 0..2]);
+        assert_eq!(nodes(Cores::new(6, GeneratorShare::Cores(3)), 3), [0..3, 0..3]);
+        assert_eq!(nodes(Cores::new(4, GeneratorShare::Cores(3)), 3), [0..2, 0..2]);
     }
 }

@@ -19,6 +19,6 @@ mod ports;
 mod shape;
 
 pub use cluster::LocalCluster;
-pub use cores::Cores;
+pub use cores::{Cores, GeneratorShare};
 pub use layout::{Host, Layout, StoreLayout};
 pub use shape::Shape;

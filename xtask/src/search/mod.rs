@@ -16,10 +16,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use self::scenario::{CORES, Scenario};
+use self::scenario::Scenario;
 use self::verdict::{Failure, Verdict};
 use crate::{cargo, root};
 
+/// Each run has this many cores: half for the nodes, and half for the generator, which cannot offer
+/// a burst on fewer. See `journal/fencing-the-generator.md`.
+const RUN_CORES: usize = 6;
 /// About four times what a run takes. A cluster that has collapsed may never get through its audit.
 const TIME_LIMIT: Duration = Duration::from_secs(180);
 
@@ -31,7 +34,7 @@ pub struct Args {
     /// The first workload's seed. The others follow it [default: 1]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
-    /// How many runs go side by side, each on four cores [default: as many as fit]
+    /// How many runs go side by side, each on six cores [default: as many as fit]
     #[arg(long, value_name = "J")]
     jobs: Option<usize>,
     /// Run the nodes from another build of `ledgerline`
@@ -47,7 +50,8 @@ struct Search {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let fit = (thread::available_parallelism()?.get() / CORES).max(1);
+    let fit = thread::available_parallelism()?.get() / RUN_CORES;
+    ensure!(fit > 0, "the search needs {RUN_CORES} cores");
     let jobs = args.jobs.unwrap_or(fit);
     ensure!((1..=fit).contains(&jobs), "this machine has cores for 1 to {fit} jobs");
     let first = args.seed.unwrap_or(1);
@@ -56,7 +60,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     let (next, began) = (AtomicU64::new(first), Instant::now());
     let job = |number| {
-        keep_to_cores(number * CORES..(number + 1) * CORES)?;
+        keep_to_cores(number * RUN_CORES..(number + 1) * RUN_CORES)?;
         let mine = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         let mine = mine.take_while(|seed| seeds.contains(seed));
         mine.map(|seed| Ok((seed, search.try_seed(seed)?))).collect::<Result<Vec<_>>>()
@@ -115,6 +119,7 @@ impl Search {
             "--shape",
             scenario.shape,
         ]);
+        command.arg(format!("--generator-cores={}", RUN_CORES / 2));
         command.arg("--dir").arg(cluster).arg("--node-binary").arg(&self.node_binary);
         command.current_dir(dir).env("LEDGERLINE_RUNTIME_DIR", cluster);
         let mut bench = command.stdout(output.try_clone()?).stderr(output).spawn()?;

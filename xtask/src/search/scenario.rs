@@ -8,8 +8,10 @@ use std::fmt::{self, Display, Formatter};
 
 use fastrand::Rng;
 
-/// For the generator and all the nodes of one run.
-pub const CORES: usize = 4;
+use super::RUN_CORES;
+
+/// Loads are shares of this many cores, for the generator and all the nodes together.
+const MODEL_CORES: usize = 4;
 
 const STEADY_S: f64 = 3.0;
 /// The five seconds that recovery may take, and four in which to see that it lasts.
@@ -148,7 +150,7 @@ impl Sale {
 impl Load {
     /// The load that would keep this share of the cores busy.
     fn using(share: f64, reads_per_buyer: f64, [buyer_us, read_us]: [f64; 2]) -> Self {
-        let buyers = share * CORES as f64 * 1e6 / (buyer_us + reads_per_buyer * read_us);
+        let buyers = share * MODEL_CORES as f64 * 1e6 / (buyer_us + reads_per_buyer * read_us);
         let buyers = buyers.min(BURST_RATE / (1.0 + reads_per_buyer));
         Self { buyers: buyers.ceil(), reads: (buyers * reads_per_buyer).ceil() }
     }
@@ -157,7 +159,11 @@ impl Load {
 impl Display for Scenario {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { seed, shape, sale, blocks, steady, burst, burst_s, racers } = self;
-        writeln!(f, "# Made by `cargo xtask search`, for `--shape {shape}` on {CORES} cores.")?;
+        writeln!(
+            f,
+            "# Made by `cargo xtask search`, for `--shape {shape} --generator-cores {}` on {RUN_CORES} cores.",
+            RUN_CORES / 2
+        )?;
         writeln!(f, "seed = {seed}\nblocks = {blocks}")?;
         macro_rules! write_keys {
             ($($key:ident)*) => { $(writeln!(f, "{} = {:?}", stringify!($key), sale.$key)?;)* };
