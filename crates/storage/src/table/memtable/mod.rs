@@ -35,6 +35,9 @@ pub struct Memtable {
     /// How many bytes at the end are ahead of the log.
     ahead: usize,
     index: OptionalIndex,
+    /// The buffer of the last memtable that was flushed, for the next one. Fresh memory would cost a
+    /// page fault for every 4 KiB, on the thread that takes requests.
+    spare: Vec<u8>,
 }
 
 /// A memtable that is being written out as a run.
@@ -82,7 +85,8 @@ impl OptionalIndex {
 
 impl Memtable {
     pub fn new(most_bytes: usize) -> Self {
-        Self { buffer: Vec::new(), most_bytes, ahead: 0, index: OptionalIndex::default() }
+        let (buffer, index, spare) = Default::default();
+        Self { buffer, most_bytes, ahead: 0, index, spare }
     }
 
     /// Leaves an empty one in its place.
@@ -92,7 +96,8 @@ impl Memtable {
 
     /// Gives up the rows that are logged, and keeps those that are ahead.
     pub fn freeze(&mut self) -> Frozen {
-        let full = self.take();
+        let mut full = self.take();
+        self.buffer = mem::take(&mut full.spare);
         if full.index.complete.get().is_some() {
             self.index.complete = Index::starting_at(full.ahead).into();
         }
@@ -100,6 +105,16 @@ impl Memtable {
         self.ahead = full.ahead;
         let logged_bytes = full.logged().len();
         Frozen { buffer: full.buffer.into(), logged_bytes, index: full.index }
+    }
+
+    /// Keeps the buffer of a memtable that has been flushed, and returns the rest to be dropped.
+    pub fn recycle(&mut self, Frozen { buffer, index, .. }: Frozen) -> impl Send + use<> {
+        // A digest may still be reading it.
+        let shared = buffer.try_into_mut().map(|mut buffer| {
+            buffer.clear();
+            self.spare = buffer.into();
+        });
+        (shared, index)
     }
 
     /// Whether lookups must look in the frozen memtable for the rows that were carried over.
