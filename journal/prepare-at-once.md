@@ -1,0 +1,41 @@
+# Prepare all branches at once, unless the partition is contended
+
+**Problem.** A checkout made five round trips in a row. Two were for votes: the seats' shard first, so that a buyer who had
+lost a race cost the other stores nothing, and then the rest. But nine checkouts in ten lose no race, and on 54 virtual
+machines the second trip took 8 ms of a median of 37.
+
+**Decision.** All branches go at once. The decision leader keeps two small counters for each partition, in a hashed table
+(`crates/coordinator/src/driver/contention.rs`), and sends one branch first if either is high:
+
+- *A crowd:* more than 16 transactions in 10 ms. This needs no reply, so it shows a race on a quiet partition after about a millisecond.
+- *A run of conflicts:* refusals and waits lead votes by three. This shows a block that has sold out, or a payer who keeps failing.
+
+A branch that is sent beside others may not queue for a key, since its attempt holds other keys and could deadlock. If it is
+blocked, the attempt starts again with that branch first, as it always did.
+
+**Measured.** One run of `peak.toml` on 54 virtual machines, with throwaway switches changed every two seconds so that all
+four designs met the same conditions. Milliseconds, from a request's arrival at its decision leader to its outcome:
+
+| branches | timestamp | median | p99 | commit with this design |
+|---|---|--:|--:|---|
+| seats first | after the votes | 26.5 | 56.6 | `00268e9` |
+| seats first | [beside them](timestamps-beside-the-votes.md) | 21.2 | 44.8 | only as a switch |
+| at once | after the votes | 19.2 | 43.1 | only as a switch |
+| **at once** | **beside them** | **14.4** | **36.3** | `fc0fc86` |
+
+The core threads' CPU was the same in all four, within 2%.
+
+**What it costs.** A refusal that nobody predicted has about three other branches to undo. At the peak, where refusals are
+scattered over 20,000 blocks, that took the undone branches from 0.66 to 2.93 for each refusal, and the branches staged up by 6%.
+Four refusals in ten also start twice, because the seat was still held when they arrived.
+
+**Options that were argued and not built.**
+
+- *Remember keys, not partitions.* Each decision leader sees only a quarter of the sales, so it could predict only a quarter of the scattered
+  collisions. In a race the partition says the same, sooner.
+- *Let the contended branch queue while the others hold their keys.* It saves the restart. But a waiter would hold locks, which is the failure that early
+  validation exists to prevent, and it needs a global order of waits that the contended store does not follow.
+- *Judge by refusals alone.* They come back one round trip late. In a race that is over in 40 ms, a quarter of the racers would have gone to every store by then.
+
+**A surprise.** With `conditions_first`, a stale read in one store could now be reported before the taken seat in another, and a scripted test
+said so. The coordinator now waits for the other shards after a `conflict` too, just as by default it waits after a failed condition.
