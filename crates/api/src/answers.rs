@@ -58,6 +58,12 @@ pub fn admit(node: &Account, stream: &Account, bytes: usize) -> Option<[Charge; 
     has_room.then(|| [node, stream].map(|account| account.charge(bytes)))
 }
 
+/// Whether an answer that was admitted may still be sent, now that its size as JSON is known. That
+/// can be six times as much. The limit is above `admit`'s, so only answers that have grown meet it.
+pub fn may_send(node: &Account, encoded_bytes: usize) -> bool {
+    encoded_bytes <= SMALL_BYTES || node.bytes() < NODE_BYTES / 4 * 3
+}
+
 /// One connection's progress in collecting its responses, counted in frames.
 #[derive(Default)]
 pub struct Collection {

@@ -132,6 +132,11 @@ impl NodeHandle {
         self.0.shed(tag, Shed::QueueFull)
     }
 
+    /// The response in place of a read's answer for which there is no room.
+    pub(crate) fn drop_answer(&self) -> Response {
+        self.0.shed(0, Shed::AnswersUncollected).response
+    }
+
     pub(crate) fn count_of(&self, why: Shed) -> u64 {
         self.0.shed[why as usize].load(Relaxed)
     }

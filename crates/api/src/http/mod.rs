@@ -10,6 +10,7 @@ pub(crate) mod requests;
 pub(crate) mod responses;
 mod tokens;
 
+use axum::body::HttpBody;
 use axum::extract::{Extension, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router, http::StatusCode, response::IntoResponse};
@@ -17,6 +18,7 @@ use axum::{body::Bytes, http::header::CONTENT_TYPE};
 use ledgerline_model::{Invalid, TxnId};
 use ledgerline_protocol::Response;
 
+use crate::answers;
 use crate::caller::{Caller, Need};
 use crate::{Api, UNDECIDED, routes::Route};
 pub use console::Console;
@@ -147,6 +149,9 @@ async fn read(
     let (plan, timeout) = api.costly.decode(bytes, decode).await??;
     let encode = |response| Json(ReadResults::from(response)).into_response();
     let answer = api.answer_read(plan, timeout, encode).await?;
+    if !answers::may_send(api.node.answers(), answer.body().size_hint().lower() as usize) {
+        return Err(api.node.drop_answer().into());
+    }
     Ok((api.ids.header(), answer))
 }
 

@@ -196,6 +196,27 @@ async fn answers_that_nobody_collects_share_one_budget_and_small_reads_go_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_do_answers_that_are_all_admitted_before_any_has_grown_into_json() {
+    let (cluster, node, bearer) = target().await;
+    cluster.commit(vec![seats().put("large", "1", "\u{1}".repeat(250_000)).into()]).await;
+    let get = |partition: &str| {
+        format!(r#"{{"op": "kv.get", "store": "seats", "partition": "{partition}", "key": "1"}}"#)
+    };
+    let wire = Wire::to(&cluster, node);
+    let mut readers = Vec::from_iter((0..24).map(|client| {
+        let reads = [vec![get(&client.to_string())], vec![get("large"); 15]].concat().join(",");
+        let body = format!(r#"{{"reads": [{reads}]}}"#);
+        let length = body.len();
+        wire.begin(&format!(
+            "POST /v1/reads HTTP/1.0\r\n{bearer}Content-Length: {length}\r\n\r\n{body}"
+        ))
+    }));
+    readers.iter_mut().for_each(|reader| reader.read_exact(&mut [0]).unwrap());
+    let small = format!(r#"{{"reads": [{}]}}"#, get("A"));
+    assert_eq!(wire.call("POST /v1/reads", &bearer, &small).0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn floods_and_garbage_on_either_port_keep_nobody_out() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
