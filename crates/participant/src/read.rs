@@ -88,6 +88,11 @@ impl SnapshotRead {
         }
     }
 
+    /// The partition of the query that it has got to.
+    pub fn partition(&self) -> &str {
+        self.queries.get(self.answered).map_or("", Query::partition)
+    }
+
     /// About how much memory it holds, apart from the text of its queries.
     pub fn bytes(&self) -> usize {
         let answering = self.answering.as_ref().map_or(0, Comparison::bytes);

@@ -41,12 +41,8 @@ impl Flow {
         Self::Reads(partition_hash(partition))
     }
 
-    /// Where a request of this flow goes on once it has been paused.
-    pub fn long(self) -> Self {
-        match self {
-            Self::Reads(partition) | Self::LongReads(partition) => Self::LongReads(partition),
-            Self::Branches(_) | Self::LongBranch => Self::LongBranch,
-        }
+    pub fn of_long_reads(partition: &str) -> Self {
+        Self::LongReads(partition_hash(partition))
     }
 }
 
@@ -54,7 +50,10 @@ impl Flow {
 #[derive(Default)]
 pub struct RunQueue {
     flows: HashMap<Flow, Backlog>,
+    /// A flow stays here until its debt is paid, even with nothing queued. Otherwise one that sends
+    /// a costly request at a time would never owe anything.
     round: VecDeque<Flow>,
+    queued: usize,
 }
 
 #[derive(Default)]
@@ -66,11 +65,11 @@ struct Backlog {
 
 impl RunQueue {
     pub fn has(&self, flow: Flow) -> bool {
-        self.flows.contains_key(&flow)
+        self.flows.get(&flow).is_some_and(|backlog| !backlog.tickets.is_empty())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.round.is_empty()
+        self.queued == 0
     }
 
     pub fn push(&mut self, flow: Flow, ticket: Ticket) {
@@ -87,11 +86,16 @@ impl RunQueue {
         loop {
             let flow = *self.round.front()?;
             let backlog = self.flows.get_mut(&flow).expect("it is in the round");
-            if backlog.debt < QUANTUM {
-                return Some((flow, backlog.tickets.pop_front().expect("empty flows are removed")));
+            if backlog.debt >= QUANTUM && self.queued > 0 {
+                backlog.debt -= QUANTUM;
+                self.round.rotate_left(1);
+            } else if let Some(ticket) = backlog.tickets.pop_front() {
+                self.queued -= 1;
+                return Some((flow, ticket));
+            } else {
+                self.flows.remove(&flow);
+                self.round.pop_front();
             }
-            backlog.debt -= QUANTUM;
-            self.round.rotate_left(1);
         }
     }
 
@@ -100,13 +104,16 @@ impl RunQueue {
         let flow = *self.round.front().expect("a request was popped");
         let backlog = self.flows.get_mut(&flow).expect("it is in the round");
         backlog.debt = backlog.debt.saturating_add(work).min(MOST_DEBT);
-        if backlog.tickets.is_empty() {
-            self.flows.remove(&flow);
-            self.round.pop_front();
-        }
     }
 
+    /// The same for requests that are far longer than a quantum, of which the longest do `most`.
+    pub fn charge_in_proportion(&mut self, work: Work, most: Work) {
+        self.charge(QUANTUM.max(work.min(most) * MOST_DEBT / most));
+    }
+
+    /// The caller adds one.
     fn tickets_of(&mut self, flow: Flow) -> &mut VecDeque<Ticket> {
+        self.queued += 1;
         let begin = || {
             self.round.push_back(flow);
             Backlog::default()

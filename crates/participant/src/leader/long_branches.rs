@@ -3,7 +3,9 @@
 //! Such a branch claims keys while it is paused. If two did so at once, each could keep blocking
 //! the other, and neither would finish. And if hundreds shared the thread, all would reach their
 //! deadlines half done. So a branch that is paused while another has the *slot* gives up its first
-//! slice, holds nothing, and waits. Partitions take turns at the slot.
+//! slice, holds nothing, and waits. Partitions get equal time in the slot.
+
+use std::mem;
 
 use ledgerline_protocol::Moment;
 use ledgerline_protocol::work::{MILLISECOND, Work};
@@ -21,6 +23,8 @@ pub struct LongBranches {
     slot: Option<(Ticket, Moment)>,
     /// What that branch has had while others were waiting.
     work: Work,
+    /// It came from `waiting`, where its partition will be charged for that work.
+    has_waited: bool,
     waiting: RunQueue,
 }
 
@@ -42,7 +46,10 @@ impl LongBranches {
     /// Frees the slot, if this branch has it.
     pub fn release(&mut self, ticket: Ticket) {
         if self.slot.take_if(|(holder, _)| *holder == ticket).is_some() {
-            self.work = 0;
+            let work = mem::take(&mut self.work);
+            if mem::take(&mut self.has_waited) {
+                self.waiting.charge_in_proportion(work, MOST_WORK);
+            }
         }
     }
 
@@ -62,9 +69,7 @@ impl LongBranches {
             return None;
         }
         let (_, ticket) = self.waiting.pop()?;
-        // What it will cost is not known yet, so each counts as the most that any request can.
-        self.waiting.charge(Work::MAX);
-        self.slot = Some((ticket, now));
+        (self.slot, self.has_waited) = (Some((ticket, now)), true);
         Some(ticket)
     }
 }
@@ -89,5 +94,27 @@ mod tests {
             long.grant(now)
         };
         assert_eq!(Vec::from_iter(std::iter::successors(Some(1), next)), [1, 2, 4, 3]);
+    }
+
+    /// Two clients of one partition each send their next branch as soon as the last is answered.
+    #[test]
+    fn costly_branches_that_never_form_a_queue_leave_half_of_the_slot_to_cheap_ones() {
+        let (mut long, now) = (LongBranches::default(), Moment::default());
+        let [reports, bookings] = [1, 2].map(Flow::Branches);
+        let requests = (1..=2).map(|it| (reports, it)).chain((3..1_000).map(|it| (bookings, it)));
+        requests.for_each(|(flow, ticket)| _ = long.request(flow, ticket, now));
+        let (mut running, mut booked) = (1, 0);
+        for _ in 0..100 {
+            let is_report = running <= 2;
+            long.charge(running, if is_report { MOST_WORK / 4 } else { MILLISECOND });
+            long.release(running);
+            let answered = mem::replace(&mut running, long.grant(now).expect("many wait"));
+            if is_report {
+                long.request(reports, answered, now);
+            } else {
+                booked += 1;
+            }
+        }
+        assert!(booked >= 90, "{booked}");
     }
 }

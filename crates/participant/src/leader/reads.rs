@@ -176,11 +176,12 @@ impl Leader {
             probe!("a shard has too many reads");
             return self.answer_read(read, Err(ReadFailure::Overloaded), cx);
         }
-        let flow = read.share.flow();
+        // A long read holds up only those of the partition that it is reading now.
+        let long = || Flow::of_long_reads(read.inner.partition());
         match state {
-            State::Queued(_) => self.make_ready(flow, read.ticket),
-            State::QueuedAsLong(_) => self.run_queue.push(flow.long(), read.ticket),
-            State::Running => self.run_queue.push_front(flow.long(), read.ticket),
+            State::Queued(_) => self.make_ready(read.share.flow(), read.ticket),
+            State::QueuedAsLong(_) => self.run_queue.push(long(), read.ticket),
+            State::Running => self.run_queue.push_front(long(), read.ticket),
             State::Blocked(_) => {}
         }
         self.reads.insert(Read { state, ..read });

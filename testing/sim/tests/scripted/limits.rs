@@ -106,6 +106,20 @@ fn deleted_keys_count_towards_no_limit_of_a_read() -> Result<()> {
 }
 
 #[test]
+fn a_long_read_that_has_gone_on_to_another_partition_holds_up_no_seat_map() -> Result<()> {
+    let mut script = Script::new();
+    script.take_and_release_holds()?;
+    script.commit(C0, (0..4_000).map(|it| ops::put("gala", &it.to_string(), "free")).collect())?;
+    let reads = [vec![ops::get("gala", "1")], vec![seat_map(); 999]].concat();
+    let long = script.send(C0, Ask::Read(ReadRequest { snapshot: None, reads }), ms(60_000));
+    script.run_for(ms(3));
+    let all_seats = kv::Query::Scan { partition: "gala".into(), after: None, limit: 4_000 };
+    script.read_at(None, &[ops::read(Query::Kv(all_seats))])?;
+    ensure!(script.response(long).is_none(), "the seat map waited for the long read to end");
+    script.finish()
+}
+
+#[test]
 fn conditions_that_examine_too_much_are_too_large_and_not_out_of_bounds() -> Result<()> {
     let mut script = Script::new();
     script.commit(C0, vec![put_order("1", "open", limits::VALUE_BYTES - 100)])?;
