@@ -25,8 +25,9 @@ const RESEND_AFTER: Duration = Duration::from_millis(400);
 /// An attempt that has got nowhere by now is aborted, however patient its client is. Another would
 /// only take the same keys again, and keep them from everyone else for as long as the fault lasts.
 const GIVE_UP_AFTER: Duration = stamper::FORGET_AFTER;
-/// At most one abort in this time is timed.
-const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(10);
+/// At most one abort in this time is timed. An undo that takes longer goes unrecorded, so this must
+/// be well above the p99. Guessed.
+const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(50);
 
 pub struct Attempt {
     pub plan: CommitPlan,
