@@ -10,10 +10,11 @@ use ledgerline_model::NodeId;
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Decision, Moment, ToShard};
 
-const REST_PER_PEER: Duration = Duration::from_micros(70);
-const LONGEST_REST: Duration = Duration::from_millis(4);
-/// Writes that may be made between two waves for messages that are wanted soon.
-const EARLY_WRITES: usize = 12;
+/// Measured: see `journal/waves.md`. With fifty shards, a wave goes every 7 ms.
+const REST_PER_PEER: Duration = Duration::from_micros(140);
+const LONGEST_REST: Duration = Duration::from_millis(8);
+/// Writes that may be made between two waves for messages that are wanted soon. Also measured.
+const EARLY_WRITES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -134,7 +135,7 @@ mod tests {
     }
 
     #[test]
-    fn an_abort_waits_for_no_wave() {
+    fn an_abort_may_go_ahead_of_the_next_wave() {
         let urgency = |decision| {
             let attempt = AttemptId { group: GroupId(1), term: Term(1), sequence: 1 };
             let finish = Finish { attempt, floor: 0, decision, timed: false };
