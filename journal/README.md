@@ -12,14 +12,14 @@ Read in this order, they explain the system.
    purchases a second. A run without a clean audit has no number.
 2. [**A checkout waits for one fsync, not two.**](one-forced-write.md) Shards vote from memory, and the commit record carries their writes. That
    cut the median latency to about a third. The price is that a shard's new leader needs every decision group.
-3. [**Conflicts are found before the vote.**](early-validation.md) The contended store is asked first, so a buyer who loses a race costs the other
-   stores nothing. One who meets a lock [waits for its outcome](queueing.md) instead of retrying.
+3. [**Conflicts are found before the vote.**](early-validation.md) Stores are [asked all at once](prepare-at-once.md), except in a race. Then the contended
+   store goes first, so a buyer who loses costs the others nothing. One who meets a lock [waits for its outcome](queueing.md) instead of retrying.
 4. [**An abort writes nothing.**](undo.md) Pending writes are kept beside the data and dropped, so no stale value can be restored over
    someone else's commit.
 5. [**Counters and balances take no exclusive lock.**](escrow.md) Additions reserve their share (escrow). With locks, one popular event's account
    failed at a hundredth of the peak.
 6. [**Order comes from a counter, not from clocks.**](ordering.md) One replicated group issues timestamps in batches, which gives strict
-   serializability however wrong the clocks are.
+   serializability however wrong the clocks are. They are [fetched beside the votes](timestamps-beside-the-votes.md), so a checkout does not wait for them.
 7. [**One small storage engine holds everything.**](storage.md) A log-structured merge tree of our own makes checkpoints, snapshots and restarts
    one mechanism, and runs on a simulated disk.
 8. [**Where nobody can know whether a disk is current, wait.**](one-lost-and-one-rebooted.md) A wait that an operator ends with one command is
@@ -38,7 +38,8 @@ Read in this order, they explain the system.
 - [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
 - [Undo](undo.md)
 - [A replay must match its vote](a-replay-must-match-its-vote.md)
-- [One order, without clocks](ordering.md)
+- [Prepare all branches at once](prepare-at-once.md)
+- [One order, without clocks](ordering.md), and [timestamps beside the votes](timestamps-beside-the-votes.md)
 - [Reads without a confirmation](reads-without-a-confirmation.md)
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
 - [Telling an interactive buyer "taken" at once](conditions-first.md)

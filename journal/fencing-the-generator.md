@@ -28,3 +28,6 @@ more in a surge. To compare builds, run both under one generator with `--node-bi
 them the stores used under one core. So a run now has three cores for the nodes and three for the generator. Those runs shared the machine with other work.
 
 **The rule on old locks** used to be off while any node was dead or copying. It is now off only while some group lacks a majority.
+
+**Which cores.** The generator first got the last cores. In 15 runs of the peak it was then 2 to 164 ms late at the p99, and buyers' p99 followed that and little else.
+On those machines the disk has one interrupt, on the last core. The generator now has the first cores.

@@ -3,8 +3,9 @@
 //! A load generator gets cores that no node may use. Under overload it has a crowd of waiting buyers
 //! to look after, and on shared cores that work slows the cluster, which makes the crowd larger still.
 //! See `journal/fencing-the-generator.md`.
+//! Those are the first cores, because Linux tends to give a disk's interrupts to the last one.
 //!
-//! Every checkout waits for its coordinator five times, and for the client. If those few threads
+//! Every checkout waits for its coordinator several times, and for the client. If those few threads
 //! have to queue for a core behind a hundred and fifty store nodes, that queue is most of the p99.
 //! So where store nodes far outnumber the cores, the coordinators get three in eight of the nodes' cores.
 //! They are also kept to those, or the scheduler packs them in among the stores all the same.
@@ -50,7 +51,7 @@ impl Cores {
     pub fn enter_as_generator(self) -> io::Result<bool> {
         let has_own = self.for_generator() > 0;
         if has_own {
-            affinity::narrow(self.nodes..self.all)?;
+            affinity::narrow(0..self.for_generator())?;
         }
         Ok(has_own)
     }
@@ -71,11 +72,12 @@ impl Cores {
 
     fn for_node(self, is_coordinator: bool, shards: usize) -> Range<usize> {
         let is_crowded = shards >= self.all && self.all >= 8;
-        let coordinators = self.nodes * 3 / 8;
+        let first = self.for_generator();
+        let first_store = first + self.nodes * 3 / 8;
         match (is_crowded, is_coordinator) {
-            (false, _) => 0..self.nodes,
-            (true, true) => 0..coordinators,
-            (true, false) => coordinators..self.nodes,
+            (false, _) => first..self.all,
+            (true, true) => first..first_store,
+            (true, false) => first_store..self.all,
         }
     }
 }
@@ -134,11 +136,11 @@ mod tests {
     fn no_node_runs_on_the_generators_cores() {
         let nodes = |cores: Cores, shards| [true, false].map(|it| cores.for_node(it, shards));
         assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(0)), 50), [0..12, 12..32]);
-        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(4)), 50), [0..10, 10..28]);
-        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(11)), 50), [0..9, 9..24]);
-        assert_eq!(nodes(Cores::new(4, GeneratorShare::Threads(5)), 3), [0..3, 0..3]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(4)), 50), [4..14, 14..32]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(11)), 50), [8..17, 17..32]);
+        assert_eq!(nodes(Cores::new(4, GeneratorShare::Threads(5)), 3), [1..4, 1..4]);
         assert_eq!(nodes(Cores::new(2, GeneratorShare::Threads(5)), 3), [0..2, 0..2]);
-        assert_eq!(nodes(Cores::new(6, GeneratorShare::Cores(3)), 3), [0..3, 0..3]);
-        assert_eq!(nodes(Cores::new(4, GeneratorShare::Cores(3)), 3), [0..2, 0..2]);
+        assert_eq!(nodes(Cores::new(6, GeneratorShare::Cores(3)), 3), [3..6, 3..6]);
+        assert_eq!(nodes(Cores::new(4, GeneratorShare::Cores(3)), 3), [2..4, 2..4]);
     }
 }
