@@ -52,4 +52,14 @@ In the simulator, with a sale every millisecond, the longest that an outcome or 
 | The decision leader has a twelfth of a core, and its followers a third | 5.3 s | under 3 s |
 | The same, with followers that have a whole core | 1.6 s | 1.6 s |
 
-`cargo xtask chaos --shape medium --sick starved,narrow` tries each fault twenty times on real processes, at the attack's rates.
+`cargo xtask chaos --shape medium --sick starved,narrow` tries each fault twenty times on real processes, at the attack's rates. **That has not been done on a quiet
+machine.** These tries shared 32 cores with builds and simulations, at a load average of 30 to 75, so they show that the leader leaves and do not show that the 3 s are kept.
+
+| fault | rate | longest outcome in each try, s | longest key, s |
+|---|---|---|--:|
+| 8 Mbit/s, decision and shard leaders in turn | 0.3 of peak | 1.2, 2.4, **3.1**, 0.7, 1.1, 1.8 | 1.6 |
+| A twelfth of a core | half of peak | 2.0, **5.7**, **3.1**, 1.6 | 2.4 |
+| A pause | half of peak | 1.0, 1.6, **buyers gave up** | 2.9 |
+| 5% of writes are 200 ms late (an earlier draft) | a tenth of peak | 1.0, 1.0 | 0.6 |
+
+Every try had one election. In each of the four in bold, the p99 was over 1.4 s in some second before the fault began.

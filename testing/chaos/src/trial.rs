@@ -20,7 +20,7 @@ use crate::machines::{Machines, Sickness};
 use crate::{Plan, recovery, say};
 
 const BOUND: Duration = Duration::from_secs(3);
-/// From the start of the load, which has then been at its full rate for two seconds.
+/// From the benchmark's first line of progress. The load has then been at its full rate for four seconds.
 const FALLS_SICK_AT: Duration = Duration::from_secs(6);
 const SICK_FOR: Duration = Duration::from_secs(7);
 /// What is shown for a buyer who gave up, whose wait the report calls endless.
