@@ -62,4 +62,4 @@ machine.** These tries shared 32 cores with builds and simulations, at a load av
 | A pause | half of peak | 1.0, 1.6, **buyers gave up** | 2.9 |
 | 5% of writes are 200 ms late (an earlier draft) | a tenth of peak | 1.0, 1.0 | 0.6 |
 
-Every try had one election. In each of the four in bold, the p99 was over 1.4 s in some second before the fault began.
+Every try had one election. In three of the four in bold, some second that ended well before the fault had a p99 of a second or more, so the machine was already overloaded. The starved 3.1 s has no such excuse.
