@@ -15,7 +15,7 @@ groups:
           summary: "{{ $labels.group }} has no leader. `ledgerline status` says what it waits for."
 
       - alert: LedgerlineTransactionsInDoubt
-        # Locks clear within 5 s once a shard can reach a majority of the coordinators.
+        # Locks clear within 5 s once a majority of each group involved can communicate.
         expr: max by (group) (ledgerline_in_doubt) > 0
         for: 30s
         labels: {severity: page}

@@ -33,7 +33,7 @@ Read in this order, they explain the system.
 
 **The protocol**
 
-- [The job and the number](job-and-target.md)
+- [The job and the number](job-and-target.md), and [documents for a stranger](documents-for-a-stranger.md)
 - [One forced write](one-forced-write.md)
 - [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
 - [Undo](undo.md)
