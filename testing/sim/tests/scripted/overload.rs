@@ -1,6 +1,6 @@
 //! Who is served, and who is turned away.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, Op, Outcome, Transaction, doc};
 use ledgerline_protocol::Response;
@@ -142,6 +142,25 @@ fn a_payer_who_keeps_being_refused_does_not_shut_a_distant_shards_window() -> Re
         });
     }
     commits_promptly(&mut script, vec![order("other")])?;
+    script.finish()
+}
+
+/// No payer is refused twice, so the coordinator never learns to ask payments first and alone.
+#[test]
+fn nor_do_many_payers_who_are_refused_once_each() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.network.limp(ORDERS[0], Limp { delay: ms(5), ..Limp::default() });
+    for number in 0..400 {
+        let (payer, payee) = (format!("payer-{number}"), format!("payee-{number}"));
+        let order = ops::doc(&payer, "order", doc::Change::Delete, None);
+        let ask = script.transaction(vec![ops::transfer(&payer, &payee, 5, None), order]);
+        let response = script.call(C2, ask, ms(20));
+        let Some(Response::Decided(Outcome::Aborted { op: Some(0), .. })) = response else {
+            bail!("{payer}, who has no account, was told {response:?}");
+        };
+    }
+    let undone = script.shard_stats(ORDERS[0]).map(|it| it.undone);
+    ensure!(undone > Some(300), "{LOST_TRACK}: orders has undone {undone:?}");
     script.finish()
 }
 
