@@ -494,6 +494,7 @@ A test of the placement policy demanded that a leader which waits 900 ms never m
 [broke the five seconds](a-late-leader.md). It now demands a move in four rounds, and `idle-follower-looks-quick` needs one edit for two. An independent review, from the
 code, found it as strict, provided that this planted bug was still caught. It asked for a count of needless handovers on crowded real cores: in runs
 far beyond what the cores could carry, the old policy made none in two runs, and the new one three in seven.
+
 ## Three cores for the search's generator
 
 Fenced onto one of a run's four cores, the generator could not offer the bursts. A run now has three for it, and still three for the nodes. An independent review, from the
