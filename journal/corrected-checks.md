@@ -510,3 +510,8 @@ Each was reviewed by somebody who had not written it, by reading.
 | The test that two kinds of wave take turns is gone, and an abort's urgency is `Soon`, not `Now` | There is one kind of wave now. | As strict. The reviewer asked for undo's latency to be reported beside the gain, since an abort may now wait for a wave. |
 | Three planted bugs were adapted to the new commit path | The code that they edit had changed. | They still plant their bugs. The same review [found an anomaly](timestamps-beside-the-votes.md) in the new code. |
 | The generator has the first cores, not the last | [The disk's interrupt](fencing-the-generator.md) is on the last. | Every role keeps its number of cores, and the interrupt now falls on the servers. |
+
+## Two bad disks of five
+
+The model of rejoining follows [the new rule](majorities-that-did-not-serve.md#two-bad-disks-of-five), and lets a second disk go bad at more times. An independent review, by reading and by running
+most cases, found it as strict: no check or bound changed. It asked that the case of progress be seen to hold, and that the guarantees name the cases that lose a commit. Both were done.

@@ -10,7 +10,7 @@ nearly always one entry ahead. If it came back for a moment and then died, the f
 on, so the two that came later were stuck too.
 
 **Decision.** A replica of five that is catching up without a leader goes on asking, and keeps the lowest floor of any complete round. Answers
-name only what is on disk. The four now commit after 0.4 s on real processes (one run).
+to it name only what is on disk. The four now commit after 0.4 s on real processes (one run).
 
 `testing/models/rejoin-of-five.rs` was extended first. It explores every interleaving within small bounds.
 
@@ -26,6 +26,31 @@ name only what is on disk. The four now commit after 0.4 s on real processes (on
 message goes through `link`, but it shows that the deafness is needed in later rounds too.
 
 A group of three does not ask again. It would need an answer from the dead member.
+
+## Two bad disks of five
+
+**Problem.** The first version of that change passed no floor on at all, and let any replica lower its own. An independent attack then lost a commit that the
+code before it had kept. The commit was on three disks. Its leader crashed, the second came back old and learned the right floor, and the third came back
+empty. The second told it only of its old log. The model had missed this because it let two bad disks overlap only if both replicas knew.
+
+**Decision.** A suspect is told its answerer's floor, as it used to be, and a replica that knows that it has lost data never lowers its own. The model
+loses a replicated entry without either half. With both, the safe rows below hold, and so does the case of progress.
+
+A replica *knows* if its disk is empty or damaged, or its witness says that the disk is old. After a reboot there is no witness.
+
+| the second disk goes bad | who knows | floors never lowered | first version | now |
+|---|---|---|---|---|
+| After the first has caught up | Anybody or nobody | safe | safe | safe |
+| At any time | Both | safe | safe | safe |
+| After the first has its floor | One of them | safe | **loses** | safe |
+| After the first has its floor | Neither | safe | **loses** | **loses** |
+| Before the first has its floor | One or neither | **loses** | **loses** | **loses** |
+
+The last column is the model's, and the others are partly argued. A floor is not kept on disk, so a replica that restarts is back in the last row.
+
+**The fourth row is the price of lowering floors, and it stays.** Two rebooted replicas have a floor that only a silent fifth has on disk. If their disks are old, the entry may be a
+commit, and they must wait. If not, it is the stuck group above, and they must not. What they have heard can be the same in both, so no rule does both. The first takes two machines
+restored from old copies within moments, while a third is away, and the last row would lose that commit anyway. The second takes a power cut and one failure.
 
 ## Syncs of 420 ms
 

@@ -258,7 +258,7 @@ impl Replica {
         let Some(message) = self.unwrap_envelope(from, envelope) else { return };
         match message {
             Message::Hello => self.probe_again(from),
-            Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
+            Message::Ask { nonce, is_suspect } => self.answer_rejoiner(from, nonce, is_suspect),
             Message::Answer { nonce, term, reach } => self.handle_answer(from, nonce, term, reach),
             // What this replica remembers may be out of date, so it must not act on it.
             _ if self.standing.is_suspect() => {}

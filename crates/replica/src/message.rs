@@ -41,9 +41,10 @@ pub enum Message {
         bytes: Bytes,
     },
 
-    /// From a suspect replica: how far did the group get?
+    /// From a replica that is suspect or catching up: how far did the group get?
     Ask {
         nonce: u64,
+        is_suspect: bool,
     },
     Answer {
         nonce: u64,

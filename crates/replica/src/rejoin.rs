@@ -14,11 +14,13 @@
 //!
 //! The floor may be an entry that was never replicated, and that only a dead member has. So while a
 //! replica of five catches up without a leader, it goes on asking. Any later round covers all that the
-//! second did, so the lowest floor of any will do. An answer names only what its sender has on disk:
-//! replicas that passed their floors on would keep each other waiting.
+//! second did, so the lowest floor of any will do. Those later answers name only what is on disk, or
+//! replicas would keep each other waiting. A suspect is also told its answerer's floor, which may be
+//! the only trace of a commit that both have lost.
 //!
-//! A replica that is known to have lost data gives no answers until then, nor while it is hollow.
-//! With a majority of those the group waits for an operator, rather than take the word of the blind.
+//! A replica that is known to have lost data gives no answers until it has caught up, nor while it is
+//! hollow. With a majority of those the group waits for an operator, rather than take the word of the
+//! blind. Nor does it lower its floor, since one of those that answer may have an old disk unawares.
 //!
 //! `testing/models/rejoin-of-five.rs` explores these rules exhaustively. Change it first.
 
@@ -132,7 +134,7 @@ impl Replica {
     pub(crate) fn tick_rejoin(&mut self) {
         let canvass = match &self.standing {
             Standing::Suspect { canvass, .. } => canvass,
-            Standing::CatchingUp { canvass, .. }
+            Standing::CatchingUp { canvass, lost: false, .. }
                 if self.may_go_unasked() && self.leader().is_none() =>
             {
                 canvass
@@ -141,17 +143,20 @@ impl Replica {
         };
         let (nonce, answered) = (canvass.nonce, canvass.answered);
         for peer in self.peers().filter(|peer| !answered[peer.0]) {
-            self.send(peer, Message::Ask { nonce });
+            self.send(peer, Message::Ask { nonce, is_suspect: self.standing.is_suspect() });
         }
     }
 
-    pub(crate) fn answer_rejoiner(&mut self, from: Seat, nonce: u64) {
+    pub(crate) fn answer_rejoiner(&mut self, from: Seat, nonce: u64, is_suspect: bool) {
         if self.standing.is_lost() {
             probe!("a replica that has lost data gives no answer");
             return;
         }
         // An entry that is not synced here may vanish, and leave a floor that nobody can reach.
-        let reach = self.synced_position();
+        let reach = match self.standing {
+            Standing::CatchingUp { floor, .. } if is_suspect => self.synced_position().max(floor),
+            _ => self.synced_position(),
+        };
         self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
         self.send(from, Message::Answer { nonce, term: self.raft.raft.term, reach });
     }

@@ -226,3 +226,37 @@ fn a_handover_succeeds_at_its_first_election_after_a_replica_has_rejoined() -> R
     }
     Ok(())
 }
+
+/// A commit is on three disks. Its leader crashes, and the other two go bad in turn, the second as soon as
+/// the first has its floor. One comes back empty, and the other old, which after a reboot it cannot tell.
+fn waits_for_the_last_good_disk(old: NodeId) -> Result<()> {
+    let mut script = Script::of_five();
+    let backup = script.cluster.host(old).drive.state().directory(DECISION).copy();
+    let files = |node| if node == old { backup.copy() } else { Directory::default() };
+    script.cut(&[D, E], &[LEADER, FORGETTER, THIRD]);
+    script.run_for(ms(1_500));
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    script.decide(LEADER, sale)?;
+
+    script.cluster.crash(LEADER);
+    script.replace_disk(FORGETTER, files(FORGETTER));
+    script.cluster.heal();
+    script.until(script.now() + ms(200), "it has a floor", |it| !it.is_suspect(FORGETTER))?;
+    script.replace_disk(THIRD, files(THIRD));
+    script.run_for(ms(4_000));
+    ensure!(script.cluster.leader(DECISION).is_none(), "a replica leads without the commit");
+
+    script.cluster.start(LEADER);
+    script.await_leader(DECISION)?;
+    script.finish()
+}
+
+#[test]
+fn a_commit_survives_an_old_disk_and_then_an_empty_one() -> Result<()> {
+    waits_for_the_last_good_disk(FORGETTER)
+}
+
+#[test]
+fn a_commit_survives_an_empty_disk_and_then_an_old_one() -> Result<()> {
+    waits_for_the_last_good_disk(THIRD)
+}
