@@ -22,6 +22,9 @@ pub const LEASE_TICKS: usize = 10;
 /// A message is late if its echo is older than this. That leaves a round trip of 250 ms beside the
 /// wait for the next heartbeat (guessed, and tried in `journal/a-late-leader.md`).
 pub const TIMELY_TICKS: u64 = 12;
+/// The same for the answer to a pre-vote, which waits for no heartbeat. It leaves as much again for
+/// jitter, or members that are all equally far apart would each think that it could do better.
+pub const PROMPT_TICKS: u64 = TIMELY_TICKS - 2 * HEARTBEAT_TICKS as u64;
 /// Where a leader has lately been silent and come back, as on a crowded machine, the lease is three
 /// times that silence, up to this. It shrinks again by a tick in each `FORGETTING_TICKS`.
 const LONGEST_LEASE_TICKS: usize = 30;

@@ -10,7 +10,7 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::election::{ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS};
+use crate::election::{ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS};
 use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
 
 /// A leader that hears from no majority for this long steps down, and a handover is given this long.
@@ -260,11 +260,11 @@ impl Replica {
         if !self.standing.admits(&message) || self.has_no_room_for(&message) {
             return;
         }
-        let is_late = self.links[from.0].is_late;
+        let lateness = self.links[from.0].lateness;
         let Leadership { heard_late, .. } = &mut self.leadership;
         let raft = &mut self.raft.raft;
         let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);
-        let is_late_leader = is_late && follows && message.term == raft.term;
+        let is_late_leader = lateness > TIMELY_TICKS && follows && message.term == raft.term;
         match message.msg_type {
             MessageType::MsgAppend if is_late_leader => {
                 *heard_late = Some(self.ticks);
@@ -275,7 +275,8 @@ impl Replica {
                 raft.handle_heartbeat(message);
             }
             MessageType::MsgRequestPreVoteResponse
-                if is_late && heard_late.is_some_and(|at| self.ticks < at + LEASE_TICKS as u64) =>
+                if lateness > PROMPT_TICKS
+                    && heard_late.is_some_and(|at| self.ticks < at + LEASE_TICKS as u64) =>
             {
                 probe!("a follower would lead as late as its leader does");
             }

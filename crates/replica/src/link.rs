@@ -10,7 +10,7 @@ use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
 use crate::{Envelope, Replica, Round, Seat};
-use crate::{election::TIMELY_TICKS, large_entry::Assembly, leadership::Fitness, message::Message};
+use crate::{large_entry::Assembly, leadership::Fitness, message::Message};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -28,8 +28,8 @@ pub struct Link {
     pub silent_ticks: u32,
     /// The latest of the peer's ticks that this replica has heard of.
     pub their_tick: u64,
-    /// Whether its last message was late, with no work of its own to blame.
-    pub is_late: bool,
+    /// The age of its last message's echo, in ticks. Zero if it had work of its own to blame.
+    pub lateness: u64,
     pub assembly: Option<Assembly>,
     /// How far the peer last said that its disk can rebuild the table.
     pub applied_index: u64,
@@ -46,7 +46,7 @@ impl Link {
             fitness: Fitness::Unfit,
             silent_ticks: 0,
             their_tick: 0,
-            is_late: false,
+            lateness: 0,
             assembly: None,
             applied_index: 0,
             confirmed: Round::default(),
@@ -104,7 +104,7 @@ impl Replica {
             return None;
         }
         link.silent_ticks = 0;
-        link.is_late = !envelope.is_busy && self.ticks > envelope.echo.saturating_add(TIMELY_TICKS);
+        link.lateness = if envelope.is_busy { 0 } else { self.ticks.saturating_sub(envelope.echo) };
         link.fitness = envelope.fitness;
         let is_news = self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
         if is_news && self.may_go_unasked() {

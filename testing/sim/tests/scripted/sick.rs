@@ -119,6 +119,25 @@ fn a_late_leader_stays_if_its_followers_are_as_late_to_each_other() -> Result<()
     script.finish()
 }
 
+/// Round trips of 250 to 375 ms. At some of these a heartbeat is late and a pre-vote is quicker, but only
+/// because its echo did not wait for the next heartbeat.
+#[test]
+fn no_distance_between_the_members_brings_elections() -> Result<()> {
+    for delay_ms in (100..=150).step_by(10) {
+        let mut script = Script::new();
+        let before = script.term(C1, DECISION);
+        for step in 1..=4 {
+            let limp = Limp { delay: ms(delay_ms) * step / 4, loss_per_thousand: 0 };
+            [C0, C1, C2].into_iter().for_each(|node| script.cluster.network.limp(node, limp));
+            script.run_for(ms(500));
+        }
+        script.run_for(ms(20_000));
+        ensure!(script.term(C1, DECISION) == before, "{delay_ms} ms a node brought elections");
+        script.finish()?;
+    }
+    Ok(())
+}
+
 /// It finds its leader late, and is the only one that can make a majority with it.
 #[test]
 fn a_follower_that_hears_everything_late_still_logs_it() -> Result<()> {
