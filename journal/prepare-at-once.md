@@ -37,5 +37,9 @@ Four refusals in ten also start twice, because the seat was still held when they
   validation exists to prevent, and it needs a global order of waits that the contended store does not follow.
 - *Judge by refusals alone.* They come back one round trip late. In a race that is over in 40 ms, a quarter of the racers would have gone to every store by then.
 
+**What an independent attack found.** With orders partitioned by event, both the block and the event had a crowd, and the orders went first. A tie now goes to the
+riskier kind of operation. And while a seats shard was away, every checkout for it held its payment for 3 s, so reads of the venue's balance took 3.5 s where they had
+taken 10 ms. A shard that has been silent for 250 ms now goes first, whichever store it is in. The checkouts that begin before that still hold their other keys until they give up.
+
 **A surprise.** With `conditions_first`, a stale read in one store could now be reported before the taken seat in another, and a scripted test
 said so. The coordinator now waits for the other shards after a `conflict` too, just as by default it waits after a failed condition.

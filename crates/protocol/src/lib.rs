@@ -26,7 +26,7 @@ pub use message::{
     AttemptId, Decision, Finish, Inquiry, Leader, Message, Outbox, ReadFailure, Readings, Reply,
     ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
 };
-pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
+pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;

@@ -39,9 +39,9 @@ pub struct CommitPlan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     pub shard: GroupId,
-    /// A hash of the partition in which the branch is most likely to be refused or to have to wait.
-    /// `None` if it only adds to counters without bounds, as when it credits an account.
-    pub contended_partition: Option<u16>,
+    /// That of its riskiest operation, and a hash of that operation's partition.
+    pub risk: Risk,
+    pub risky_partition: u16,
     /// An encoded [`BranchBody`].
     pub body: Bytes,
 }
@@ -117,32 +117,36 @@ fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Bra
     let mut all = Bytes::from(all);
     let branch = |((shard, (_, riskiest)), &length): (&(_, (_, Riskiest)), _)| Branch {
         shard: *shard,
-        contended_partition: riskiest.partition_hash(),
+        risk: riskiest.0,
+        risky_partition: riskiest.partition_hash(),
         body: all.split_to(length),
     };
     bodies.iter().zip(&lengths).map(branch).collect()
 }
 
 /// How likely an operation is to lose a race, judged by its form alone.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Risk {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Risk {
+    /// It adds to a counter without bounds, or credits an account.
     #[default]
     None,
     Write,
+    GuardedDocument,
+    Funds,
     Stale,
-    Guarded,
+    GuardedKey,
 }
 
 impl Risk {
     fn of(action: &Action, leg: usize) -> Self {
         use kv::Change::Add;
         match action {
-            Action::Kv(kv::Op { condition: Some(_), .. })
-            | Action::Doc(doc::Op { condition: Some(_), .. }) => Self::Guarded,
+            Action::Kv(kv::Op { condition: Some(_), .. }) => Self::GuardedKey,
             Action::Kv(kv::Op { change: Add { min: None, max: None, .. }, .. }) => Self::None,
-            Action::Kv(kv::Op { change: Add { .. }, .. }) => Self::Guarded,
-            Action::Ledger(ledger::Op::Transfer { .. }) if leg == 0 => Self::Guarded,
+            Action::Kv(kv::Op { change: Add { .. }, .. }) => Self::GuardedKey,
+            Action::Ledger(ledger::Op::Transfer { .. }) if leg == 0 => Self::Funds,
             Action::Ledger(ledger::Op::Transfer { .. }) => Self::None,
+            Action::Doc(doc::Op { condition: Some(_), .. }) => Self::GuardedDocument,
             _ => Self::Write,
         }
     }
@@ -160,8 +164,8 @@ impl<'a> Riskiest<'a> {
     }
 
     /// The hash's high bits, since its low ones choose the shard.
-    fn partition_hash(&self) -> Option<u16> {
-        (self.0 > Risk::None).then(|| (partition_hash(self.1) >> 48) as u16)
+    fn partition_hash(&self) -> u16 {
+        (partition_hash(self.1) >> 48) as u16
     }
 }
 

@@ -52,7 +52,7 @@ pub struct Attempt {
 #[derive(Clone, Copy)]
 enum Order {
     Together,
-    /// The branch that is likely to be refused, then the rest.
+    /// The branch that is likely to be refused or kept waiting, then the rest.
     Guessed(usize),
     /// The branch that blocked the last attempt, then the rest.
     Learned(usize),
@@ -87,10 +87,10 @@ impl Progress {
 }
 
 impl Attempt {
-    /// `contended` is the branch that should go first, if any should.
-    pub fn first(plan: CommitPlan, contended: Option<usize>, deadline: Moment) -> Box<Self> {
+    /// `first` is the branch that should go before the others, if any should.
+    pub fn first(plan: CommitPlan, first: Option<usize>, deadline: Moment) -> Box<Self> {
         // A lone branch holds nothing else, so it may as well queue.
-        let first = contended.or((plan.branches.len() == 1).then_some(0));
+        let first = first.or((plan.branches.len() == 1).then_some(0));
         Box::new(Self {
             plan,
             deadline,

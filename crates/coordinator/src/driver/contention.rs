@@ -7,7 +7,7 @@
 //!
 //! Partitions are hashed into a table of fixed size. A wrong guess costs time, never a wrong answer.
 
-use ledgerline_protocol::{Branch, Moment};
+use ledgerline_protocol::{Branch, Moment, Risk};
 
 const SLOTS: usize = 1 << 14;
 /// More than this many transactions for one partition within one period are a crowd. The busiest
@@ -38,15 +38,18 @@ impl Default for Contention {
 
 impl Contention {
     /// Counts a new transaction, and returns the branch that should go first and alone, if any.
+    /// Conflicts are surer than a crowd. Of two crowds, as for a block's seats and for its event's
+    /// orders, the one whose operation looks riskier is the race.
     pub fn predict(&mut self, branches: &[Branch], now: Moment) -> Option<usize> {
         let period = ((now - Moment::default()).as_millis() / PERIOD_MS) as u16;
         let contended = branches.iter().enumerate().filter_map(|(at, branch)| {
             let slot = self.slot(branch)?;
             let earlier = if slot.period == period { slot.arrivals } else { 0 };
             (slot.period, slot.arrivals) = (period, earlier.saturating_add(1));
-            (slot.conflicts >= CONTENDED || slot.arrivals > CROWD).then_some((slot.conflicts, at))
+            let has_conflicts = slot.conflicts >= CONTENDED;
+            (has_conflicts || slot.arrivals > CROWD).then_some((has_conflicts, branch.risk, at))
         });
-        contended.max().map(|(_, at)| at)
+        contended.max().map(|(.., at)| at)
     }
 
     /// The branch was refused, or found its keys held.
@@ -65,8 +68,8 @@ impl Contention {
 
     /// Stores may use the same names, as for a buyer's account and orders, so the shard counts too.
     fn slot(&mut self, branch: &Branch) -> Option<&mut Slot> {
-        let hash = usize::from(branch.contended_partition?) + usize::from(branch.shard.0);
-        Some(&mut self.0[hash % SLOTS])
+        let hash = usize::from(branch.risky_partition) + usize::from(branch.shard.0);
+        (branch.risk > Risk::None).then(|| &mut self.0[hash % SLOTS])
     }
 }
 
@@ -78,8 +81,9 @@ mod tests {
 
     use super::*;
 
-    fn branch(shard: u16, contended_partition: Option<u16>) -> Branch {
-        Branch { shard: GroupId(shard), contended_partition, body: Default::default() }
+    fn branch(shard: u16, partition: Option<u16>) -> Branch {
+        let (risk, risky_partition) = partition.map_or((Risk::None, 0), |it| (Risk::Funds, it));
+        Branch { shard: GroupId(shard), risk, risky_partition, body: Default::default() }
     }
 
     fn at(ms: u64) -> Moment {

@@ -2,7 +2,7 @@
 //! whose wait is over, reports what the shards say about their load, and sends the probes.
 
 use ledgerline_model::{GroupId, GroupKind, Topology};
-use ledgerline_protocol::{AttemptId, CommitPlan, Moment, Reply, ToShard, probe};
+use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Moment, Reply, ToShard, probe};
 
 use super::admission::{Applicant, Verdict};
 use super::{Context, Driver, Pending, attempt::Attempt, shed};
@@ -34,7 +34,10 @@ impl Driver {
                 pending.first_sequence = self.next_sequence;
                 self.note_admitted(&plan, cx);
                 let contended = self.contention.predict(&plan.branches, cx.now);
-                self.begin(Attempt::first(plan, contended, deadline), cx);
+                // While it waits for a shard that is away, it should hold no keys in the others.
+                let is_away = |branch: &Branch| self.admission.is_overdue(branch.shard, cx.now);
+                let first = plan.branches.iter().position(is_away).or(contended);
+                self.begin(Attempt::first(plan, first, deadline), cx);
             }
         }
     }

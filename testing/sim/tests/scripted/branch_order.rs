@@ -1,7 +1,7 @@
 //! Whether a transaction's branches go together, or the contended one goes first.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::Op;
+use ledgerline_model::{Condition, Op, doc};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, ToCoordinator};
 use ledgerline_sim::{clients::ops, ms};
@@ -56,5 +56,34 @@ fn nor_do_those_who_come_one_by_one_for_a_seat_that_is_sold() -> Result<()> {
     }
     let undone = undone_payments(&mut script)?;
     ensure!(undone <= 3, "{undone} payments were undone");
+    script.finish()
+}
+
+#[test]
+fn a_crowd_on_one_partition_of_orders_does_not_hide_the_race_for_seats() -> Result<()> {
+    let mut script = Script::new();
+    for buyer in 0..200 {
+        let body = doc::Change::Put(serde_json::json!({}).into());
+        let order = ops::doc("gala", &buyer.to_string(), body, Some(Condition::Absent));
+        let ask = script.transaction([checkout(buyer % 5, buyer), vec![order]].concat());
+        script.send(C2, ask, ms(5_000));
+    }
+    script.run_for(ms(1_000));
+    let undone = undone_payments(&mut script)?;
+    ensure!(undone <= 32, "{undone} payments were undone");
+    script.finish()
+}
+
+/// Their intents would keep every reader of those accounts waiting.
+#[test]
+fn checkouts_for_a_shard_that_has_fallen_silent_hold_nothing_in_the_others() -> Result<()> {
+    let mut script = Script::new();
+    SEATS.into_iter().for_each(|node| script.cluster.crash(node));
+    for buyer in 0..20 {
+        script.begin(C2, checkout(buyer, buyer));
+        script.run_for(ms(300));
+    }
+    let staged = script.shard_stats(PAYMENTS[0]).context("it is up")?.staged;
+    ensure!(staged == 1, "{staged} payments were prepared");
     script.finish()
 }

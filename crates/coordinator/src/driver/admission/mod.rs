@@ -132,6 +132,10 @@ impl Admission {
         self.window(group).reopen();
     }
 
+    pub fn is_overdue(&self, group: GroupId, now: Moment) -> bool {
+        self.lane(group).window.is_overdue(now)
+    }
+
     /// The groups whose windows are shut.
     pub fn shut(&self) -> impl Iterator<Item = GroupId> {
         (0..self.lanes.len() as u16).map(GroupId).filter(|&it| !self.lane(it).window.is_open())

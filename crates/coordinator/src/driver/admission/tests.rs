@@ -36,7 +36,13 @@ fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
         digest: codec::decode(&[0; 16]).expect("any sixteen bytes are a digest"),
         snapshot: None,
         conditions_first: false,
-        branches: [Branch { shard, contended_partition: None, body: Default::default() }].into(),
+        branches: [Branch {
+            shard,
+            risk: Default::default(),
+            risky_partition: 0,
+            body: Default::default(),
+        }]
+        .into(),
     };
     Applicant { plan, arrived, deadline: arrived + timeout }
 }

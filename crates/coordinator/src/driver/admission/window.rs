@@ -52,6 +52,11 @@ impl Window {
         self.size
     }
 
+    /// Whether the group has answered nothing that was sent since a timely answer was due.
+    pub fn is_overdue(&self, now: Moment) -> bool {
+        self.unanswered.front().is_some_and(|oldest| now - oldest.at > self.timely)
+    }
+
     pub fn is_open(&self) -> bool {
         self.weight < self.size
     }
