@@ -327,9 +327,7 @@ impl Table {
         let is_abandoned = self.is_flush_abandoned.clone();
         let rows = self.frozen.as_ref().expect("a flush is under way").logged();
         let is_oldest = self.runs().next().is_none();
-        // A flushed run will be merged, so it is not worth packing tightly.
-        let rewrite = self.rewrite(retention, is_oldest, u64::MAX, Packing::Quick);
-        let generation = self.generation;
+        let (rewrite, generation) = (self.rewrite(retention, is_oldest, u64::MAX), self.generation);
         Job::new(Lane::Checkpoint, move || {
             let run =
                 rewrite.run(&mut Cursor::over(&[&rows], &[])?, || is_abandoned.load(Relaxed))?;
@@ -366,8 +364,7 @@ impl Table {
         room_bytes: u64,
     ) -> Option<Job<Result<Written, Fault>>> {
         let step = self.layers.begin_step(self.policy, self.is_read_often, room_bytes)?;
-        let packing = if self.is_read_often { Packing::Quick } else { Packing::Tight };
-        let rewrite = self.rewrite(retention, step.is_oldest, step.run_bytes, packing);
+        let rewrite = self.rewrite(retention, step.is_oldest, step.run_bytes);
         let generation = self.generation;
         let mut job = Job::new(Lane::Merge, move || {
             let mut cursor = Cursor::over(&[], &step.inputs)?;
@@ -463,18 +460,12 @@ impl Table {
         self.drop_later(gone);
     }
 
-    fn rewrite(
-        &mut self,
-        retention: &Retention,
-        is_oldest: bool,
-        run_bytes: u64,
-        packing: Packing,
-    ) -> Rewrite {
+    fn rewrite(&mut self, retention: &Retention, is_oldest: bool, run_bytes: u64) -> Rewrite {
         Rewrite {
             disk: self.disk.clone(),
             name: self.new_name(),
             block_bytes: self.block_bytes,
-            packing,
+            packing: if self.is_read_often { Packing::Quick } else { Packing::Tight },
             retention: retention.clone(),
             is_oldest,
             run_bytes,

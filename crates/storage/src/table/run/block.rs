@@ -1,7 +1,7 @@
 //! How a run's blocks are compressed.
 //!
 //! Zstandard makes them a quarter smaller than LZ4 does, and takes several times as long to undo. So
-//! it is for merges in tables that are seldom read, which is most of them: every follower's, to begin with.
+//! it is for the tables that are seldom read, which is most of them: every follower's, to begin with.
 
 use std::cell::RefCell;
 
