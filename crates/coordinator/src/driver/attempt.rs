@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
+use ledgerline_protocol::timing::{GIVE_UP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Stage, ToShard, WritesHash,
     probe, work,
@@ -18,13 +19,8 @@ use smallvec::{SmallVec, smallvec};
 
 use super::{Context, Driver, admission::Admission, stamping::Stamping};
 use crate::budget::cost;
-use crate::stamper::{self, Bounds};
+use crate::stamper::Bounds;
 
-/// Stage requests that have no vote yet are sent again after this, then half as often.
-const RESEND_AFTER: Duration = Duration::from_millis(400);
-/// An attempt that has got nowhere by now is aborted, however patient its client is. Another would
-/// only take the same keys again, and keep them from everyone else for as long as the fault lasts.
-const GIVE_UP_AFTER: Duration = stamper::FORGET_AFTER;
 /// At most one abort in this time is timed. An undo that takes longer goes unrecorded, so this must
 /// be well above the p99. Guessed.
 const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(50);
