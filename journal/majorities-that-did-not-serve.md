@@ -68,7 +68,18 @@ The hand-back compared delays, and silence adds no delay. The preferred leader m
 
 1. *A second connection for heartbeats.* A leader whose entries get nowhere would then keep its group.
 2. *Send it in pieces, each a sign of life.* Everything else still waits 0.6 s, which makes [the leader late](a-late-leader.md).
-3. *The follower fetches an entry of over 1 MiB, 512 KiB at a time.* Chosen. The leader keeps no state, and Raft's own retries cover every loss.
+3. *The follower fetches an entry of over 1 MiB, 1 MiB at a time.* Chosen. The leader keeps no state, and Raft's own retries cover every loss.
 
-That commit is now logged after 0.7 s, with no election (one run). The price is a round trip for each piece, so such an entry crosses a
-round trip of 70 ms at no more than 7 MB/s (calculated).
+That commit is now logged after 0.8 s, with no election (one run). The price is a round trip for each piece, so such an entry crosses a
+round trip of 70 ms at no more than 15 MB/s (calculated).
+
+Small commits wait behind it. Pieces were at first 512 KiB, which an independent attack found costly. In the simulator, with a round trip of 30 ms and four
+commits of 1 MB always under way (one run of 4 s each):
+
+| an entry of over 1 MiB goes | large commits | small commits' median | their longest |
+|---|--:|--:|--:|
+| Whole, as it used to | 168 | 90 ms | 145 ms |
+| In pieces of 512 KiB | 68 | 235 ms | 400 ms |
+| In pieces of 1 MiB. Chosen | 127 | 100 ms | 255 ms |
+
+With 1 MiB the leader also keeps its group at 50 Mbit/s (one run).

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::message::{Message, RaftMessage};
 use crate::{Position, Replica, Seat};
 
-/// An entry of up to this many pieces is sent whole, since fetching costs round trips. Three such are
+/// A piece is this many chunks, and an entry of up to one piece is sent whole. Three such entries are
 /// under way at most, and take 250 ms at 100 Mbit/s (calculated).
-const WHOLE_PIECES: usize = 2;
+const PIECE_CHUNKS: usize = 2;
 /// A piece that has not come after this long is asked for again (guessed).
 const RETRY_TICKS: u64 = 10;
 
@@ -40,7 +40,7 @@ impl Replica {
     /// What to send for one of Raft's messages.
     pub(crate) fn wrap(&self, mut message: eraftpb::Message) -> Option<Message> {
         match message.entries.as_slice() {
-            [it] if it.data.len() > WHOLE_PIECES * self.tuning.chunk_bytes => {
+            [it] if it.data.len() > self.piece_bytes() => {
                 let (entry, bytes) = (Position { term: it.term, index: it.index }, it.data.len());
                 message.entries.clear();
                 let append = RaftMessage::from_raft(message)?;
@@ -76,7 +76,7 @@ impl Replica {
     pub(crate) fn send_piece(&mut self, to: Seat, entry: Position, offset: usize) {
         let held = self.raft.store().entry(entry.index).filter(|it| it.term == entry.term);
         if let Some(Entry { data, .. }) = held.filter(|it| offset < it.data.len()) {
-            let bytes = data.slice(offset..data.len().min(offset + self.tuning.chunk_bytes));
+            let bytes = data.slice(offset..data.len().min(offset + self.piece_bytes()));
             self.send(to, Message::Piece { entry, offset, bytes });
         }
     }
@@ -101,6 +101,10 @@ impl Replica {
         let (Position { term, index }, data) = (entry, whole.data.into());
         append.entries.push(Entry { term, index, data, ..Entry::default() });
         self.step(from, append);
+    }
+
+    fn piece_bytes(&self) -> usize {
+        PIECE_CHUNKS * self.tuning.chunk_bytes
     }
 
     fn ask_for_piece(&mut self, leader: Seat) {
