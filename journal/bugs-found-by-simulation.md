@@ -188,7 +188,7 @@ code, so these may no longer reach the same states.
   for delays of 500 ms. It is now from 200.
 - **A slow decision leader drowned in repeated `resolve`s** (735001800146, 735000301317 and 735000303252, all `slog` with a slowdown of 128). It searched the table for each,
   though most of the ids were pending. Now it does not, and those three pass. That gives it some room, and is [no cure for a larger flood](limits-in-the-simulator.md#still-open).
-- **Not fixed** (735000101882): a decision leader was cut off from a shard and from one follower, and the other follower was still copying a table of many tiny files, one at a time,
+- **[Fixed later](leaving-by-a-hollow-follower.md)** (735000101882): a decision leader was cut off from a shard and from one follower, and the other follower was still copying a table of many tiny files, one at a time,
   when the five seconds ended. Nobody could take over.
   Seed 5738001701036 looks the same, with two replicas of five still copying. And the flood of `resolve`s still fails `slog` for 737000601493 and 736000901425.
 - **A decision leader on a stalled disk stayed, though one follower was well** (736002101293). The other follower was copying a table, and

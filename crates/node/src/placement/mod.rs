@@ -205,12 +205,13 @@ impl Placement {
                 let took = took.min(LONGEST_ROUND_TRIP);
                 self.prober.note_pong(group, from, Pong { leads, took, disk_ms });
             }
-            (Signal::Compare { round, thorough }, Some(_)) if is_member => {
-                self.signals.push((
-                    from,
-                    id,
-                    Signal::Report(round, self.health(group, FOLLOWERS_FRESH_ROUNDS)),
-                ));
+            (Signal::Compare { round, thorough }, Some(replica)) if is_member => {
+                let mut health = self.health(group, FOLLOWERS_FRESH_ROUNDS);
+                if replica.fitness() == Fitness::Hollow {
+                    health.lacks_quorum =
+                        !self.prober.has_majority_without(group, from, FOLLOWERS_FRESH_ROUNDS);
+                }
+                self.signals.push((from, id, Signal::Report(round, health)));
                 let asked = Asked { rounds_left: ASKED_ROUNDS, thorough };
                 if self.watched(id).asked.replace(asked).is_none_or(|it| thorough && !it.thorough) {
                     self.ping_for(group, thorough);
@@ -287,6 +288,7 @@ impl Placement {
         disk.sample(replica.disk_wait());
         log.sample(replica.write_age());
         if !replica.is_leader() {
+            replica.leader().into_iter().for_each(|leader| policy.note_leader(leader));
             return policy.step_down(now);
         }
         if replica.fitness_of(preferred) < Fitness::Fit {

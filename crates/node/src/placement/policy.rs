@@ -43,7 +43,8 @@ const STILL_SLOW_ROUNDS: u32 = 3;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
     pub gaps: Gaps,
-    /// No majority of its own group is within its reach, so it could win no election.
+    /// No majority of its own group is within its reach, so it could win no election. A hollow
+    /// follower does not count its leader, because it needs some other replica to pass the group on to.
     pub lacks_quorum: bool,
     /// What a transaction waits for the network and for a CPU, beyond the node's own work.
     pub waiting_ms: u16,
@@ -79,6 +80,8 @@ pub struct Policy {
     preferred: NodeId,
     /// How many other groups the leader works with.
     needed: u16,
+    /// The last leader that this replica followed.
+    predecessor: Option<NodeId>,
     term: Option<Tenure>,
     rest: Rest,
 }
@@ -134,7 +137,7 @@ impl Health {
 
 impl Policy {
     pub fn new(kind: GroupKind, preferred: NodeId, needed: u16) -> Self {
-        Self { kind, preferred, needed, term: None, rest: Rest::default() }
+        Self { kind, preferred, needed, predecessor: None, term: None, rest: Rest::default() }
     }
 
     pub fn is_resting(&self, now: Moment) -> bool {
@@ -145,6 +148,10 @@ impl Policy {
     pub fn follow(&mut self, mine: Health, now: Moment) {
         self.step_down(now);
         self.rest.slow_rounds += u32::from(u64::from(mine.waiting_ms) > MARGIN_MS);
+    }
+
+    pub fn note_leader(&mut self, leader: NodeId) {
+        self.predecessor = Some(leader);
     }
 
     /// It no longer leads, if it did.
@@ -253,14 +260,28 @@ impl Policy {
         let report = |node: &NodeId| term.followers.get(node);
         let is_resting = |node: &NodeId| report(node).is_some_and(|it| it.health.is_resting);
         if mine < Fitness::Fit {
+            // A hollow leader may have been given the group to pass it on. Its predecessor has the
+            // whole log already, so the others get a full round in which to catch up.
+            let would_return = |node| mine == Fitness::Hollow && self.predecessor == Some(node);
             let fitter = heirs.iter().filter(|(_, fitness)| *fitness > mine);
-            let heir = fitter.min_by_key(|(node, it)| (*it < Fitness::Fit, is_resting(node)));
+            let heir = fitter
+                .min_by_key(|(node, it)| {
+                    (*it < Fitness::Fit, would_return(*node), is_resting(node))
+                })
+                .filter(|(node, _)| !would_return(*node) || term.rounds > 1);
             return heir.map(|&(heir, _)| (heir, Reason::Unfit));
         }
 
         let fit = || heirs.iter().filter(|it| it.1 == Fitness::Fit).map(|it| it.0);
+        // A hollow follower serves nobody, but it may be the only way to the replicas that can.
+        let is_way_out = |&(node, fitness): &(NodeId, Fitness)| {
+            fitness == Fitness::Hollow
+                && fit().next().is_none()
+                && report(&node).is_some_and(|it| it.health.gaps < term.mine.gaps)
+        };
+        let able = || fit().chain(heirs.iter().copied().filter(is_way_out).map(|it| it.0));
         let is_recent = |it: &&Follower| it.is_better && it.round + 1 >= term.rounds;
-        let better = || fit().filter_map(|node| Some((node, report(&node).filter(is_recent)?)));
+        let better = || able().filter_map(|node| Some((node, report(&node).filter(is_recent)?)));
         // At first its predecessor still counts answers from before this one had begun to ask.
         let is_settled = term.rounds > super::prober::FRESH_ROUNDS as u32;
         let is_proven = |it: &Follower| it.round == term.rounds && it.evidence >= ENOUGH_EVIDENCE;

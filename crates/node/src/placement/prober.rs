@@ -122,6 +122,13 @@ impl Prober {
         fresh.count() >= group.members.majority()
     }
 
+    pub fn has_majority_without(&self, group: &Group, node: NodeId, fresh_rounds: u64) -> bool {
+        let members = group.members.into_iter().zip(self.of(group).members);
+        let fresh =
+            members.filter(|(it, echo)| *it != node && self.round - echo.round < fresh_rounds);
+        fresh.count() >= group.members.majority()
+    }
+
     /// The two round trips of a commit: one to a majority of the node's own group, and the mean one
     /// to the leaders that it works with. Neither counts the slowest node, which may itself be the one
     /// at fault. Silence adds nothing here: it shows in the gaps.

@@ -9,7 +9,7 @@ use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, ms};
 
-use crate::{C0, C1, LOST_TRACK, SEATS, Script, forgetful};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
 const LEADER: NodeId = SEATS[0];
 const OTHER: NodeId = SEATS[1];
@@ -157,6 +157,34 @@ fn a_copy_that_no_majority_needs_may_take_any_time() -> Result<()> {
     script.sell("later", 100)?;
     script.cluster.crash(OTHER);
     script.sell("last", 3)?;
+    script.release();
+    script.finish()
+}
+
+/// The two followers are a healthy majority. But one has no table, and the other cannot win an
+/// election while the first still hears from the leader.
+#[test]
+fn a_leader_that_is_cut_off_leaves_by_way_of_a_hollow_follower() -> Result<()> {
+    let mut script = Script::left_behind(forgetful(60), None)?;
+    script.cut(&[LEADER], &[OTHER]);
+    script.sell("unknown to the other", 80)?;
+    script.cut(&[LEADER], &[C0, C1, C2]);
+    script.sell("later", 3)?;
+    script.expect(BEHIND, Standing::Copying)?;
+    script.release();
+    script.finish()
+}
+
+/// It could only hand the group back, and each election would hold up whatever the leader still does.
+#[test]
+fn a_hollow_follower_that_reaches_no_other_is_not_made_leader() -> Result<()> {
+    let mut script = Script::left_behind(forgetful(60), Some(OTHER))?;
+    let seats = script.group_of(LEADER);
+    let term = |script: &mut Script| script.cluster.replica(LEADER, seats).map(|it| it.term);
+    let before = term(&mut script);
+    script.cut(&[LEADER], &[C0, C1, C2]);
+    script.run_for(ms(5_000));
+    ensure!(term(&mut script) == before, "there was an election");
     script.release();
     script.finish()
 }

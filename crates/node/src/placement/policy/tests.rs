@@ -194,3 +194,28 @@ fn a_leader_whose_disk_has_stalled_moves_though_it_reaches_more_than_its_followe
     assert_eq!(leader().against(disk(STALLED_DISK_MS - 1), cut_off), None);
     assert_eq!(leader().against(disk(STALLED_DISK_MS), cut_off), Some(4));
 }
+
+#[test]
+fn a_hollow_follower_is_an_heir_only_if_it_reaches_more_and_no_other_is_fit() {
+    use Fitness::*;
+    let moves = |mine: Health, beside: Fitness| {
+        let (mut leader, heirs) = (Leader::of(SHARD), [(PREFERRED, beside), (OTHER, Hollow)]);
+        leader.against(mine, waiting(1)).expect("a whole follower would be chosen");
+        leader.policy.choose(Fit, &heirs, false).is_some()
+    };
+    let cut_off = lacking(1, waiting(1));
+    assert!(moves(cut_off, Unfit));
+    assert!(!moves(cut_off, Fit));
+    assert!(!moves(waiting(900), Unfit));
+}
+
+#[test]
+fn a_hollow_leader_gives_the_group_back_only_if_no_other_catches_up_within_a_round() {
+    let mut policy = Policy::new(SHARD, PREFERRED, 4);
+    policy.note_leader(PREFERRED);
+    let heirs_by_round = [(); 2].map(|()| {
+        policy.lead(waiting(1), Moment(0));
+        [&HEIRS[..1], &HEIRS].map(|it| policy.choose(Fitness::Hollow, it, false).map(|it| it.0))
+    });
+    assert_eq!(heirs_by_round, [[None, Some(OTHER)], [Some(PREFERRED), Some(OTHER)]]);
+}
