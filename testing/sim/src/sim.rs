@@ -153,7 +153,6 @@ impl Sim {
             if result.is_ok() {
                 return result;
             } else if self.now() >= deadline {
-                self.cluster.trace_replicas();
                 return result.with_context(|| format!("at {:?}, after {patience:?}", self.now()));
             }
             self.run_for(POLL.min(deadline - self.now()));

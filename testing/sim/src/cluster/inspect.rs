@@ -11,7 +11,7 @@ use super::host::Doubt;
 use super::idleness::Sighting;
 use super::inbox::Input;
 use super::{Cluster, Event};
-use crate::{TRACING, growth, ms, trace};
+use crate::{growth, ms, trace};
 
 const INSPECT_EVERY: Duration = ms(400);
 /// How long after its timeout a request may be answered: timers are coarse.
@@ -97,20 +97,18 @@ impl Cluster {
         serving.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
     }
 
-    /// Adds a line for each replica to the trace.
-    pub fn trace_replicas(&mut self) {
-        for group in self.topology.clone().groups().iter().filter(|_| TRACING.get()) {
-            for node in group.members {
-                let doubt = self.doubt(node, group.id);
-                let state = self.replica(node, group.id).map(|it| {
-                    let ReplicaStatus { standing, term, leader, serving, .. } = it;
-                    let log = format!("applied {} of {}", it.applied_index, it.last_index);
-                    format!(
-                        "{standing:?}, term {term}, leader {leader:?}, serving {serving}, {log}"
-                    )
-                });
-                trace!(self.now, "STATE {} on {node}: {state:?}, doubt {doubt:?}", group.name);
-            }
+    /// It asks the node nothing, because a question costs a turn, and a trace must not change the run.
+    fn trace_replicas(&mut self, node: NodeId, status: &NodeStatus) {
+        for it @ ReplicaStatus { group, standing, term, leader, serving, .. } in &status.replicas {
+            let doubt = self.host(node).doubts.get(group).copied();
+            trace!(
+                self.now,
+                "STATE {} on {node}: {standing:?}, term {term}, leader {leader:?}, \
+                 serving {serving}, applied {} of {}, doubt {doubt:?}",
+                self.topology.group(*group).name,
+                it.applied_index,
+                it.last_index
+            );
         }
     }
 
@@ -118,12 +116,15 @@ impl Cluster {
         self.agenda.add(self.now + INSPECT_EVERY, Event::Inspect);
         let (now, mut seen) = (self.now, Vec::new());
         for node in self.topology.nodes() {
+            // A status is taken before its turn's work, and that turn may finish what it reports.
+            let had_backlog = self.process(node).is_some_and(|it| it.has_backlog);
             let Some(status) = self.status(node) else { continue };
+            self.trace_replicas(node, &status);
             let host = self.host(node);
             let has_quick_disk = host.stalled.is_empty() && host.disk_delay.is_zero();
             let process = host.process.as_ref().filter(|it| it.inbox.waiting().len() == 0);
-            if let Some(has_work_left) = process.filter(|_| has_quick_disk).map(|it| it.has_backlog)
-            {
+            if let Some(process) = process.filter(|_| has_quick_disk) {
+                let has_work_left = had_backlog || process.has_backlog;
                 let sight = |replica| Sighting { node, replica, has_work_left };
                 seen.extend(status.replicas.into_iter().map(sight));
             }

@@ -141,9 +141,6 @@ fn demand_progress(sim: &mut Sim, minority: &[NodeId]) -> Result<()> {
     let mut deadline = sim.now() + BOUND;
     for _ in 0..2 * topology.groups().len() {
         let verdict = Demand::new(sim, minority).meet(sim, deadline);
-        if !matches!(verdict, Ok(Verdict::Met)) {
-            sim.cluster.trace_replicas();
-        }
         let verdict = verdict.with_context(|| lateness(sim, minority, deadline))?;
         let Verdict::MetElsewhere { rest_by } = verdict else { return Ok(()) };
         deadline = rest_by;

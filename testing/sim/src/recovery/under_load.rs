@@ -66,23 +66,35 @@ pub fn within_five_seconds_under_load(
         clients.run_until(sim, if missed.is_some() { poll_at } else { poll_at.min(deadline) });
         questions.retain(|id, _| sim.unsettled.contains(id));
     }
-    keys_keep_clearing(sim, clients, deadline + ms(1_000))
+    keys_keep_clearing(sim, clients, &minority, deadline + ms(1_000))
 }
 
 /// From now until `end`, no shard has held a key for five seconds. Each must have a leader, but for
-/// the moment that it takes to hand the shard back to its preferred one.
-pub fn keys_keep_clearing(sim: &mut Sim, clients: &mut Clients, end: Time) -> Result<()> {
+/// the moment that it takes to hand the shard back to its preferred one, or away from one that is
+/// `broken`. A leader whose disk is only a little too slow serves for seconds before it gives way.
+pub fn keys_keep_clearing(
+    sim: &mut Sim,
+    clients: &mut Clients,
+    broken: &[NodeId],
+    end: Time,
+) -> Result<()> {
+    let mut last_leaders = BTreeMap::new();
     while sim.now() < end {
         for shard in sim.setup.topology.clone().shards() {
-            if sim.cluster.leader(shard.id).is_none() {
+            let mut leader = sim.cluster.leader(shard.id);
+            if leader.is_none() {
                 clients.run_until(sim, sim.now() + HANDOVER);
-                let leader = sim.cluster.leader(shard.id);
+                leader = sim.cluster.leader(shard.id);
+                let was_broken = last_leaders.get(&shard.id).is_some_and(|it| broken.contains(it));
+                let has_moved_to_health =
+                    was_broken && leader.is_some_and(|it| !broken.contains(&it));
                 ensure!(
-                    leader == Some(shard.members[0]),
+                    leader == Some(shard.members[0]) || has_moved_to_health,
                     "{} lost its leader, and has {leader:?}",
                     shard.name
                 );
             }
+            last_leaders.extend(leader.map(|leader| (shard.id, leader)));
             let mut locks = locks_of(sim, shard.id)?.into_iter();
             let old = locks.find(|it| it.state != LockState::Waiting && ms(it.age_ms) >= BOUND);
             ensure!(old.is_none(), "at {:?}, {} has {old:?}", sim.now(), shard.name);
