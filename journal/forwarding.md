@@ -61,6 +61,6 @@ several hundred thousand on real machines. The promise depends on capacity: a le
 unread, and costs two small messages for every 2,500 requests.
 
 **Another cause.** In `storm` seed 735000101882 a decision leader is partly cut off, and the only other replica in reach is copying a table of hundreds of tiny
-files. It recovered 12 s late, and 1.8 s late on `c3a959d`, once copies had a lane of their own. It has [since been fixed](leaving-by-a-hollow-follower.md).
+files. It recovered 12 s late, and 1.8 s late on `90caa0a`, once copies had a lane of their own. It has [since been fixed](leaving-by-a-hollow-follower.md).
 
-**Fresh seeds.** On `53bbaa4`, 5,000 fresh `rush` seeds from 659139750330 passed, which with their twins of five is 6,667 runs.
+**Fresh seeds.** On `808bdf1`, 5,000 fresh `rush` seeds from 659139750330 passed, which with their twins of five is 6,667 runs.

@@ -26,6 +26,6 @@ deletion may wait for as long as space has been low already, unless the reserve 
 **Three mistakes on the way.**
 
 - In one lane, a flush had waited for the removals before it, which bounded them. In a lane of their own they queued up, merges waited behind them, and a decision group
-  stopped for 3 s (seed 5000000000897 of `limits`, on `2ce695f`). A replica now has one such job out at a time, which takes all that is due.
+  stopped for 3 s (seed 5000000000897 of `limits`, on `7861615`). A replica now has one such job out at a time, which takes all that is due.
 - With the table down to 5 MB, the shard still refused writes. It wanted a quarter of its reserve free again, which was 250 MB, more than it had ever stored. That margin is now at most 64 MiB.
 - A checkpoint of an empty memtable counted as "read often", so the compaction after it used LZ4 in place of Zstandard, and a table of 450 MB grew to 591.

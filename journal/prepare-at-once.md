@@ -21,7 +21,7 @@ four designs met the same conditions. Milliseconds, from a request's arrival at 
 | seats first | after the votes | 26.5 | 56.6 | `00268e9` |
 | seats first | [beside them](timestamps-beside-the-votes.md) | 21.2 | 44.8 | only as a switch |
 | at once | after the votes | 19.2 | 43.1 | only as a switch |
-| **at once** | **beside them** | **14.4** | **36.3** | `fc0fc86` |
+| **at once** | **beside them** | **14.4** | **36.3** | `aed9ee7` |
 
 The core threads' CPU was the same in all four, within 2%.
 

@@ -37,8 +37,8 @@ It gave no wrong answer, and missed no deadline of the simulator's, whose links 
 With the coordinator of `00268e9` put back, that check failed 19 of 200 storms. The planted bugs `idle-shard-throttled`,
 `probe-never-reaches-its-shard` and `waiters-for-room-not-woken` hold it to its three rules.
 
-Its first large batch, 15,999 runs on `53bbaa4`, had five failures, three of them from this check. In the three that we traced, a merge waited behind
-a queue of file removals while the log stood idle. `b982d15` fixed that.
+Its first large batch, 15,999 runs on `808bdf1`, had five failures, three of them from this check. In the three that we traced, a merge waited behind
+a queue of file removals while the log stood idle. `3b03cca` fixed that.
 
 **What it cannot see.** It looks every 400 ms. It judges a shard's waiting requests only while the shard has no key held at all, so it would
 miss a waiter that is forgotten beside busy keys. And it sees work that is held, not each request that is shed: a shard that
