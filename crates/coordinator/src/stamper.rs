@@ -18,9 +18,8 @@ const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 /// repeats would fill the connection to a replica that is merely behind (`journal/forwarding.md`).
 const RESEND_AFTER: Duration = Duration::from_millis(20);
 const RESEND_BY: Duration = Duration::from_millis(250);
-/// Where a round trip takes longer than this, the next batch does not wait for it. Measured with
-/// the waves: see `journal/waves.md`.
-const BATCH_GAP: Duration = Duration::from_millis(2);
+/// Where a round trip takes longer than this, the next batch does not wait for it.
+const BATCH_GAP: Duration = Duration::from_millis(1);
 const BATCHES: usize = 8;
 /// So that closing a batch is a short step. Eight of these cover the peak over a round trip of 0.4 s.
 const BATCH_STAMPS: usize = 4_096;

@@ -84,6 +84,8 @@ pub struct Finish {
     pub decision: Decision,
     /// Asks for a [`Reply::Freed`], to measure how long undo takes.
     pub timed: bool,
+    /// It frees keys that someone else could be buying, so it should not wait for other messages.
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,14 @@ use ledgerline_sim::{Dice, Setup, Sim, ms, us};
 fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -> Vec<Message> {
     let Message::Protocol(message) = &overheard else { return vec![overheard] };
     let finish = |attempt, decision| {
-        ToShard::Finish(Finish { attempt, floor: u64::MAX, decision, timed: false }).into()
+        ToShard::Finish(Finish {
+            attempt,
+            floor: u64::MAX,
+            decision,
+            timed: false,
+            is_urgent: false,
+        })
+        .into()
     };
     let variants: Vec<protocol::Message> = match message {
         // In the name of the shard's own replica, and in that of the traitor's.

@@ -12,8 +12,8 @@ use std::time::Duration;
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
 use ledgerline_protocol::timing::{GIVE_UP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Stage, ToShard, WritesHash,
-    probe, work,
+    AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
+    WritesHash, probe, work,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -434,7 +434,8 @@ impl Driver {
                 let place = cx.state.feeds.of(branch.shard).end;
                 let decision =
                     committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
-                let finish = Finish { attempt: id, floor, decision, timed };
+                let is_urgent = decision == Decision::Abort && branch.risk >= Risk::Stale;
+                let finish = Finish { attempt: id, floor, decision, timed, is_urgent };
                 cx.shared.send(leader.node, ToShard::Finish(finish));
             }
         }

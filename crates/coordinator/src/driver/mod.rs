@@ -223,7 +223,7 @@ impl Driver {
                     probe!("an inquiry finds a commit");
                     Decision::Commit { at: it.at, place: it.place }
                 });
-            Finish { attempt, floor: 0, decision, timed: false }
+            Finish { attempt, floor: 0, decision, timed: false, is_urgent: true }
         };
         work::charge(inquiry.attempts.len() as u64 * cost::VISIT);
         let over = inquiry.attempts.iter().copied().filter(is_over);

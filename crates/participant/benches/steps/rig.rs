@@ -133,7 +133,13 @@ impl Rig {
         self.feed.push(Commit { place, txn: txn(branch), at, body, writes });
         self.floor += usize::from(self.floor == branch);
         let (floor, decision) = (self.floor as u64, Decision::Commit { at, place });
-        ToShard::Finish(Finish { attempt: attempt(branch), floor, decision, timed: false })
+        ToShard::Finish(Finish {
+            attempt: attempt(branch),
+            floor,
+            decision,
+            timed: false,
+            is_urgent: false,
+        })
     }
 
     pub fn commit(&mut self, branch: Branch) {

@@ -11,7 +11,7 @@ const FINISH_WORK: Work = 400;
 
 impl Leader {
     pub(super) fn handle_finish(&mut self, from: NodeId, finish: Finish, cx: &mut Context) {
-        let Finish { attempt, floor, decision, timed } = finish;
+        let Finish { attempt, floor, decision, timed, .. } = finish;
         work::charge(FINISH_WORK);
         cx.stats.messages += 1;
         self.track(attempt, floor);

@@ -8,13 +8,14 @@ use std::{mem, time::Duration};
 
 use ledgerline_model::NodeId;
 use ledgerline_node::Message;
-use ledgerline_protocol::{self as protocol, Decision, Moment, ToShard};
+use ledgerline_protocol::{self as protocol, Moment, ToShard};
 
-/// Measured: see `journal/waves.md`. With fifty shards, a wave goes every 7 ms.
-const REST_PER_PEER: Duration = Duration::from_micros(140);
-const LONGEST_REST: Duration = Duration::from_millis(8);
-/// Writes that may be made between two waves for messages that are wanted soon. Also measured.
-const EARLY_WRITES: usize = 4;
+/// Between two settings that were measured: see `journal/waves.md`. With fifty shards, a wave goes every 5.5 ms.
+const REST_PER_PEER: Duration = Duration::from_micros(110);
+const LONGEST_REST: Duration = Duration::from_millis(6);
+/// Writes that may be made between two waves for messages that are wanted soon. That is about
+/// how many there are at the peak (calculated).
+const EARLY_WRITES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -31,9 +32,10 @@ impl Urgency {
             return Self::Now;
         };
         match message {
+            // These are few as a rule, and each is one of several steps that its caller takes in a row.
             ToShard::Read(_) => Self::Soon,
-            // It frees keys that someone else could be buying.
-            ToShard::Finish(finish) if finish.decision == Decision::Abort => Self::Soon,
+            ToShard::Stage(stage) if stage.may_wait => Self::Soon,
+            ToShard::Finish(finish) if finish.is_urgent => Self::Soon,
             _ => Self::NextWave,
         }
     }
@@ -90,7 +92,7 @@ impl Waves {
 #[cfg(test)]
 mod tests {
     use ledgerline_model::{GroupId, Term, Timestamp};
-    use ledgerline_protocol::{AttemptId, Finish, Place};
+    use ledgerline_protocol::{AttemptId, Decision, Finish, Place};
 
     use super::*;
 
@@ -135,14 +137,15 @@ mod tests {
     }
 
     #[test]
-    fn an_abort_may_go_ahead_of_the_next_wave() {
-        let urgency = |decision| {
+    fn an_urgent_abort_may_go_ahead_of_the_next_wave() {
+        let urgency = |decision, is_urgent| {
             let attempt = AttemptId { group: GroupId(1), term: Term(1), sequence: 1 };
-            let finish = Finish { attempt, floor: 0, decision, timed: false };
+            let finish = Finish { attempt, floor: 0, decision, timed: false, is_urgent };
             Urgency::of(&Message::Protocol(ToShard::Finish(finish).into()))
         };
         let commit = Decision::Commit { at: Timestamp::default(), place: Place(1) };
-        assert!(matches!(urgency(Decision::Abort), Urgency::Soon));
-        assert!(matches!(urgency(commit), Urgency::NextWave));
+        assert_eq!(urgency(Decision::Abort, true), Urgency::Soon);
+        assert_eq!(urgency(Decision::Abort, false), Urgency::NextWave);
+        assert_eq!(urgency(commit, false), Urgency::NextWave);
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{Condition, Op, doc};
 use ledgerline_node::Message;
-use ledgerline_protocol::{self as protocol, ToCoordinator};
+use ledgerline_protocol::{self as protocol, ToCoordinator, ToShard};
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::{C2, PAYMENTS, SEATS, Script};
@@ -85,5 +85,20 @@ fn checkouts_for_a_shard_that_has_fallen_silent_hold_nothing_in_the_others() -> 
     }
     let staged = script.shard_stats(PAYMENTS[0]).context("it is up")?.staged;
     ensure!(staged == 1, "{staged} payments were prepared");
+    script.finish()
+}
+
+#[test]
+fn only_the_abort_that_frees_a_seat_is_urgent() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.hold = Some(Box::new(
+        |_, message: &Message| matches!(message, Message::Protocol(protocol::Message::Shard(ToShard::Finish(it))) if it.is_urgent),
+    ));
+    script.commit(C2, checkout(1, 1))?;
+    // The account exists by now, so the seat and the order are undone.
+    let order = ops::doc("shop", "1", doc::Change::Put(serde_json::json!({}).into()), None);
+    script.begin(C2, [checkout(2, 1), vec![order]].concat());
+    ensure!(script.cluster.held.iter().map(|((_, to), _)| *to).eq([SEATS[0]]));
+    script.release();
     script.finish()
 }
