@@ -64,6 +64,7 @@ Read in this order, they explain the system.
 **Speed**
 
 - [Waves](waves.md), and [the disk's bandwidth](disk-bandwidth.md)
+- [Where a checkout's CPU goes](where-the-cpu-goes.md)
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
 - [Admission](admission.md), and [a coordinator's turns](a-coordinators-turns.md)

@@ -30,4 +30,4 @@ them the stores used under one core. So a run now has three cores for the nodes 
 **The rule on old locks** used to be off while any node was dead or copying. It is now off only while some group lacks a majority.
 
 **Which cores.** The generator first got the last cores. In 15 runs of the peak it was then 2 to 164 ms late at the p99, and buyers' p99 followed that and little else.
-On those machines the disk has one interrupt, on the last core. The generator now has the first cores.
+On those machines the disk has one interrupt, on the last core. The generator now has the first cores, and in the next nine runs it was at most 2.1 ms late.
