@@ -55,8 +55,16 @@ In the simulator, with a sale every millisecond, the longest that an outcome or 
 | The decision leader has a twelfth of a core, and its followers a third | 5.3 s | under 3 s |
 | The same, with followers that have a whole core | 1.6 s | 1.6 s |
 
-`cargo xtask chaos --shape medium --sick starved,narrow` tries each fault twenty times on real processes, at the attack's rates. **That has not been done on a quiet
-machine.** These tries shared 32 cores with builds and simulations, at a load average of 30 to 75, so they show that the leader leaves and do not show that the 3 s are kept.
+`cargo xtask chaos --shape medium --sick starved,narrow` tries each fault twenty times on real processes, at the attack's rates. It fails if a key is held, or a buyer waits, for over 3 s.
+**On `e48e47f` the sick leader leaves and keys are freed in time, but buyers' waits fail that test.**
+
+| fault | where | tries | longest key | buyers' longest wait |
+|---|---|--:|--:|---|
+| 8 Mbit/s, decision and shard leaders in turn, 0.3 of peak | Three machines, each a whole cluster on 8 cores | 23 | 1.2 s | 0.5 to 2.4 s, and **once 3.4 s**, for a shard's leader |
+| The same, shard leaders only, with the client tracing its gate | Four such machines, on busier hosts | 40 | 1.3 s | Median 1.7 s. **Eight over 3 s, and up to 6.2 s** |
+| A twelfth of a core for a decision leader, every 12 s at the full peak | 54 machines, while 108 others were started and loaded nearby | 20 | 1.4 s | **230,084 of 23 million gave up** after 10 s, in three spells. The audit was clean. |
+
+Earlier tries shared 32 cores with builds and simulations, at a load average of 30 to 75. Every one had one election. In three of the four in bold, the machine was overloaded before the fault.
 
 | fault | rate | longest outcome in each try, s | longest key, s |
 |---|---|---|--:|
@@ -65,4 +73,24 @@ machine.** These tries shared 32 cores with builds and simulations, at a load av
 | A pause | half of peak | 1.0, 1.6, **buyers gave up** | 2.9 |
 | 5% of writes are 200 ms late (an earlier draft) | a tenth of peak | 1.0, 1.0 | 0.6 |
 
-Every try had one election. In three of the four in bold, some second that ended well before the fault had a p99 of a second or more, so the machine was already overloaded. The starved 3.1 s has no such excuse.
+## What still fails: the client's backlog
+
+In the slow tries that we read, the shard had a new leader 1.4 to 1.6 s after the fault. The rest of the wait was inside the Rust client. The stall had left 1,500 to 3,000 calls in each gate's
+backlog, and the gate lets a backlog out only while answers are about as prompt as usual. On a machine with little to spare they never are. One trace shows 16 calls at a time for 2.3 s, and others 20 to 200,
+while newcomers used a tenth to a half of their own window. We did not trace the 54 machines, and suspect the same there.
+
+Three cures were tried as throwaway switches, on shard leaders. None helped, so none was kept.
+
+| variant | tries | median wait, s | over 3 s |
+|---|--:|--:|--:|
+| As it is | 40 | 1.7 | 8 |
+| Pauses between resends are shorter, where a call holds no pass | 30 | 1.9 | 9 |
+| The backlog may grow during an overload, if half of the newcomers' window is free | 20 | 1.8 | 4 |
+| Both | 20 | 2.7 | 9 |
+| As it is, in turns with the next line | 15 | 1.7 | 2 |
+| A backlog of up to 8,192 may use the newcomers' window | 22 | 2.2 | 6 |
+
+The first four lines ran on different machines, which differed more than the variants did. The last two took turns on the same ones.
+
+**Wrong guess:** that the room in the newcomers' window was spare capacity. These machines had little, so sending the backlog sooner only lengthened the queues. Serving all calls oldest first should
+shorten the longest wait, but calls for a shard that is away would then keep everybody else out. That was not built. The likely cure is a backlog for each shard, or none in the client at all.

@@ -528,3 +528,12 @@ Each was reviewed by somebody who had not written it, by reading. Both seeds wer
 | After the five seconds, a shard may be without a leader for 300 ms while a node that was kept broken hands it to one that is well | In `rush` seed 5218796619431 a leader whose syncs took about 100 ms, just at the policy's margin, served for 5.4 s and then gave way. The checker looked during the handover. | **This is one more excuse.** It hides no breach: outcomes and a new commit are judged first, that leader must have been seen serving with no old lock since the deadline, and locks are checked straight afterwards. |
 | A trace prints the status that each inspection has anyway | It used to ask the nodes when a wait ran out. A question costs a turn, so seed 914772331436 passed with `--trace` and failed without. | Runs without a trace are unchanged. |
 | No seed may be listed as late | The only one [is fixed](leaving-by-a-hollow-follower.md). | Stricter. |
+
+## The independent check's lists of locks, and short-lived versions
+
+Both were corrected by the check's author, and reviewed by somebody else, by reading and by running the check's own tests.
+
+| change | why | review |
+|---|---|---|
+| Every tenth list of locks asks for 1,000, not 30 | Only a complete list proves that an id holds nothing. With every list cut short, a fresh lock was dated from an earlier send, at 5.44 s. | As strict: the rule of proof and the 5 s are the same, and more locks are judged. The reviewer asked for a doctored record with a full list of 1,000, which was added. |
+| The clients at the limits read `versions_s` from the cluster file | They assumed 60 s on a cluster that kept 2, and called a true `conflict` false. | The same with the default. A run with 2 s says little about false conflicts, so the reported runs use the default. |

@@ -1,6 +1,7 @@
 """The checkers of who must wait, who must not, and for how long. They yield as the others do."""
 
 import re
+from bisect import bisect_left
 from itertools import pairwise
 
 from client import final_outcome
@@ -90,11 +91,12 @@ def last_seen_holding_nothing(history, txn, shard):
     live = (call for call in sends if call["status"] != 503 or call["done"] > last_sent)
     stranded_until = min(history.next_served(call["url"], call["sent"]) for call in live)
     since = txn.sent
-    for call in history.lines["locks"]:
+    lists = history.lines["locks"]
+    for call in lists[bisect_left(lists, txn.sent, key=lambda call: call["done"]) :]:
         locks = call["answer"].get("locks", [])
         if call["done"] >= stranded_until or any(lock["transaction"] == txn.id for lock in locks):
             break
-        if call["status"] == 200 and len(locks) < LOCKS_LISTED:
+        if call["status"] == 200 and len(locks) < call.get("limit", LOCKS_LISTED):
             since = since if shard in call["answer"]["silent"] else max(since, call["sent"])
     return since
 

@@ -8,6 +8,7 @@ clock. They go on until the standard input closes, and the last line printed is 
 import asyncio
 import json
 import random
+import re
 import sys
 from pathlib import Path
 
@@ -251,8 +252,10 @@ def main(directory, seed):
         with path.open("w") as record:
             client = Client(record, *secrets)
             asyncio.run(exercise(LimitWorkload(client, urls, random.Random(f"limits {seed}"))))
+    kept = re.search(r"versions_s = (\d+)", (directory / "cluster.toml").read_text())
+    retention = {"kind": "retention", "seconds": int(kept[1])}
     with path.open() as record:
-        print(json.dumps(judge(History(map(json.loads, record)))))
+        print(json.dumps(judge(History([retention, *map(json.loads, record)]))))
 
 
 if __name__ == "__main__":

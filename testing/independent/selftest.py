@@ -235,6 +235,11 @@ DOCTORINGS = [
     ("a lock that came back", "locks_in_time", {"list_before/answer/locks": [LATE_LOCK]}),
     ("a lock behind a silence", "locks_in_time", {"list_without/answer/silent": ["seats-0"]}),
     ("a lock beyond the list", "locks_in_time", {"list_without/answer/locks": [OTHER_LOCK] * 30}),
+    (
+        "a lock beyond the long list",
+        "locks_in_time",
+        {"list_without/limit": 1000, "list_without/answer/locks": [OTHER_LOCK] * 1000},
+    ),
     ("a stranded id's old lock", "locks_in_time", {"list_with/answer/locks/0/age_ms": 5100}),
     ("a stranded id's lock that stays", "locks_in_time", {"list_with/sent": 41.1}),
     ("a shard that stays silent", "locks_are_listed", {"no_locks/sent": 11.1}),

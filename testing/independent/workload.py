@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 from collections import deque
+from itertools import cycle
 
 from client import final_outcome, new_id
 from cluster import PATIENCE_S, Stuck
@@ -16,6 +17,7 @@ SEATS_IN_BLOCK = 60
 BLOCK_LASTS_S = 0.4
 MOST_VISITS_AT_ONCE = 400
 LOCKS_LISTED = 30
+MOST_LOCKS_LISTED = 1000  # The API's limit.
 CANARY = "canary"  # A partition that only invalid or forbidden requests try to write.
 SCRATCH = "scratch"  # A partition whose counters are also overwritten and deleted.
 
@@ -251,9 +253,12 @@ class Workload:
             await self.client.call("probe", url, "POST", path, other, 1000, **notes)
 
     async def watch_locks(self):
-        while not self.stopping:
-            path = f"/v1/locks?limit={LOCKS_LISTED}"
-            await self.client.call("locks", self.somewhere_unharmed(), "GET", path, None, 1000)
+        """Every tenth list is long, since only a complete one proves that an id holds nothing."""
+        for limit in cycle([LOCKS_LISTED] * 9 + [MOST_LOCKS_LISTED]):
+            if self.stopping:
+                return
+            url, path = self.somewhere_unharmed(), f"/v1/locks?limit={limit}"
+            await self.client.call("locks", url, "GET", path, None, 1000, limit=limit)
             await asyncio.sleep(0.1)
 
     async def settle_the_rest(self):
