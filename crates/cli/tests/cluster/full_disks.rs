@@ -58,9 +58,13 @@ impl SmallDisk {
     /// With a file that is not the node's.
     fn fill_to(&self, percent: u64) {
         let filler = fs::File::create(self.0.join("filler")).unwrap();
-        let wanted = free_bytes(&self.0).saturating_sub((DISK_MIB << 20) * (100 - percent) / 100);
-        if wanted > 0 {
-            rustix::fs::fallocate(filler, rustix::fs::FallocateFlags::empty(), 0, wanted).unwrap();
+        let to_leave = (DISK_MIB << 20) * (100 - percent) / 100;
+        while let wanted @ 1.. = free_bytes(&self.0).saturating_sub(to_leave) {
+            match rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), 0, wanted) {
+                // The node has taken some of that room in the meantime.
+                Err(rustix::io::Errno::NOSPC) => {}
+                result => return result.unwrap(),
+            }
         }
     }
 }

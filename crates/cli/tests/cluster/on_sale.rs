@@ -1,10 +1,11 @@
 //! What only goes wrong under load.
 
+use std::iter::repeat_with;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures_util::future::join_all;
 use ledgerline_client::Verdict;
-use ledgerline_model::{Op, Reason};
+use ledgerline_model::{Op, Reason, Transaction, TxnId};
 use serde_json::json;
 
 use crate::harness::*;
@@ -148,7 +149,7 @@ async fn readers_never_see_part_of_a_checkout() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_buyer_refused_a_seat_costs_no_store_a_write_and_the_others_no_message() {
+async fn refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_no_message() {
     let cluster = Cluster::small().await;
     sales::open_shop(&cluster).await;
     cluster.commit(sales::checkout(0)).await;
@@ -170,9 +171,26 @@ async fn a_buyer_refused_a_seat_costs_no_store_a_write_and_the_others_no_message
         }
         counts
     };
+    // The order is a new one, so only the seats have a reason to refuse.
+    let for_the_sold_seat = || [&sales::checkout(0)[..1], &sales::checkout(1)[1..]].concat();
+    let logged_at_first = count().await.map(|[logged, ..]| logged);
+
+    // A decision leader sends all branches at once until it has learnt that the block is contended.
+    for group in cluster.topology().decision_groups() {
+        let ids = repeat_with(TxnId::generate);
+        for id in ids.filter(|&id| cluster.topology().decision_group_of(id) == group.id).take(3) {
+            let checkout = Transaction { id, ..Transaction::new(for_the_sold_seat()) };
+            let verdict = cluster.client.commit(checkout).await.unwrap();
+            assert_eq!(aborted(verdict), Reason::ConditionFailed);
+        }
+    }
+    cluster.until_nothing_is_held().await;
+    cluster.assert_replicas_equal().await;
+
     let before = count().await;
+    assert_eq!(before.map(|[logged, ..]| logged), logged_at_first);
     assert!(before.iter().all(|[logged, messages, _]| *logged > 0 && *messages > 0));
-    for verdict in join_all((0..200).map(|_| cluster.client.commit(sales::checkout(0)))).await {
+    for verdict in join_all((0..200).map(|_| cluster.client.commit(for_the_sold_seat()))).await {
         assert_eq!(aborted(verdict.unwrap()), Reason::ConditionFailed);
     }
     let [[logged, _, refused], payments, orders] = count().await;
