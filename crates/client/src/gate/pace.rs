@@ -19,7 +19,7 @@ const LEAST_WINDOW: f32 = 16.0;
 /// Under overload, one call in about this many is sent in vain.
 const ANSWERS_PER_SHED: f32 = 16.0;
 /// If even the latest call to be answered has taken this long, calls are queueing somewhere before
-/// the coordinator's admission. A commit takes four round trips, which may be 150 ms each within it.
+/// the coordinator's admission. That allows up to four round trips of 150 ms for a commit.
 const TOO_SLOW: Duration = Duration::from_millis(600);
 /// If calls are still slow with so few newcomers out, the delay is not of this client's making.
 const SHORT_QUEUE: f32 = 256.0;
