@@ -105,10 +105,12 @@ pub struct StorageStats {
     pub checkpoints: u64,
     pub merges: u64,
     pub snapshots_installed: u64,
-    /// It rises while the replica is copying a table.
+    /// It rises while the replica is copying a table, or the log that it missed.
     pub snapshot_bytes_received: u64,
     /// Sizes now.
     pub log_disk_bytes: u64,
+    /// Of the log that is kept for a peer that is away.
+    pub archive_bytes: u64,
     pub table_disk_bytes: u64,
     pub table_runs: u64,
     /// Of the files that a start could not use, and that may be the last copy of something.

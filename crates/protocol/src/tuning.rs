@@ -13,7 +13,7 @@ pub struct Tuning {
     pub checkpoint_log_bytes: u64,
     /// ...or once this much of the table is in memory only.
     pub checkpoint_table_bytes: usize,
-    /// Checkpointed log kept in memory for a follower that lags. Beyond it, it gets a snapshot.
+    /// Checkpointed log kept in memory for a follower that lags. What is beyond it goes to the disk.
     pub catch_up_bytes: usize,
     /// The most log kept in any case. It is reached only if a majority depends on a replica that
     /// is still copying a snapshot, and new work is then refused until the copy is complete.
@@ -53,6 +53,14 @@ pub struct Tuning {
     /// A shard takes no new branch while a successor would need this much work to replay the
     /// commits that are not in its log yet. Its undecided branches may come to as much again.
     pub replay_work: Work,
+}
+
+impl Tuning {
+    /// A leader proposes nothing once its memtable has four checkpoints' worth, and may have proposed a
+    /// backlog just before. A follower whose memtable is larger still is falling behind, and takes no more.
+    pub fn memtable_bytes(&self) -> usize {
+        4 * self.checkpoint_table_bytes + self.backlog_bytes
+    }
 }
 
 impl Default for Tuning {

@@ -42,8 +42,8 @@ pub struct Checkpoints {
     /// Synced, and waiting for their obsolete runs to be removed.
     released: Vec<Recorded>,
     is_cleaning_up: bool,
-    /// The frame that records the last checkpoint that was copied from a peer.
-    pub installed_frame: u64,
+    /// The frame that records the checkpoint which last closed a gap between the table and the log.
+    pub whole_from_frame: u64,
     /// The frame that records the last step of a merge, until the runs that it replaced are removed.
     /// The next step waits for that, or merges could fill the disk with runs that await removal.
     merged_frame: Option<u64>,
@@ -82,6 +82,7 @@ enum Step {
 }
 
 struct Recorded {
+    index: u64,
     frame: u64,
     first_frame: u64,
     remove_obsolete: Job<io::Result<()>>,
@@ -96,7 +97,7 @@ impl Checkpoints {
             recorded: VecDeque::new(),
             released: Vec::new(),
             is_cleaning_up: false,
-            installed_frame: 0,
+            whole_from_frame: 0,
             merged_frame: None,
             wanted_index: 0,
             logged_bytes: 0,
@@ -104,10 +105,6 @@ impl Checkpoints {
             hurried: None,
             compaction: Compaction::Unwanted,
         }
-    }
-
-    fn is_awaited_by_peer(&self) -> bool {
-        self.wanted_index > self.latest.manifest.position.index
     }
 }
 
@@ -160,7 +157,7 @@ impl Replica {
     /// A hollow peer waits for this checkpoint or the next, and on busy cores one that stands back
     /// for other work takes tens of seconds.
     fn hurry_flush_for_peer(&mut self) {
-        if self.checkpoints.is_awaited_by_peer()
+        if self.is_checkpoint_awaited()
             && let Some(Taking {
                 retention, is_urgent, step: Step::Flushing { held_back, .. }, ..
             }) = &mut self.checkpoints.taking
@@ -177,7 +174,7 @@ impl Replica {
 
     /// Whether a checkpoint that has begun holds nothing up yet.
     pub fn can_checkpoint_wait(&self) -> bool {
-        !self.checkpoints.is_awaited_by_peer()
+        !self.is_checkpoint_awaited()
             && self.checkpoints.logged_bytes < 2 * self.tuning.checkpoint_log_bytes
             && self.table.unflushed_bytes() < self.tuning.checkpoint_table_bytes
             && !self.is_short_of_log()
@@ -192,11 +189,17 @@ impl Replica {
             || reaches(self.table.unflushed_bytes() as u64, table_limit);
         // While merges are far behind, the table grows overfull, which holds back the writes.
         let is_needed =
-            self.checkpoints.is_awaited_by_peer() || is_full && !self.table.has_too_many_layers();
+            self.is_checkpoint_awaited() || is_full && !self.table.has_too_many_layers();
         taking.is_none()
-            && !self.is_hollow()
+            && !self.is_copying()
             && (is_needed && self.applied > latest.manifest.position
                 || *compaction == Compaction::AwaitsCheckpoint)
+    }
+
+    /// By a hollow peer, or by this replica, which has closed its own gap but would find it again after a crash.
+    fn is_checkpoint_awaited(&self) -> bool {
+        let own = if self.is_hollow() { 0 } else { self.raft.store().base().index };
+        own.max(self.checkpoints.wanted_index) > self.checkpoints.latest.manifest.position.index
     }
 
     pub(crate) fn is_flushing(&self) -> bool {
@@ -246,7 +249,6 @@ impl Replica {
     pub(crate) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
         tracing::info!(group = self.group.name, manifest.position.index, "installing a snapshot");
         self.replace_table(runs, &manifest.layers);
-        self.checkpoints.installed_frame = self.log.open_frame();
         self.applied = manifest.position;
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
@@ -256,7 +258,7 @@ impl Replica {
 
     /// Only for a hollow replica, whose table is of no use. A restart will find it hollow too.
     pub(crate) fn give_up_table(&mut self) {
-        assert!(self.is_hollow());
+        assert!(self.is_copying());
         self.replace_table(Vec::new(), &[]);
         self.record_checkpoint(Position::default(), Bytes::new());
     }
@@ -278,14 +280,24 @@ impl Replica {
         let manifest =
             Manifest { position, runs: runs.iter().map(|run| run.info).collect(), layers, state };
         let latest = Checkpoint { manifest: manifest.clone(), runs };
-        self.table.drop_later(mem::replace(&mut self.checkpoints.latest, latest));
+        let previous = mem::replace(&mut self.checkpoints.latest, latest);
         let (frame, entries) = (self.log.open_frame(), self.raft.store());
+        if previous.manifest.position.index < entries.base().index {
+            self.checkpoints.whole_from_frame = frame;
+        }
+        self.table.drop_later(previous);
         let base = entries.position_of(self.dispensable_index());
         let first_frame = entries.frame_of(base.index + 1).unwrap_or(frame);
-        self.log.append(&Record::Checkpoint { manifest, base, first_frame });
+        let copied = self.transfers.progress();
+        self.log.append(&Record::Checkpoint { manifest, base, first_frame, copied });
 
-        let remove_obsolete = self.table.remove_obsolete();
-        self.checkpoints.recorded.push_back(Recorded { frame, first_frame, remove_obsolete });
+        let (index, remove_obsolete) = (position.index, self.table.remove_obsolete());
+        self.checkpoints.recorded.push_back(Recorded {
+            index,
+            frame,
+            first_frame,
+            remove_obsolete,
+        });
         self.continue_merging();
     }
 
@@ -312,6 +324,7 @@ impl Replica {
         let synced = self.log.synced_frame();
         while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= synced) {
             self.log.release_before(done.first_frame);
+            self.archiving.note_checkpoint(self.me, done.index);
             self.checkpoints.released.push(done);
         }
     }

@@ -22,7 +22,8 @@ pub struct Entries {
     bytes: usize,
 }
 
-fn weight(entry: &Entry) -> usize {
+/// What the entry takes of memory.
+pub fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len()
 }
 
@@ -84,6 +85,16 @@ impl Entries {
 
     pub fn frame_of(&self, index: u64) -> Option<u64> {
         self.get(index).map(|(_, frame)| *frame)
+    }
+
+    /// The index that [`trim`](Self::trim) would make the base.
+    pub fn trimmed_base(&self, index: u64, keep_bytes: usize) -> u64 {
+        let (mut bytes, mut base) = (self.bytes, self.base.index);
+        while bytes > keep_bytes && base < index {
+            base += 1;
+            bytes -= weight(self.entry(base).expect("it is within the log"));
+        }
+        base
     }
 
     /// Drops entries up to `index`, for as long as more than `keep_bytes` are held.

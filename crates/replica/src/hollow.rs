@@ -2,8 +2,8 @@
 //!
 //! Copying a table takes as long as the table is large, so it must not come first. The leader has
 //! such a follower *skip* to a recent position, from which it logs and acknowledges entries like any
-//! other. It is then *hollow*: there is a gap between its table and its log. It applies nothing
-//! until it has fetched a checkpoint that closes the gap (see `transfer`), and is *whole* again.
+//! other. It is then *hollow*: there is a gap between its table and its log. It is *whole* again once it has
+//! closed the gap, with the missing entries (see `gap`) or with a peer's checkpoint (see `transfer`).
 //!
 //! What keeps that safe is the *secured* position: the furthest that a majority has applied.
 //!
@@ -15,11 +15,12 @@
 //! may have entries that only a dead leader shared with it. That is why it votes and stands as
 //! usual: if it wins, it serves nobody, but brings another replica up to date and hands over.
 
+use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Replica, Seat, persist::Record, reached_by};
+use crate::{Finished, Position, Replica, Seat, gap::Gap, persist::Record, reached_by};
 
 /// What every message says of its sender's table.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub struct Holding {
     /// Its own disk can rebuild the table up to here.
     pub applied_index: u64,
     secured_index: u64,
+    /// See [`Archiving`](crate::archiving::Archiving).
+    checkpointed: [u64; Membership::MOST],
     /// See [`SetAside`](crate::set_aside::SetAside).
     loss_was_accepted: bool,
     /// See [`Room`](crate::room::Room).
@@ -50,7 +53,8 @@ impl Replica {
 
     /// It is not hollow, and would not be after a crash either.
     pub(crate) fn is_whole(&self) -> bool {
-        !self.is_hollow() && self.checkpoints.installed_frame <= self.log.synced_frame()
+        self.checkpoints.latest.manifest.position.index >= self.raft.store().base().index
+            && self.checkpoints.whole_from_frame <= self.log.synced_frame()
     }
 
     pub(crate) fn holding(&self) -> Holding {
@@ -58,6 +62,7 @@ impl Replica {
         Holding {
             applied_index,
             secured_index: self.raft.store().secured_index,
+            checkpointed: self.archiving.checkpointed(),
             loss_was_accepted: self.set_aside.loss_was_accepted(),
             is_short_of_disk: self.room.is_short(),
         }
@@ -68,6 +73,9 @@ impl Replica {
             self.set_aside.accept_loss();
         }
         self.end_upload_if_held(from, theirs.applied_index);
+        for peer in self.peers() {
+            self.archiving.note_checkpoint(peer, theirs.checkpointed[peer.0]);
+        }
         self.room.note_peer(from, theirs.is_short_of_disk);
         self.links[from.0].applied_index = theirs.applied_index;
         let peers = self.peers().map(|peer| self.links[peer.0].applied_index);
@@ -95,8 +103,10 @@ impl Replica {
         tracing::info!(group = self.group.name, position.index, "skipping ahead of the table");
         if self.is_hollow() {
             probe!("a hollow replica skips again");
-        } else if let Some(leader) = Seat::from_raft(self.raft.raft.leader_id) {
-            self.transfers.source = leader;
+        } else {
+            let leader = Seat::from_raft(self.raft.raft.leader_id);
+            self.transfers.source = leader.unwrap_or(self.transfers.source);
+            self.gap = Gap::after(&self.table);
         }
         self.raft.mut_store().reset(position);
         // Raft would learn this only with the next entry. If it stood first, it would look for the
@@ -114,17 +124,19 @@ impl Replica {
         checkpointed.min(entries.secured_index).max(entries.base().index)
     }
 
-    /// Frees memory, keeping what would spare a follower a copy. A follower keeps some too: it may
-    /// be the next leader.
+    /// Frees memory, keeping what would spare a peer a copy.
     pub(crate) fn trim_entries(&mut self) {
         let (limit, dispensable) = (self.tuning.catch_up_bytes, self.dispensable_index());
-        let followers = self.raft.raft.prs().iter().filter(|_| self.is_raft_leader());
-        let slowest = followers.map(|(_, peer)| peer.matched).min().unwrap_or(u64::MAX);
+        let unneeded = dispensable.min(self.checkpointed_by_all());
+        self.archive_through(self.raft.store().trimmed_base(dispensable, limit));
+        if let Some(removal) = self.archiving.archive.remove_released() {
+            self.spawn(removal, |()| Finished::Chore);
+        }
         let entries = self.raft.mut_store();
-        entries.trim(dispensable.min(slowest), limit / 8);
+        entries.trim(unneeded, limit / 8);
         entries.trim(dispensable, limit);
 
-        // A copy may outlast the room for the log. What a majority has applied can go.
+        // Catching up may outlast the room for the log. What a majority has applied can go.
         let (base, secured) = (entries.base(), entries.secured_index);
         if self.is_hollow() && self.is_log_full() && secured > base.index {
             self.raft.mut_store().trim(secured, self.tuning.log_bytes / 2);

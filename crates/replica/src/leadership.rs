@@ -291,6 +291,7 @@ impl Replica {
         self.leadership.reign.is_none()
             && self.is_raft_leader()
             && self.applied.term == self.raft.raft.term
+            && !self.is_hollow()
     }
 
     pub(crate) fn poll_leadership(&mut self) -> Option<Event> {

@@ -5,7 +5,9 @@
 //! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
 //! - `large_entry`: sending an entry in pieces, so that heartbeats do not wait behind it;
 //! - `checkpoint`: truncating the log;
-//! - `hollow` and `transfer`: a replica left behind takes part at once, and copies a table meanwhile;
+//! - `hollow`: a replica left behind takes part at once, and catches up meanwhile;
+//! - `archiving` and `gap`: it does that with the entries that it missed, if a peer has kept them;
+//! - `transfer`: and otherwise by copying a table;
 //! - `room`: what to do as the disk fills;
 //! - `scrub`: finding damage in data that nobody reads;
 //! - `set_aside`: when files that a start could not use may be deleted;
@@ -16,10 +18,12 @@
 //! Each turn the owner feeds in messages and finished jobs, calls [`Replica::poll`] until it
 //! returns `None`, perhaps proposes and polls again, and ends with [`Replica::flush`].
 
+mod archiving;
 mod checkpoint;
 mod effort;
 mod election;
 mod entries;
+mod gap;
 mod hearsay;
 mod hollow;
 mod large_entry;
@@ -39,10 +43,10 @@ use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, StorageStats, Work};
 use ledgerline_model::{Group, GroupId, GroupKind, Membership, NodeId, Term, Topology};
 use ledgerline_protocol::work::{self, Allowance};
-use ledgerline_protocol::{Clock, Moment, Tuning, codec};
+use ledgerline_protocol::{Clock, Moment, Tuning, codec, probe};
 use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{
-    Disk, Fault, Job, Log, Provenance, Segment, SegmentSpec, Table, directory,
+    Archive, Disk, Excerpt, Fault, Job, Log, Provenance, Segment, SegmentSpec, Table, directory,
 };
 use raft::{RawNode, StateRole};
 use serde::{Deserialize, Serialize};
@@ -86,6 +90,9 @@ pub struct Replica {
     standing: Standing,
     persistence: persist::Persistence,
     checkpoints: checkpoint::Checkpoints,
+    archiving: archiving::Archiving,
+    /// A hollow replica has one, unless it has settled for a copy of the table.
+    gap: Option<gap::Gap>,
     transfers: transfer::Transfers,
     leadership: leadership::Leadership,
     room: room::Room,
@@ -138,6 +145,8 @@ enum Finished {
     Flush(Written),
     Merge(Written),
     Removed { frame: u64 },
+    Archived,
+    ArchiveRead { to: Seat, index: u64, offset: u64, excerpt: Option<Excerpt> },
     ChunkRead { to: Seat, run: u64, offset: u64, bytes: Bytes },
     ChunkWritten(transfer::Partial),
     Copy(Option<Arc<Run>>),
@@ -154,7 +163,7 @@ struct Position {
 }
 
 /// One of the group's members. The first is the preferred leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Seat(usize);
 
 impl Seat {
@@ -209,6 +218,10 @@ impl Replica {
             election::ElectionTimer::new(me == Seat(0), found.entries.recovered.term, rng.fork());
         let incarnation = rng.u64(1..);
         let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let mut archiving = archiving::Archiving::new(Archive::open(disk.clone())?);
+        archiving.note_checkpoint(me, applied.index);
+        let may_fetch_log = applied.index < found.entries.base().index && found.copied.is_empty();
+        let source = found.source.unwrap_or(Seat((me.0 + 1) % size));
         let mut replica = Self {
             persistence: persist::Persistence::new(found.entries.end(), found.provenance),
             raft: RawNode::new(&config, found.entries, &silence).expect("a valid configuration"),
@@ -220,8 +233,10 @@ impl Replica {
             hearsay: hearsay::Hearsay::default(),
             standing: Standing::at_start(found.provenance, found.lost, found.unused, &mut rng),
             checkpoints: checkpoint::Checkpoints::new(found.checkpoint, &found.table, &mut rng),
+            gap: gap::Gap::after(&found.table).filter(|_| may_fetch_log),
             table: found.table,
-            transfers: transfer::Transfers::new(Seat((me.0 + 1) % size)),
+            archiving,
+            transfers: transfer::Transfers::new(source, found.copied),
             leadership: leadership::Leadership::new(timer),
             room: room::Room::default(),
             scrub: found.scrub,
@@ -272,6 +287,11 @@ impl Replica {
             }
             Message::Confirm(round) => self.answer_confirm(from, round),
             Message::Confirmed { round, term } => self.handle_confirmed(from, round, term),
+            Message::FetchLog { index, offset } => self.handle_fetch_log(from, index, offset),
+            Message::LogChunk { index, offset, batch_bytes, bytes } => {
+                self.handle_log_chunk(from, index, offset, batch_bytes, bytes)
+            }
+            Message::NotKept { index } => self.handle_not_kept(from, index),
             Message::Want { index } => self.handle_want(from, index),
             Message::Offer(manifest) => self.handle_offer(from, manifest),
             Message::Fetch { run, offset } => self.handle_fetch(from, run, offset),
@@ -287,6 +307,10 @@ impl Replica {
             Finished::Flush(written) => self.handle_flushed(written),
             Finished::Merge(written) => self.handle_merged(written),
             Finished::Removed { frame } => self.handle_removed(frame),
+            Finished::Archived => self.archiving.archive.handle_written(),
+            Finished::ArchiveRead { to, index, offset, excerpt } => {
+                self.handle_archive_read(to, index, offset, excerpt);
+            }
             Finished::ChunkRead { to, run, offset, bytes } => {
                 self.handle_chunk_read(to, run, offset, bytes);
             }
@@ -307,6 +331,7 @@ impl Replica {
             (self.next_tick, self.ticks) = (self.now + TICK, self.ticks + 1);
             self.tick_rejoin();
             self.tick_leadership(is_late);
+            self.tick_gap();
             self.tick_transfers();
             self.tick_room();
             self.tick_scrub();
@@ -327,7 +352,7 @@ impl Replica {
             } else if let Some((position, data)) = self.next_to_apply()
                 && !self.allowance().is_spent()
             {
-                self.applied = position;
+                self.note_applied(position);
                 if !data.is_empty() {
                     let entry = codec::decompress(&data);
                     work::charge(entry.len() as u64 / 2);
@@ -345,6 +370,7 @@ impl Replica {
     pub fn flush(&mut self) -> (&mut Output, Moment) {
         self.allowance = None;
         self.send_confirm();
+        self.continue_gap();
         self.write_frame();
         let is_indexing = self.advance_checkpoint();
         self.table.trim_cache(Allowance::of(self.tuning.turn_work));
@@ -435,7 +461,8 @@ impl Replica {
             applied_index: self.applied.index,
             storage: StorageStats {
                 log_disk_bytes: self.log.disk_bytes(),
-                table_disk_bytes: self.table.runs().map(|run| run.info.bytes).sum(),
+                table_disk_bytes: self.table.disk_bytes(),
+                archive_bytes: self.archiving.archive.bytes(),
                 table_runs: self.table.runs().count() as u64,
                 table_layers: self.table.layers().count() as u64,
                 merges_behind: self.table.has_too_many_layers(),
@@ -463,11 +490,23 @@ impl Replica {
         *self.allowance.get_or_insert_with(|| Allowance::of(self.tuning.turn_work))
     }
 
-    /// The next replicated entry. A hollow replica does not have it.
+    /// The next replicated entry. A hollow replica has it only if a peer has sent it.
     fn next_to_apply(&self) -> Option<(Position, Bytes)> {
+        if let Some(gap) = &self.gap {
+            return gap.next_entry();
+        }
         let index = self.applied.index + 1;
         let entry = self.raft.store().entry(index).filter(|_| index <= self.replicated_index())?;
         Some((Position { term: entry.term, index }, entry.data.clone()))
+    }
+
+    fn note_applied(&mut self, position: Position) {
+        self.applied = position;
+        self.gap.iter_mut().for_each(gap::Gap::note_applied);
+        if !self.is_hollow() && self.gap.take().is_some() {
+            probe!("a hollow replica catches up from an archive");
+            tracing::info!(group = self.group.name, position.index, "applied the missed log");
+        }
     }
 
     /// An entry that would only queue for the disk here had better go on growing.

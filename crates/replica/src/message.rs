@@ -59,6 +59,21 @@ pub enum Message {
         term: u64,
     },
 
+    /// From a hollow replica: part of the archive's batch that has this entry.
+    FetchLog {
+        index: u64,
+        offset: u64,
+    },
+    LogChunk {
+        index: u64,
+        offset: u64,
+        batch_bytes: u64,
+        bytes: Bytes,
+    },
+    NotKept {
+        index: u64,
+    },
+
     /// From a hollow replica: a checkpoint at or after this index. Its runs go by their hash.
     Want {
         index: u64,

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::NodeId;
 use ledgerline_protocol::{Moment, Tuning, codec, probe};
+use ledgerline_storage::table::Run;
 use ledgerline_storage::{Disk, Fault, Log, Provenance, SegmentSpec, Table, directory};
 use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::Manifest;
 use crate::scrub::{self, Scrub};
 use crate::set_aside::SetAside;
+use crate::transfer::Progress;
 use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
 
 #[derive(Serialize, Deserialize)]
@@ -22,7 +24,7 @@ pub enum Record {
     Reset,
     /// Recovery starts from the last of these, and needs the entries after `base`, which are in the
     /// frames from `first_frame` on. If `base` is beyond the manifest, the replica is hollow.
-    Checkpoint { manifest: Manifest, base: Position, first_frame: u64 },
+    Checkpoint { manifest: Manifest, base: Position, first_frame: u64, copied: Option<Progress> },
     /// Ends every frame.
     Vows(Vows),
 }
@@ -223,6 +225,9 @@ pub struct Recovered {
     pub table: Table,
     pub entries: Entries,
     pub checkpoint: Manifest,
+    /// Of a copy that was interrupted.
+    pub source: Option<Seat>,
+    pub copied: Vec<Arc<Run>>,
     pub provenance: Provenance,
     pub lost: bool,
     pub set_aside: SetAside,
@@ -268,6 +273,7 @@ fn replay(
     let mut vows = Vows { lost: true, ..Vows::default() };
     let (mut checkpoint, mut start, mut needed_from) =
         (Manifest::default(), Position::default(), 1);
+    let mut progress = None;
     let mut logged: Vec<(Entry, u64)> = Vec::new();
     for frame in &frames {
         for record in codec::decode_each(&frame.records) {
@@ -277,8 +283,9 @@ fn replay(
                     logged.push((Entry { term, index, data, ..Entry::default() }, frame.number));
                 }
                 Record::Reset => logged.clear(),
-                Record::Checkpoint { manifest, base, first_frame } => {
-                    (checkpoint, start, needed_from) = (manifest, base, first_frame);
+                Record::Checkpoint { manifest, base, first_frame, copied } => {
+                    (checkpoint, start, needed_from, progress) =
+                        (manifest, base, first_frame, copied);
                 }
                 Record::Vows(latest) => vows = latest,
             }
@@ -301,22 +308,42 @@ fn replay(
     entries.recovered.commit =
         vows.replicated_index.max(start.index).max(checkpoint.position.index);
 
-    let table = Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?;
+    let mut table = Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?;
+    let source = progress.as_ref().map(|it| it.source);
+    let copied = progress.map_or_else(Vec::new, |it| table.open_copies(&it.runs));
     if provenance == Provenance::Unknown && log.segment_count() < vows.segments {
         provenance = Provenance::Behind;
     }
-    clear_strays(&**disk, &table, provenance)?;
+    clear_strays(&**disk, &table, &copied, provenance)?;
 
     let bytes = directory::set_aside_bytes(&**disk)?;
     let (lost, unused) = (vows.lost, vows.term == 0 && bytes.is_none());
     let set_aside = SetAside::new(bytes, vows.loss_was_accepted);
     let scrub = Scrub::resume(vows.scrubbed);
-    Ok(Recovered { log, table, entries, checkpoint, provenance, lost, set_aside, scrub, unused })
+    Ok(Recovered {
+        log,
+        table,
+        entries,
+        checkpoint,
+        source,
+        copied,
+        provenance,
+        lost,
+        set_aside,
+        scrub,
+        unused,
+    })
 }
 
 /// A run that the last checkpoint does not name is waste only if the log is known to be complete.
-fn clear_strays(disk: &dyn Disk, table: &Table, provenance: Provenance) -> io::Result<()> {
-    let strays = table.strays()?;
+fn clear_strays(
+    disk: &dyn Disk,
+    table: &Table,
+    copied: &[Arc<Run>],
+    provenance: Provenance,
+) -> io::Result<()> {
+    let mut strays = table.strays()?;
+    strays.retain(|name| copied.iter().all(|run| *name != Run::file_name(run.info.name)));
     if provenance == Provenance::Current || strays.is_empty() {
         return strays.iter().try_for_each(|name| disk.remove(name));
     }

@@ -56,8 +56,7 @@ impl Room {
             if self.is_short { MOST_MARGIN_BYTES.min(self.reserve_bytes() / 4) } else { 0 };
         let was_short = self.is_short;
         self.is_short = space.free_bytes < self.reserve_bytes() + margin;
-        let has_room = space.free_bytes >= (LOW_RESERVES + 1) * self.reserve_bytes();
-        if has_room || self.is_short && !was_short {
+        if self.is_ample() || self.is_short && !was_short {
             self.low_readings = 0;
         }
     }
@@ -66,6 +65,11 @@ impl Room {
     fn count_reading(&mut self) -> bool {
         self.low_readings += u64::from(self.is_low());
         self.is_low() && self.low_readings.is_power_of_two()
+    }
+
+    /// Space is not low, and not about to be.
+    pub fn is_ample(&self) -> bool {
+        self.space.free_bytes >= (LOW_RESERVES + 1) * self.reserve_bytes()
     }
 
     pub fn is_low(&self) -> bool {
@@ -117,11 +121,14 @@ impl Replica {
         self.is_short_of_log().then_some(Reason::Busy)
     }
 
-    /// Whether a follower must ignore this message, as if it were lost, because its disk has stalled. A
-    /// leader goes on sending to a follower that acknowledges nothing, and all of that would stay in memory.
+    /// Whether a follower must ignore this message, as if it were lost, because its log, its checkpoints or
+    /// its merges have stalled. Its leader goes on sending, and all of that would stay in memory.
     pub(crate) fn has_no_room_for(&self, message: &eraftpb::Message) -> bool {
+        // One that is copying adds nothing to its memtable, and needs the log in order to be rid of it.
+        let is_table_full =
+            self.table.unflushed_bytes() > self.tuning.memtable_bytes() && !self.is_copying();
         matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
-            && self.log.open_bytes() > self.tuning.backlog_bytes
+            && (self.log.open_bytes() > self.tuning.backlog_bytes || is_table_full)
     }
 
     pub(crate) fn tick_room(&mut self) {

@@ -1,9 +1,11 @@
-//! Copies a checkpoint to a hollow replica, from any of the others.
+//! Copies a checkpoint to a hollow replica, from any of the others, if none has the log that it missed.
 //!
 //! The hollow one says what it *wants*, and its source *offers* a manifest. It then fetches the runs
 //! one chunk at a time, which paces the copy to its disk. If its log has skipped further meanwhile it
 //! asks again, and fetches only the runs that it lacks. Raft knows nothing of this, and so neither
 //! terms nor leaders matter: whatever a replica has applied is replicated.
+//!
+//! The log records which runs have arrived, so the copy goes on after a restart of either side.
 
 use std::{collections::BTreeMap, io, mem, sync::Arc};
 
@@ -12,26 +14,39 @@ use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo};
 use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
+use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::{Finished, Replica, Seat, message::Message};
 
 /// Ticks without progress after which a request is repeated.
-const REPEAT_TICKS: u32 = 8;
+pub const REPEAT_TICKS: u32 = 8;
 /// Another peer's runs are not the same, so a copy that has begun is not lightly given up: only
 /// when its source has been silent for the shorter time, or has sent nothing of use for the longer.
-const SILENCE_TICKS: u32 = 40;
-const ABANDON_TICKS: u32 = 400;
+/// Either is extended by the time that the copy has taken, which is what it would cost to begin again.
+pub const SILENCE_TICKS: u32 = 40;
+pub const ABANDON_TICKS: u32 = 400;
+/// How often the log records a copy's progress. A hollow replica cannot reuse its log, so not after every run (guessed).
+const RECORDED_STEPS: u64 = 16;
 
 pub struct Transfers {
     uploads: [Option<Upload>; Membership::MOST],
     pub source: Seat,
     offer: Option<Manifest>,
     idle_ticks: u32,
+    /// For how long this source has been delivering.
+    invested_ticks: u32,
     /// Outlives an offer, because its job may still be running.
     copy: Copy,
     /// Runs copied so far.
     copied: Vec<Arc<Run>>,
+}
+
+/// What the log records of a copy that is under way.
+#[derive(Serialize, Deserialize)]
+pub struct Progress {
+    pub source: Seat,
+    pub runs: Vec<RunInfo>,
 }
 
 struct Upload {
@@ -58,9 +73,24 @@ pub struct Partial {
 }
 
 impl Transfers {
-    pub fn new(source: Seat) -> Self {
-        let (uploads, copy, copied) = Default::default();
-        Self { uploads, source, offer: None, idle_ticks: 0, copy, copied }
+    pub fn new(source: Seat, copied: Vec<Arc<Run>>) -> Self {
+        let (uploads, copy) = Default::default();
+        Self { uploads, source, offer: None, idle_ticks: 0, invested_ticks: 0, copy, copied }
+    }
+
+    /// Returns whether the progress is now worth recording.
+    fn add_copy(&mut self, copy: Arc<Run>) -> bool {
+        let offered: u64 = self.offer.iter().flat_map(|it| &it.runs).map(|run| run.bytes).sum();
+        let step = |bytes: u64| bytes * RECORDED_STEPS / offered.max(1);
+        let before: u64 = self.copied.iter().map(|run| run.info.bytes).sum();
+        let is_next_step = step(before + copy.info.bytes) > step(before);
+        self.copied.push(copy);
+        is_next_step
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        let runs = Vec::from_iter(self.copied.iter().map(|run| run.info));
+        (!runs.is_empty()).then_some(Progress { source: self.source, runs })
     }
 
     /// Every run that is held open for a peer has a name below this.
@@ -71,6 +101,11 @@ impl Transfers {
 }
 
 impl Replica {
+    /// Its table is going to be replaced, and may be given up before then.
+    pub(crate) fn is_copying(&self) -> bool {
+        self.is_hollow() && self.gap.is_none()
+    }
+
     pub(crate) fn end_upload_if_held(&mut self, peer: Seat, applied_index: u64) {
         let is_held = |it: &mut Upload| it.checkpoint.manifest.position.index <= applied_index;
         if let Some(upload) = self.transfers.uploads[peer.0].take_if(is_held) {
@@ -133,7 +168,7 @@ impl Replica {
             offer.position <= manifest.position
                 && (offer.position, &offer.runs) != (manifest.position, &manifest.runs)
         });
-        if from == self.transfers.source && self.is_hollow() && is_news {
+        if from == self.transfers.source && self.is_copying() && is_news {
             self.discard_copies_except(&manifest.runs);
             self.transfers.offer = Some(manifest);
             self.make_room_for_copy();
@@ -172,7 +207,11 @@ impl Replica {
     pub(crate) fn handle_copied(&mut self, copy: Option<Arc<Run>>) {
         let Copy::Writing(run) = mem::take(&mut self.transfers.copy) else { unreachable!() };
         match copy {
-            Some(copy) => self.transfers.copied.push(copy),
+            Some(copy) => {
+                if self.transfers.add_copy(copy) {
+                    self.record_latest_again();
+                }
+            }
             None => self.send(self.transfers.source, Message::BadCopy { run }),
         }
         self.note_progress();
@@ -186,16 +225,20 @@ impl Replica {
             });
             abandoned.into_iter().for_each(|upload| self.table.drop_later(upload));
         }
-        if !self.is_hollow() || matches!(self.transfers.copy, Copy::Writing(_)) {
+        if !self.is_copying() {
             return;
         }
-        let Transfers { source, offer, idle_ticks, .. } = &mut self.transfers;
+        let Transfers { source, offer, idle_ticks, invested_ticks, copy, .. } = &mut self.transfers;
+        if matches!(copy, Copy::Writing(_)) {
+            return *invested_ticks += 1;
+        }
         *idle_ticks += 1;
         let is_sending = offer.is_some() && self.links[source.0].silent_ticks < SILENCE_TICKS;
-        if *idle_ticks > if is_sending { ABANDON_TICKS } else { SILENCE_TICKS } {
+        if *idle_ticks > *invested_ticks + if is_sending { ABANDON_TICKS } else { SILENCE_TICKS } {
             probe!("a hollow replica turns to its other peer");
             let next = source.others(self.links.len()).find(|&peer| peer != self.me);
-            (*source, *offer, *idle_ticks) = (next.expect("a third member"), None, 0);
+            (*source, *offer) = (next.expect("a third member"), None);
+            (*idle_ticks, *invested_ticks) = (0, 0);
             self.ask_for_offer();
         } else if *idle_ticks % REPEAT_TICKS == 0 {
             // The source may have restarted, and forgotten what it offered.
@@ -215,6 +258,7 @@ impl Replica {
         {
             self.transfers.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
             self.discard_copies_except(&[]);
+            self.transfers.invested_ticks = 0;
             let manifest = self.transfers.offer.take().expect("it was just here");
             self.install(Checkpoint { manifest, runs });
         }
@@ -244,6 +288,9 @@ impl Replica {
     }
 
     pub(crate) fn continue_download(&mut self) {
+        if !self.is_copying() {
+            return;
+        }
         let base = self.raft.store().base();
         if self.transfers.offer.as_ref().is_none_or(|offer| offer.position < base) {
             self.ask_for_offer();
@@ -252,7 +299,9 @@ impl Replica {
     }
 
     fn note_progress(&mut self) {
-        self.transfers.idle_ticks = 0;
+        // A wait that was long enough for a request to be repeated bought nothing.
+        self.transfers.invested_ticks +=
+            mem::take(&mut self.transfers.idle_ticks).min(REPEAT_TICKS);
         self.continue_download();
     }
 
@@ -293,7 +342,7 @@ impl Replica {
         }
     }
 
-    /// No checkpoint names a copy before it is installed, so its removal need wait for none.
+    /// A start does without the copies that it does not find, so a removal need wait for no checkpoint.
     fn discard(&mut self, name: u64, handle: impl Send + 'static) {
         let disk = self.disk.clone();
         let remove = Job::new(Lane::Cleanup, move || {

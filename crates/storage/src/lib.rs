@@ -1,8 +1,10 @@
 //! A replica's files: the write-ahead [`Log`], and the [`Table`] that the log's effects end up in.
+//! While a peer is away there is also an [`Archive`] of what it has missed.
 //!
-//! Neither knows what it stores. Both are state machines: they read when asked, but every write
+//! None knows what it stores. All are state machines: they read when asked, but every write
 //! after start-up is a [`Job`] for the caller to run elsewhere and report back.
 
+mod archive;
 pub mod directory;
 mod disk;
 mod log;
@@ -10,6 +12,7 @@ mod log;
 mod memory_disk;
 pub mod table;
 
+pub use archive::{Archive, Excerpt};
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
 pub use log::{Frame, Log, Provenance, Segment, SegmentSpec};
 #[cfg(feature = "memory-disk")]

@@ -109,6 +109,7 @@ impl Labelled<'_> {
         self.gauge("disk_free_bytes", "How much of it is free", it.disk_free_bytes);
         self.gauge("disk_short", "Whether only the reserve is free", it.disk_short.into());
         self.gauge("log_disk_bytes", "The size of the log's files", it.log_disk_bytes);
+        self.gauge("archive_bytes", "Old log that is kept for an absent peer", it.archive_bytes);
         self.gauge("table_disk_bytes", "The size of the table's files", it.table_disk_bytes);
         self.gauge("set_aside_bytes", "The size of its damaged-* files", it.set_aside_bytes);
         self.gauge("table_runs", "The number of the table's files", it.table_runs);

@@ -110,7 +110,7 @@ impl File for RealFile {
         }
         piece_offsets(offset).zip(buffer.chunks_mut(PIECE_BYTES)).try_for_each(|(offset, piece)| {
             with_aligned(piece.len(), |aligned| {
-                self.file.read_exact_at(aligned, offset)?;
+                self.file.read_exact_at(aligned, offset).map_err(lost_if_unreadable)?;
                 piece.copy_from_slice(aligned);
                 Ok(())
             })

@@ -106,7 +106,7 @@ impl Table {
             block_bytes: tuning.block_bytes,
             cache_bytes: tuning.index_cache_bytes,
             policy: Policy { width: tuning.merge_runs, run_bytes: tuning.run_bytes },
-            active: Memtable::new(4 * tuning.checkpoint_table_bytes + tuning.backlog_bytes),
+            active: Memtable::new(tuning.memtable_bytes()),
             frozen: None,
             is_flush_abandoned: Arc::default(),
             layers,
@@ -125,6 +125,13 @@ impl Table {
     pub fn strays(&self) -> io::Result<Vec<String>> {
         let (names, own) = (directory::numbered(&*self.disk, "run-")?, self.run_names());
         Ok(names.into_iter().filter(|name| !own.contains(name)).map(Run::file_name).collect())
+    }
+
+    /// Opens those that are still there of some runs that were being collected to [`replace`](Self::replace)
+    /// the table. No other run gets any of their names.
+    pub fn open_copies(&mut self, copies: &[RunInfo]) -> Vec<Arc<Run>> {
+        self.next_name = copies.iter().map(|info| info.name + 1).fold(self.next_name, u64::max);
+        copies.iter().filter_map(|info| Run::open(&*self.disk, *info).ok()).map(Arc::new).collect()
     }
 
     /// Gives the key a new value: whatever `write` appends to the buffer that it is lent.
@@ -293,6 +300,10 @@ impl Table {
     /// Layer by layer, oldest first.
     pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
         self.layers.runs()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.runs().map(|run| run.info.bytes).sum()
     }
 
     pub fn layers(&self) -> impl Iterator<Item = LayerInfo> {

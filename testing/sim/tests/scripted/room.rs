@@ -206,6 +206,19 @@ fn a_follower_whose_disk_has_stalled_keeps_little_of_what_it_cannot_write() -> R
 }
 
 #[test]
+fn a_follower_whose_checkpoints_have_stalled_keeps_little_in_memory() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    setup.tuning.backlog_bytes = 32 << 10;
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    script.cluster.stall(node, &[Lane::Checkpoint]);
+    (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    let bytes = script.storage(node)?.table_memory_bytes;
+    ensure!(bytes < 128 << 10, "it holds {bytes} bytes of rows that it cannot write");
+    script.cluster.stall(node, &[]);
+    script.finish()
+}
+
+#[test]
 fn coordinators_that_are_short_of_disk_take_no_commits_but_answer_the_rest() -> Result<()> {
     let mut script = Script::new();
     let sale = script.transaction(put(0, 0));
@@ -260,6 +273,9 @@ fn a_replica_that_was_away_catches_up_without_room_for_two_tables() -> Result<()
     script.limit_disks(&SEATS, DISK_BYTES);
     let key = script.fill(node, 65, 0)?;
     script.cluster.crash(node);
+    // The peers' archives would spare it the copy. They are given up at 80%, which frees some room.
+    let key = script.fill(SEATS[0], 82, key)?;
+    script.run_for(ms(300));
     script.fill(SEATS[0], 80, key)?;
     script.cluster.start(node);
     awaits_a_copy(&mut script, node)?;

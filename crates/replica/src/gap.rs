@@ -1,0 +1,196 @@
+//! How a hollow replica fetches the entries that lie between its table and its log.
+//!
+//! It asks every peer, and takes a batch of the archive (see `archiving`) from the first that answers,
+//! one chunk at a time. It applies those entries without logging them, and takes checkpoints as usual,
+//! so after a restart it goes on from the last. Any peer's entries will do for the next batch. Only if
+//! no peer has them does it copy a table (see `transfer`).
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use ledgerline_model::Membership;
+use ledgerline_protocol::probe;
+use ledgerline_storage::{Archive, Table};
+
+use crate::transfer::{ABANDON_TICKS, REPEAT_TICKS, SILENCE_TICKS};
+use crate::{Position, Replica, Seat, archiving::Batch, message::Message};
+
+#[derive(Default)]
+pub struct Gap {
+    /// Fetched, and yet to be applied. The next batch is asked for when none is left.
+    entries: VecDeque<(Position, Bytes)>,
+    /// Who is sending the next batch, or sent the last.
+    source: Option<Seat>,
+    file: Vec<u8>,
+    /// By seat: it lacks the entries, or has sent some that cannot be used.
+    is_of_no_use: [bool; Membership::MOST],
+    /// Since the next chunk was first asked for, if it has been.
+    idle_ticks: Option<u32>,
+    has_progressed: bool,
+}
+
+impl Gap {
+    /// Unless the table has no files: nearly all that a copy brings has then been missed.
+    pub fn after(table: &Table) -> Option<Self> {
+        table.runs().next().map(|_| Self::default())
+    }
+
+    pub fn next_entry(&self) -> Option<(Position, Bytes)> {
+        self.entries.front().cloned()
+    }
+
+    pub fn note_applied(&mut self) {
+        self.entries.pop_front();
+    }
+
+    /// Returns false if the chunk was not the one awaited.
+    fn add_chunk(&mut self, from: Seat, offset: u64, bytes: &[u8]) -> bool {
+        let is_awaited = self.entries.is_empty()
+            && !self.is_of_no_use[from.0]
+            && offset == self.file.len() as u64
+            && (offset == 0 || self.source == Some(from));
+        if is_awaited {
+            self.file.extend_from_slice(bytes);
+            (self.source, self.idle_ticks, self.has_progressed) = (Some(from), None, true);
+        }
+        is_awaited
+    }
+
+    /// Returns false unless the file is intact, and its entries follow on from the table.
+    fn open_batch(&mut self, applied: Position) -> bool {
+        let Some(Batch { after, entries }) = Archive::decode(&std::mem::take(&mut self.file))
+        else {
+            return false;
+        };
+        let entries = entries.into_iter().zip(after.index + 1..);
+        let entries = entries.map(|((term, data), index)| (Position { term, index }, data));
+        // As in Raft, two logs that have an entry of the same term and index agree up to it.
+        let entries =
+            [(after, Bytes::new())].into_iter().chain(entries).skip_while(|it| it.0 != applied);
+        self.entries.extend(entries.skip(1));
+        !self.entries.is_empty()
+    }
+
+    fn rule_out(&mut self, peer: Seat) {
+        self.is_of_no_use[peer.0] = true;
+        if self.source == Some(peer) {
+            self.ask_anyone();
+            self.idle_ticks = None;
+        }
+    }
+
+    fn ask_anyone(&mut self) {
+        self.source = None;
+        self.file.clear();
+    }
+}
+
+impl Replica {
+    pub(crate) fn handle_log_chunk(
+        &mut self,
+        from: Seat,
+        index: u64,
+        offset: u64,
+        batch_bytes: u64,
+        bytes: Bytes,
+    ) {
+        let Some(gap) = self.gap.as_mut().filter(|_| index == self.applied.index + 1) else {
+            return;
+        };
+        self.stats.snapshot_bytes_received += bytes.len() as u64;
+        if gap.add_chunk(from, offset, &bytes)
+            && gap.file.len() as u64 >= batch_bytes
+            && !gap.open_batch(self.applied)
+        {
+            gap.rule_out(from);
+        }
+    }
+
+    pub(crate) fn handle_not_kept(&mut self, from: Seat, index: u64) {
+        if let Some(gap) = self.gap.as_mut().filter(|_| index == self.applied.index + 1) {
+            gap.rule_out(from);
+        }
+    }
+
+    /// Asks for the next chunk as soon as the table has room for what it will bring.
+    pub(crate) fn continue_gap(&mut self) {
+        let (mut peers, has_room) = (self.peers(), !self.is_table_overfull());
+        let Some(gap) = self.gap.as_mut().filter(|gap| gap.entries.is_empty()) else { return };
+        if peers.all(|peer| gap.is_of_no_use[peer.0]) {
+            self.copy_instead();
+        } else if has_room && gap.idle_ticks.is_none() {
+            gap.idle_ticks = Some(0);
+            self.fetch_log();
+        }
+    }
+
+    pub(crate) fn tick_gap(&mut self) {
+        let Some(gap) = &mut self.gap else { return };
+        let Some(idle_ticks) = gap.idle_ticks.map(|ticks| ticks + 1) else { return };
+        gap.idle_ticks = Some(idle_ticks);
+        // A peer that is known to have the entries is worth a longer wait than one that may be dead.
+        if idle_ticks > if gap.has_progressed { ABANDON_TICKS } else { SILENCE_TICKS } {
+            return self.copy_instead();
+        }
+        if idle_ticks == SILENCE_TICKS {
+            gap.ask_anyone();
+        }
+        if idle_ticks % REPEAT_TICKS == 0 {
+            self.fetch_log();
+        }
+    }
+
+    fn fetch_log(&mut self) {
+        let Some(Gap { source, file, is_of_no_use, .. }) = &self.gap else { return };
+        let fetch = Message::FetchLog { index: self.applied.index + 1, offset: file.len() as u64 };
+        let is_asked = |peer: &Seat| source.is_none_or(|it| it == *peer) && !is_of_no_use[peer.0];
+        for peer in Vec::from_iter(self.peers().filter(is_asked)) {
+            self.send(peer, fetch.clone());
+        }
+    }
+
+    fn copy_instead(&mut self) {
+        probe!("no peer has the entries that a hollow replica lacks");
+        tracing::info!(group = self.group.name, "no peer has the missed log: copying the table");
+        self.gap = None;
+        self.continue_download();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledgerline_storage::MemoryDisk;
+
+    use super::*;
+
+    /// Entries 5 and 6 are of term 2, and 7 is of term 3.
+    fn file() -> Vec<u8> {
+        let entries = [2, 2, 3].map(|term| (term, Bytes::new())).into();
+        let batch = Batch { after: Position { term: 1, index: 4 }, entries };
+        let disk = Arc::new(MemoryDisk::default());
+        Archive::open(disk.clone()).unwrap().append(5..8, batch).run().unwrap();
+        disk.contents().into_values().next().unwrap()
+    }
+
+    #[test]
+    fn a_batch_is_used_from_where_it_agrees_with_the_table() {
+        let used = [(1, 4), (2, 6), (1, 6), (3, 7), (1, 3)].map(|(term, index)| {
+            let mut gap = Gap { file: file(), ..Gap::default() };
+            gap.open_batch(Position { term, index });
+            Vec::from_iter(gap.entries.iter().map(|(position, _)| position.index))
+        });
+        assert_eq!(used, [vec![5, 6, 7], vec![7], vec![], vec![], vec![]]);
+    }
+
+    #[test]
+    fn the_chunks_of_two_peers_are_never_mixed() {
+        let mut gap = Gap::default();
+        let chunks = [(1, 0), (2, 0), (2, 2), (1, 4), (1, 2)];
+        let taken = chunks.map(|(seat, offset)| gap.add_chunk(Seat(seat), offset, b"ab"));
+        assert_eq!(taken, [true, false, false, false, true]);
+        gap.rule_out(Seat(1));
+        assert_eq!([1, 2].map(|seat| gap.add_chunk(Seat(seat), 0, b"ab")), [false, true]);
+    }
+}

@@ -1,0 +1,252 @@
+//! What it costs to catch up after an absence, and after an interruption of that.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::NodeId;
+use ledgerline_model::status::{Standing, StorageStats};
+use ledgerline_protocol::Tuning;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_storage::{Lane, PAGE_BYTES};
+
+use crate::{C0, LOST_TRACK, SEATS, Script};
+
+const LEADER: NodeId = SEATS[0];
+const OTHER: NodeId = SEATS[1];
+const AWAY: NodeId = SEATS[2];
+
+const ROW_BYTES: u64 = 8 << 10;
+const TABLE_ROWS: u64 = 400;
+const MISSED_ROWS: u64 = 100;
+const MISSED_BYTES: u64 = MISSED_ROWS * ROW_BYTES;
+
+/// A shard whose table is much larger than the log that its replicas keep in memory.
+struct Absence {
+    script: Script,
+    rows: u64,
+}
+
+impl Absence {
+    fn begin() -> Result<Self> {
+        let setup = Setup::steady(Shape::default());
+        let tuning = Tuning {
+            segment_bytes: 8 * PAGE_BYTES as u64,
+            checkpoint_log_bytes: 32 << 10,
+            checkpoint_table_bytes: 16 << 10,
+            catch_up_bytes: 128 << 10,
+            run_bytes: 32 << 10,
+            chunk_bytes: 6 << 10,
+            ..setup.tuning
+        };
+        let mut it = Self { script: Script::with(Setup { tuning, ..setup }), rows: 0 };
+        it.write(TABLE_ROWS)?;
+        it.script.run_for(ms(500));
+        it.script.cluster.crash(AWAY);
+        Ok(it)
+    }
+
+    /// Rows that do not compress. Each also counts, so that an entry applied twice would show.
+    fn write(&mut self, rows: u64) -> Result<()> {
+        for _ in 0..rows {
+            self.rows += 1;
+            let mut dice = Dice::new(self.rows);
+            let noise: String =
+                (0..ROW_BYTES).map(|_| char::from(dice.u32(32..127) as u8)).collect();
+            let put = ops::put(&format!("block-{}", self.rows), "1", &noise);
+            self.script.commit(C0, vec![put, ops::add("stock", "1", 1, None, None)])?;
+        }
+        Ok(())
+    }
+
+    fn storage(&mut self, node: NodeId) -> StorageStats {
+        let group = self.script.group_of(node);
+        self.script.cluster.replica(node, group).map(|it| it.storage).unwrap_or_default()
+    }
+
+    fn wait(&mut self, what: &str, mut is: impl FnMut(&mut Self) -> bool) -> Result<()> {
+        let by = self.script.now() + ms(20_000);
+        while !is(self) {
+            ensure!(self.script.now() < by, "it is still not so that {what}");
+            self.script.run_for(ms(2));
+        }
+        Ok(())
+    }
+
+    /// Starts the replica, and returns as soon as it has fetched about so much.
+    fn fetches(&mut self, bytes: u64) -> Result<u64> {
+        self.script.cluster.start(AWAY);
+        self.wait("it has begun", |it| it.storage(AWAY).snapshot_bytes_received >= bytes)?;
+        ensure!(self.script.standing(AWAY) == Some(Standing::Copying), "{LOST_TRACK}");
+        Ok(self.storage(AWAY).snapshot_bytes_received)
+    }
+
+    /// Returns how much it has fetched since it last started, and how many tables.
+    fn catches_up(&mut self) -> Result<(u64, u64)> {
+        self.wait("it has caught up", |it| {
+            it.storage(AWAY).snapshot_bytes_received > 0
+                && it.script.standing(AWAY) == Some(Standing::Sound)
+        })?;
+        let storage = self.storage(AWAY);
+        Ok((storage.snapshot_bytes_received, storage.snapshots_installed))
+    }
+
+    fn costs_what_it_missed(mut self, fetched_before: u64) -> Result<()> {
+        let (fetched, tables) = self.catches_up()?;
+        let fetched = fetched + fetched_before;
+        ensure!(tables == 0 && fetched < MISSED_BYTES * 5 / 4, "{fetched} bytes, {tables} tables");
+        self.script.finish()
+    }
+
+    fn archive_files(&mut self, node: NodeId) -> Vec<String> {
+        let group = self.script.group_of(node);
+        let files = self.script.cluster.host(node).drive.state().directory(group).copy().files;
+        files.into_keys().filter(|name| name.starts_with("archive-")).collect()
+    }
+
+    fn lose_disk(&mut self) {
+        let group = self.script.group_of(AWAY);
+        self.script.cluster.swap_files(AWAY, group, Directory::default());
+    }
+}
+
+#[test]
+fn a_replica_fetches_what_it_missed_and_the_archives_are_then_removed() -> Result<()> {
+    let mut it = Absence::begin()?;
+    ensure!(it.archive_files(LEADER).is_empty(), "it archives while nobody is away");
+    it.write(MISSED_ROWS)?;
+    ensure!(!it.archive_files(LEADER).is_empty() && !it.archive_files(OTHER).is_empty());
+    it.fetches(1)?;
+    it.write(5)?;
+    it.wait("the archives are gone", |it| {
+        it.archive_files(LEADER).is_empty() && it.archive_files(OTHER).is_empty()
+    })?;
+    it.costs_what_it_missed(0)
+}
+
+#[test]
+fn a_restart_in_the_gap_goes_on_from_the_last_checkpoint() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.write(MISSED_ROWS)?;
+    let fetched = it.fetches(MISSED_BYTES / 2)?;
+    it.script.cluster.crash(AWAY);
+    it.script.cluster.start(AWAY);
+    it.costs_what_it_missed(fetched)
+}
+
+#[test]
+fn either_peer_may_stop_in_mid_batch() -> Result<()> {
+    for peer in [LEADER, OTHER] {
+        let mut it = Absence::begin()?;
+        it.write(MISSED_ROWS)?;
+        it.fetches(MISSED_BYTES / 2)?;
+        it.script.cluster.crash(peer);
+        it.costs_what_it_missed(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_only_peer_with_an_archive_is_waited_for_when_it_pauses() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.write(MISSED_ROWS)?;
+    it.script.cluster.crash(LEADER);
+    it.script.cluster.start(LEADER);
+    it.fetches(MISSED_BYTES / 2)?;
+    it.script.cluster.pause(OTHER);
+    it.script.run_for(ms(3_000));
+    it.script.cluster.resume(OTHER, ms(0));
+    it.costs_what_it_missed(0)
+}
+
+/// Until it has a checkpoint beyond the gap, a crash would leave it hollow again.
+#[test]
+fn a_replica_that_has_closed_its_gap_is_whole_only_once_it_has_a_checkpoint() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.write(MISSED_ROWS)?;
+    it.fetches(1)?;
+    let group = it.script.group_of(AWAY);
+    let applied =
+        |it: &mut Absence, node| Some(it.script.cluster.replica(node, group)?.applied_index);
+    let last = applied(&mut it, LEADER).context(LOST_TRACK)?;
+    it.wait("it is nearly there", |it| applied(it, AWAY) >= Some(last - 4))?;
+    it.script.cluster.stall(AWAY, &[Lane::Checkpoint]);
+    it.script.run_for(ms(1_000));
+    ensure!(applied(&mut it, AWAY) == Some(last), "{LOST_TRACK}");
+    ensure!(it.script.standing(AWAY) == Some(Standing::Copying), "it counts as a second copy");
+    it.script.cluster.stall(AWAY, &[]);
+    it.costs_what_it_missed(0)
+}
+
+#[test]
+fn damaged_archives_cost_a_copy_and_nothing_else() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.write(MISSED_ROWS)?;
+    for node in [LEADER, OTHER] {
+        let (group, name) = (it.script.group_of(node), it.archive_files(node).swap_remove(20));
+        let mut drive = it.script.cluster.host(node).drive.state();
+        drive.directory(group).files[&name].content().flip_bit(100, 0);
+    }
+    it.fetches(1)?;
+    ensure!(it.catches_up()?.1 == 1, "it has used a damaged batch");
+    it.script.finish()
+}
+
+#[test]
+fn an_archive_is_given_up_once_a_copy_would_cost_at_most_twice_as_much() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.write(TABLE_ROWS / 2)?;
+    ensure!(!it.archive_files(LEADER).is_empty(), "it was given up too soon");
+    it.write(TABLE_ROWS / 2)?;
+    ensure!(it.archive_files(LEADER).is_empty(), "it is over half as large as the table");
+    it.fetches(1)?;
+    let (fetched, _) = it.catches_up()?;
+    ensure!(fetched <= 2 * TABLE_ROWS * ROW_BYTES, "it has fetched {fetched} bytes");
+    it.script.finish()
+}
+
+#[test]
+fn an_archive_gives_way_before_the_disk_is_low() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.write(MISSED_ROWS)?;
+    let mut drive = it.script.cluster.host(OTHER).drive.state();
+    let used: usize = drive.directories.values().map(|it| it.bytes()).sum();
+    drive.capacity_bytes = Some(used as u64 * 100 / 82);
+    drop(drive);
+    it.script.run_for(ms(500));
+    ensure!(it.archive_files(OTHER).is_empty() && !it.archive_files(LEADER).is_empty());
+    it.fetches(1)?;
+    it.costs_what_it_missed(0)
+}
+
+#[test]
+fn a_copy_of_the_table_goes_on_after_a_restart() -> Result<()> {
+    let mut it = Absence::begin()?;
+    it.lose_disk();
+    let table_bytes = it.storage(LEADER).table_disk_bytes;
+    it.script.cluster.start(AWAY);
+    it.wait("it has half", |it| it.storage(AWAY).snapshot_bytes_received > table_bytes / 2)?;
+    it.script.cluster.crash(AWAY);
+    it.script.cluster.start(AWAY);
+    let (fetched, tables) = it.catches_up()?;
+    ensure!(tables == 1 && fetched < table_bytes * 6 / 10, "{fetched} more of {table_bytes}");
+    it.script.finish()
+}
+
+#[test]
+fn a_long_copy_waits_for_a_source_that_pauses() -> Result<()> {
+    let mut it = Absence::begin()?;
+    // So the two peers have no run in common.
+    it.script.cluster.stall(OTHER, &[Lane::Merge]);
+    it.write(TABLE_ROWS)?;
+    it.lose_disk();
+    let table_bytes = it.storage(LEADER).table_disk_bytes;
+    it.script.cluster.start(AWAY);
+    it.wait("it has half", |it| it.storage(AWAY).snapshot_bytes_received > table_bytes / 2)?;
+    it.script.cluster.pause(LEADER);
+    it.script.run_for(ms(1_500));
+    it.script.cluster.resume(LEADER, ms(0));
+    let (fetched, _) = it.catches_up()?;
+    ensure!(fetched < table_bytes * 11 / 10, "it has fetched {fetched} for {table_bytes}");
+    it.script.cluster.stall(OTHER, &[]);
+    it.script.finish()
+}
