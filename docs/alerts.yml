@@ -123,6 +123,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down to its reserve. {{ $labels.group }} refuses writes once most replicas are."
 
+      - alert: LedgerlineOverMemoryBudget
+        expr: >
+          max by (instance) (ledgerline_resident_bytes)
+          > sum by (instance) (ledgerline_memory_budget_bytes)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes {{ $value | humanize1024 }}B, which is over its --memory-mib."
+
       - alert: LedgerlineMergesBehind
         # Merges become urgent at 144 layers, and writes are held back at 288.
         expr: ledgerline_table_layers > 200

@@ -39,9 +39,10 @@ pub struct Args {
     /// Listen beyond loopback although the cluster has no TLS and no tokens
     #[arg(long)]
     insecure: bool,
-    /// Memory for the indexes and filters of the node's tables. The rest are read when needed
-    #[arg(long, env = "LEDGERLINE_INDEX_CACHE_MIB", value_name = "MIB", default_value_t = 256)]
-    index_cache_mib: u32,
+    /// The node's memory budget, apart from the page cache [default: 2048 for each of its replicas, up
+    /// to half of the machine or container]
+    #[arg(long, env = "LEDGERLINE_MEMORY_MIB", value_name = "MIB")]
+    memory_mib: Option<u32>,
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -61,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let me = node_named(&topology, &name)?;
     ensure!(topology.groups_of(me).next().is_some(), "the cluster file puts {name} in no group");
     start_logging(args.log_format);
-    let index_cache_bytes = (args.index_cache_mib as usize) << 20;
+    let memory_bytes = args.memory_mib.map(|mib| (mib as usize) << 20);
     abort_on_panic();
     if args.exit_with_stdin {
         thread::spawn(|| {
@@ -77,7 +78,7 @@ pub fn run(args: Args) -> Result<()> {
         listen_api,
         keys,
         insecure,
-        index_cache_bytes,
+        memory_bytes,
     });
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
         Some(fault @ Fault::Damaged(_)) => {

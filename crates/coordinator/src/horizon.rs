@@ -4,6 +4,10 @@
 //! start has to be taken from a clock. If that one was so far ahead that even new ids are expired,
 //! a leader with a better clock takes the horizon back. That is safe for as long as no outcome has
 //! expired, because only one that is forgotten could be decided a second time.
+//!
+//! Time passes for it only while a leader counts, so an outage leaves it behind, as does a shorter retention.
+//! It makes that up once in each *period* of the retention's length, by moving to the oldest id that
+//! was decided in that period. All that expires then was decided before the period began.
 
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
@@ -16,6 +20,14 @@ pub struct Horizon {
     highest_ms: u64,
     /// The date of the oldest id that ever got an outcome.
     oldest_outcome_ms: u64,
+    period: Period,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Period {
+    elapsed_ms: u64,
+    /// The date of the oldest id that has got an outcome in it.
+    oldest_outcome_ms: Option<u64>,
 }
 
 /// A leader's word on the time.
@@ -29,11 +41,13 @@ pub struct Tick {
 
 impl Horizon {
     pub fn new() -> Self {
-        Self { before_ms: 0, highest_ms: 0, oldest_outcome_ms: u64::MAX }
+        Self { before_ms: 0, highest_ms: 0, oldest_outcome_ms: u64::MAX, period: Period::default() }
     }
 
     pub fn note_outcome(&mut self, id_ms: u64) {
         self.oldest_outcome_ms = self.oldest_outcome_ms.min(id_ms);
+        let oldest = self.period.oldest_outcome_ms.get_or_insert(id_ms);
+        *oldest = id_ms.min(*oldest);
     }
 
     /// Whether a tick with this clock would set the horizon afresh.
@@ -52,9 +66,78 @@ impl Horizon {
             // The clock that took it back may have been the wrong one. It may return at once, but
             // not so far that any outcome would be kept for less than its time.
             let regained = self.highest_ms.min(self.oldest_outcome_ms.saturating_sub(retention_ms));
-            let limit = regained.max(self.before_ms + elapsed_ms);
+            let made_up = self.period.advance(elapsed_ms, retention_ms).unwrap_or(0);
+            let limit = regained.max(made_up).max(self.before_ms + elapsed_ms);
             self.before_ms = by_clock.clamp(self.before_ms, limit);
         }
         self.highest_ms = self.highest_ms.max(self.before_ms);
+    }
+}
+
+impl Period {
+    /// If that ends the period, returns the date of its oldest id.
+    fn advance(&mut self, elapsed_ms: u64, length_ms: u64) -> Option<u64> {
+        self.elapsed_ms += elapsed_ms;
+        (self.elapsed_ms >= length_ms).then(|| std::mem::take(self))?.oldest_outcome_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A group that decides an id and ticks every 10 ms, with true time in `now_ms`.
+    struct Group {
+        horizon: Horizon,
+        now_ms: u64,
+        retention_ms: u64,
+        leader_ahead_ms: u64,
+    }
+
+    impl Group {
+        fn new() -> Self {
+            let horizon = Horizon::new();
+            let mut it =
+                Self { horizon, now_ms: 1_000_000, retention_ms: 1_000, leader_ahead_ms: 0 };
+            assert_eq!(it.kept_after(1_500), 1_000);
+            it
+        }
+
+        /// For how long outcomes are kept, after so much more time. It is never too short.
+        fn kept_after(&mut self, duration_ms: u64) -> u64 {
+            for _ in 0..duration_ms / 10 {
+                self.horizon.note_outcome(self.now_ms);
+                self.now_ms += 10;
+                let (clock_ms, retention_ms) =
+                    (self.now_ms + self.leader_ahead_ms, self.retention_ms);
+                self.horizon.apply(Tick { clock_ms, elapsed_ms: 10, retention_ms });
+                assert!(self.horizon.before_ms + retention_ms <= self.now_ms);
+            }
+            self.now_ms - self.horizon.before_ms
+        }
+    }
+
+    #[test]
+    fn an_outage_is_made_up_within_two_periods() {
+        let mut group = Group::new();
+        group.now_ms += 50_000;
+        assert_eq!([group.kept_after(100), group.kept_after(1_900)], [51_000, 1_000]);
+    }
+
+    #[test]
+    fn a_shorter_retention_takes_effect_within_two_of_its_periods() {
+        let mut group = Group::new();
+        group.retention_ms = 100;
+        assert_eq!(group.kept_after(200), 100);
+    }
+
+    #[test]
+    fn a_clock_that_is_ahead_expires_nothing_early_though_some_ids_agree_with_it() {
+        let mut group = Group::new();
+        group.leader_ahead_ms = 1 << 30;
+        for _ in 0..50 {
+            group.horizon.note_outcome(group.now_ms + group.leader_ahead_ms);
+            assert_eq!(group.kept_after(100), 1_000);
+        }
     }
 }

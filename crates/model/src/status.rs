@@ -122,6 +122,10 @@ pub struct StorageStats {
     /// Rows that are in no run yet, and the pages of the runs' indexes and filters that are cached.
     pub table_memory_bytes: u64,
     pub index_cache_bytes: u64,
+    /// The log's entries that are in memory.
+    pub log_memory_bytes: u64,
+    /// The replica's share of its node's budget.
+    pub memory_budget_bytes: u64,
     /// Of the file system that the replica is on.
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,

@@ -1,12 +1,14 @@
 //! The bound on every queue and file.
 //!
-//! Servers use the defaults, except for the size of the cache. They are values, not constants, so that the simulator can
-//! shrink them until checkpoints, snapshots and full queues happen all the time.
+//! Servers use the defaults, except for what [`Tuning::within`] fits to their memory. They are values, not
+//! constants, so that the simulator can shrink them until checkpoints, snapshots and full queues happen all the time.
 
 use crate::work::{MICROSECOND, MILLISECOND, Work};
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
+    /// One replica's share of its node's memory. The other bounds keep it within that.
+    pub memory_bytes: usize,
     /// The size of one file of the write-ahead log: a multiple of 4,096.
     pub segment_bytes: u64,
     /// A checkpoint is taken once this much has been logged since the last one...
@@ -55,7 +57,27 @@ pub struct Tuning {
     pub replay_work: Work,
 }
 
+/// What a replica needs whatever it stores: two memtables, the recent log, and its queues. It is the
+/// sum of their bounds, rounded. `journal/a-memory-budget.md` has what they take in practice.
+const FIXED_BYTES: usize = 512 << 20;
+/// With less, a group would refuse writes whenever a checkpoint was late (calculated).
+const LEAST_LOG_BYTES: usize = 256 << 20;
+/// Enough for the indexes and filters of about a gigabyte (guessed).
+const LEAST_INDEX_CACHE_BYTES: usize = 64 << 20;
+
 impl Tuning {
+    /// The least memory that a replica can keep to in the worst case.
+    pub const LEAST_MEMORY_BYTES: usize = FIXED_BYTES + LEAST_LOG_BYTES + LEAST_INDEX_CACHE_BYTES;
+
+    /// For a replica with so much memory. Only two things could grow with what it stores: the cache of
+    /// indexes, and the log that piles up while a table is copied.
+    pub fn within(memory_bytes: usize) -> Self {
+        let usual = Self::default();
+        let spare = memory_bytes.max(Self::LEAST_MEMORY_BYTES) - FIXED_BYTES;
+        let log_bytes = (spare / 3 * 2).clamp(LEAST_LOG_BYTES, usual.log_bytes);
+        Self { memory_bytes, log_bytes, index_cache_bytes: spare - log_bytes, ..usual }
+    }
+
     /// A leader proposes nothing once its memtable has four checkpoints' worth, and may have proposed a
     /// backlog just before. A follower whose memtable is larger still is falling behind, and takes no more.
     pub fn memtable_bytes(&self) -> usize {
@@ -66,6 +88,7 @@ impl Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
+            memory_bytes: 2 << 30,
             segment_bytes: 4 << 20,
             checkpoint_log_bytes: 32 << 20,
             checkpoint_table_bytes: 16 << 20,
@@ -74,7 +97,7 @@ impl Default for Tuning {
             block_bytes: 4 << 10,
             merge_runs: 8,
             run_bytes: 32 << 20,
-            index_cache_bytes: 256 << 20,
+            index_cache_bytes: 512 << 20,
             chunk_bytes: 512 << 10,
             backlog_bytes: 32 << 20,
             waiters: 20_000,
@@ -88,5 +111,19 @@ impl Default for Tuning {
             slice_work: 250 * MICROSECOND,
             replay_work: 500 * MILLISECOND,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_and_the_cache_share_what_a_budget_leaves() {
+        let shares = [100, 832, 1_280, 2_048, 8_192].map(|mib| {
+            let Tuning { log_bytes, index_cache_bytes, .. } = Tuning::within(mib << 20);
+            [log_bytes >> 20, index_cache_bytes >> 20]
+        });
+        assert_eq!(shares, [[256, 64], [256, 64], [512, 256], [1_024, 512], [1_024, 6_656]]);
     }
 }

@@ -468,6 +468,8 @@ impl Replica {
                 merges_behind: self.table.has_too_many_layers(),
                 table_memory_bytes: self.table.unflushed_bytes() as u64,
                 index_cache_bytes: self.table.cache_bytes() as u64,
+                log_memory_bytes: self.raft.store().bytes() as u64,
+                memory_budget_bytes: self.tuning.memory_bytes as u64,
                 set_aside_bytes: self.set_aside.bytes(),
                 disk_bytes: self.room.space().total_bytes,
                 disk_free_bytes: self.room.space().free_bytes,

@@ -14,6 +14,7 @@ mod core_thread;
 mod disk;
 mod edge;
 mod lanes;
+mod memory;
 mod network;
 mod os;
 mod sleep;
@@ -26,7 +27,7 @@ use std::{io, path::PathBuf, sync::Arc, thread};
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_node::Node;
-use ledgerline_protocol::{Tuning, seed_hash_maps_at_random};
+use ledgerline_protocol::seed_hash_maps_at_random;
 use ledgerline_security::{Keys, tls::NodeTls};
 use socket2::{Domain, Socket, Type};
 use tracing::info;
@@ -49,8 +50,8 @@ pub struct Config {
     pub keys: Keys,
     /// If it has none, listen beyond loopback all the same.
     pub insecure: bool,
-    /// For the indexes and filters of all the node's tables together.
-    pub index_cache_bytes: usize,
+    /// For the whole node, apart from the page cache, if not the default.
+    pub memory_bytes: Option<usize>,
 }
 
 /// Runs the node on this thread until SIGTERM or SIGINT, or until an error, which may be a
@@ -79,8 +80,7 @@ pub fn run(config: Config) -> Result<()> {
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
     let clock = os::clock(Default::default());
-    let index_cache_bytes = config.index_cache_bytes / topology.groups_of(me).count().max(1);
-    let tuning = Tuning { index_cache_bytes, ..Tuning::default() };
+    let tuning = memory::tuning(config.memory_bytes, topology.groups_of(me).count().max(1));
     let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");

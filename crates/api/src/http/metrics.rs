@@ -40,6 +40,7 @@ fn render(Api { topology, node: channel, .. }: &Api, status: &NodeStatus) -> Str
     let mut families = Families::default();
     let mut node = Labelled { families: &mut families, labels: Vec::new() };
     node.gauge("ready", "Whether this node can do its work", status.ready.into());
+    node.gauge("resident_bytes", "The process's memory", resident_bytes().unwrap_or(0));
     node.turns(&status.turns);
     if topology.is_coordinator(status.node) {
         node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
@@ -52,6 +53,13 @@ fn render(Api { topology, node: channel, .. }: &Api, status: &NodeStatus) -> Str
     registry.register_collector(Box::new(families));
     text::encode(&mut page, &registry).expect("a string has room");
     page
+}
+
+/// Only Linux says.
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib: u64 = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
 }
 
 impl Labelled<'_> {
@@ -117,6 +125,8 @@ impl Labelled<'_> {
         self.gauge("merges_behind", "Whether writes wait for merges", it.merges_behind.into());
         self.gauge("table_memory_bytes", "Rows that are in no file yet", it.table_memory_bytes);
         self.gauge("index_cache_bytes", "Indexes and filters in memory", it.index_cache_bytes);
+        self.gauge("log_memory_bytes", "Entries of the log in memory", it.log_memory_bytes);
+        self.gauge("memory_budget_bytes", "Its share of the node's budget", it.memory_budget_bytes);
         self.gauge("scrub_age_seconds", "Since all of the table was known intact", it.scrub_age_s);
     }
 

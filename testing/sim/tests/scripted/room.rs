@@ -282,6 +282,22 @@ fn a_replica_that_was_away_catches_up_without_room_for_two_tables() -> Result<()
     script.finish()
 }
 
+#[test]
+fn a_replica_that_was_away_catches_up_from_an_archive_on_a_tight_disk() -> Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    script.limit_disks(&SEATS, DISK_BYTES);
+    let key = script.fill(node, 65, 0)?;
+    script.cluster.crash(node);
+    script.fill(SEATS[0], 80, key)?;
+    script.cluster.start(node);
+    script.until(script.now() + ms(10_000), "it has caught up", |script| {
+        script.standing(node) == Some(Standing::Sound)
+            && script.storage(node).is_ok_and(|it| it.snapshot_bytes_received > 0)
+    })?;
+    ensure!(script.storage(node)?.snapshots_installed == 0, "it has copied the table");
+    script.finish()
+}
+
 /// Restarts a node that has been away for long, and waits until so much of its copy has arrived.
 fn begins_a_copy(script: &mut Script, node: NodeId, bytes: u64) -> Result<()> {
     script.cluster.start(node);

@@ -1,0 +1,57 @@
+//! The node's memory budget, and the bounds that follow from it.
+
+use std::{fs, path::Path};
+
+use ledgerline_protocol::Tuning;
+
+/// For each of a node's replicas. Without a budget they get the usual amount, unless that would leave less
+/// than half of the machine or container to the page cache.
+pub fn tuning(budget_bytes: Option<usize>, replicas: usize) -> Tuning {
+    let usual = Tuning::default().memory_bytes * replicas;
+    let budget_bytes = budget_bytes
+        .unwrap_or_else(|| available(Path::new("/")).map_or(usual, |bytes| usual.min(bytes / 2)));
+    let least_bytes = Tuning::LEAST_MEMORY_BYTES * replicas;
+    if budget_bytes < least_bytes {
+        tracing::warn!(budget_bytes, least_bytes, "a backlog could exceed the memory budget");
+    }
+    Tuning::within(budget_bytes / replicas)
+}
+
+/// The machine's memory, or the lowest limit of this process's control groups. Only Linux says.
+fn available(root: &Path) -> Option<usize> {
+    let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
+    let kib = read("proc/meminfo".as_ref()).split_whitespace().nth(1)?.parse::<usize>().ok()?;
+    let mut least = kib << 10;
+    for line in read("proc/self/cgroup".as_ref()).lines() {
+        let (mount, group, file) = match Vec::from_iter(line.splitn(3, ':'))[..] {
+            [_, "", group] => ("sys/fs/cgroup", group, "memory.max"),
+            [_, "memory", group] => ("sys/fs/cgroup/memory", group, "memory.limit_in_bytes"),
+            _ => continue,
+        };
+        let groups = Path::new(group.trim_start_matches('/')).ancestors();
+        let limits = groups.map(|group| read(&Path::new(mount).join(group).join(file)));
+        least = limits.filter_map(|limit| limit.trim().parse().ok()).fold(least, usize::min);
+    }
+    Some(least)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lowest_limit_of_any_enclosing_group_counts() {
+        let root = tempfile::tempdir().unwrap();
+        let after = |path: &str, content: &str| {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, content).unwrap();
+            available(root.path())
+        };
+        assert_eq!(after("proc/self/cgroup", "4:memory:/old\n0::/slice/node\n"), None);
+        assert_eq!(after("proc/meminfo", "MemTotal:   8 kB\nMemFree: 1 kB\n"), Some(8_192));
+        assert_eq!(after("sys/fs/cgroup/slice/node/memory.max", "max\n"), Some(8_192));
+        assert_eq!(after("sys/fs/cgroup/slice/memory.max", "5000\n"), Some(5_000));
+        assert_eq!(after("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "70\n"), Some(70));
+    }
+}
