@@ -53,7 +53,7 @@ Read in this order, they explain the system.
 - [Copies that starve, and disks that stay full](giving-room-back.md)
 - [Never delete the last copy](the-last-copy.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
-- [Catching up without a pause](catching-up-without-a-pause.md)
+- [Catching up without a pause](catching-up-without-a-pause.md), and [for the price of what was missed](catching-up-from-the-log.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [Groups of five, and how one of them rejoins](groups-of-five.md)

@@ -547,3 +547,11 @@ Each change was reviewed by somebody who had not written it, by reading.
 | Refused buyers cost the other stores no message only after each decision group has seen three | [Branches now go at once](prepare-at-once.md) until a race is noticed. Of a sudden 200, 48 reached the other stores. | **A narrower demand**, and as strict as the design allows. The 200 must still send exactly none, nobody may cause a write, and a scripted test bounds the sudden race. |
 | Those buyers now have a new order, and do not repeat the first sale's | The workload was changed after a failure. The order was refused as well as the seat, and only the first refusal of a transaction counts, so sometimes the orders went first. | Legitimate: either store may then go first, and the new input has more to undo. Where two stores both refuse, learning can take five refusals and not three. |
 | Filling a disk measures the free room again after `ENOSPC` | The node wrote between the test's measurement and its `fallocate`. | A race in the harness. No demand changed. |
+
+## A copy that an archive made unnecessary
+
+Reviewed by somebody who had not written the change, by reading.
+
+| change | why | review |
+|---|---|---|
+| The script for a copy on a disk without room for two tables fills its peers to 82%, and then to 80% again | The peers [archived what the replica missed](catching-up-from-the-log.md), so it became sound without the copy that the script demands. At 82% they give their archives up. | As strict: the same situation, checks and time limit. The reviewer asked that the old workload be kept as a test of catching up from an archive on a tight disk, and it is. |
