@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     AttemptId, ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work,
 };
 use ledgerline_storage::table::{Retention, Verdict, family_of};
-use ledgerline_storage::{Fault, Job, Table};
+use ledgerline_storage::{Fault, Job, Miss, Table};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -147,8 +147,10 @@ impl State {
     }
 }
 
+/// This waits for the disk if the id is old enough to have left the page cache.
 pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
-    table.values(&key(txn), |row| ControlFlow::Break(codec::decode(row).expect("checksummed")))
+    let decode = |row: &[u8]| ControlFlow::Break(codec::decode(row).expect("checksummed"));
+    Miss::wait_out(|| table.values(&key(txn), decode))
 }
 
 /// An id begins with six bytes of milliseconds, so two zeros before it make those its family.

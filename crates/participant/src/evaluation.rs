@@ -1,9 +1,11 @@
 //! Evaluates one branch, a slice at a time: first the reads that it is based on, then its operations.
 
+use std::mem;
+
 use ledgerline_model::{Limits, Query, Reason, Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{BranchBody, probe};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Miss};
 
 use crate::changes::Changes;
 use crate::effect::Intent;
@@ -25,6 +27,8 @@ pub enum Verdict {
     /// The snapshot that it read at is gone.
     Expired,
     Blocked(Obstacle),
+    /// It must be evaluated afresh once this has been read from the disk.
+    Missed(Miss),
 }
 
 pub struct Evaluation {
@@ -33,6 +37,9 @@ pub struct Evaluation {
     /// The first key that was in its way. Once there is one, the evaluation goes on only to the end
     /// of the slice, in case something later fails for certain and there is no need to wait.
     obstacle: Option<Obstacle>,
+    /// What its operations have needed from the disk. Once there is any, the evaluation goes on only
+    /// to find the rest, so that it is all read at once.
+    miss: Miss,
     reads_confirmed: usize,
     confirming: Option<Box<Confirming>>,
     reads_tally: Tally,
@@ -62,6 +69,7 @@ impl Evaluation {
             txn,
             changes: Changes::new(owner),
             obstacle: None,
+            miss: Miss::default(),
             reads_confirmed: 0,
             confirming: None,
             reads_tally: Tally::up_to(limits.examined_bytes),
@@ -104,14 +112,17 @@ impl Evaluation {
         }
         let verdict = match (result, self.obstacle.take()) {
             (Err(Stop::Fault(fault)), _) => return Err(fault),
+            (Err(Stop::Missed(miss)), _) => Verdict::Missed(miss),
+            (Err(Stop::Paused), None) => {
+                self.changes.claim(locks).map_or_else(Verdict::Blocked, |()| Verdict::Paused)
+            }
+            // Whatever came after a miss was judged without that operation.
+            _ if !self.miss.is_empty() => Verdict::Missed(mem::take(&mut self.miss)),
             (Err(Stop::Refused(reason)), _) => {
                 if self.is_stale {
                     probe!("a condition goes before a conflict");
                 }
                 Verdict::Refused(reason, op)
-            }
-            (Err(Stop::Paused), None) => {
-                self.changes.claim(locks).map_or_else(Verdict::Blocked, |()| Verdict::Paused)
             }
             _ if self.is_stale => Verdict::Refused(Reason::Conflict, None),
             (Err(Stop::TooLarge), _) => Verdict::Refused(Reason::TooLarge, op),
@@ -239,9 +250,11 @@ impl Evaluation {
         while let Some(step) = body.steps.get(self.steps_done) {
             work::charge(STEP_WORK);
             match view.setup.store.stage(step, self.txn, &mut draft) {
-                Ok(()) | Err(Stop::Blocked) => self.steps_done += 1,
+                Ok(()) | Err(Stop::Blocked) => {}
+                Err(Stop::Missed(miss)) => self.miss.join(miss),
                 Err(stop) => return Err(stop),
             }
+            self.steps_done += 1;
             if self.steps_done < body.steps.len() {
                 view.pause_if_due().inspect_err(|_| probe!("a branch is paused"))?;
             }

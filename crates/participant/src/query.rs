@@ -162,7 +162,11 @@ impl Reading {
                 self.ended_at = Some(key);
                 break;
             }
-            rows.skip(&key)?;
+            if let Err(fault) = rows.skip(&key) {
+                probe!("a scan misses the cache between two rows");
+                self.page().start = key.then(&[0]);
+                return Err(fault.into());
+            }
         }
         Ok(())
     }

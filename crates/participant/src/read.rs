@@ -9,12 +9,12 @@
 use ledgerline_model::{Limits, Query, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{ReadFailure, Readings, codec, probe};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Miss};
 
 use crate::locks::{Locks, Ticket};
 use crate::query::Comparison;
 use crate::view::{Tally, View};
-use crate::{Key, Span, Stop};
+use crate::{Key, Selection, Span, Stop};
 
 /// A read looks at this many of a span's locks at a time, and waits for the one that is likely to
 /// be decided last. More would make each look dearer, and fewer would make for more waits.
@@ -34,6 +34,8 @@ pub struct SnapshotRead {
     settled_until: Option<Key>,
     answered: usize,
     answering: Option<Comparison>,
+    /// The queries before this one have had their first rows asked of the disk.
+    looked_ahead: usize,
     answers: Vec<u8>,
     is_stale: bool,
     tally: Tally,
@@ -45,6 +47,8 @@ pub enum Progress {
     Paused,
     /// It can go on once the branch with this ticket has released its keys.
     WaitsFor(Ticket),
+    /// It can go on once this has been read from the disk.
+    Missed(Miss),
 }
 
 impl SnapshotRead {
@@ -57,6 +61,7 @@ impl SnapshotRead {
             settled_until: None,
             answered: 0,
             answering: None,
+            looked_ahead: 0,
             answers: Vec::new(),
             is_stale: false,
             tally: Tally::up_to(limits.examined_bytes),
@@ -82,6 +87,7 @@ impl SnapshotRead {
         match progress {
             Ok(progress) => Ok(progress),
             Err(Stop::Paused) => Ok(Progress::Paused),
+            Err(Stop::Missed(miss)) => self.look_ahead(miss, &view).map(Progress::Missed),
             Err(Stop::TooLarge) => Ok(Progress::Done(Err(ReadFailure::ExaminesTooMuch))),
             Err(Stop::Fault(fault)) => Err(fault),
             Err(Stop::Refused(_) | Stop::Blocked) => unreachable!("only operations stop so"),
@@ -97,6 +103,22 @@ impl SnapshotRead {
     pub fn bytes(&self) -> usize {
         let answering = self.answering.as_ref().map_or(0, Comparison::bytes);
         size_of_val(&self.queries[..]) + self.answers.len() + answering
+    }
+
+    /// One query has missed the cache, so the later ones probably will. This spends the rest of the
+    /// slice on finding what they need, so that it is all read at once.
+    fn look_ahead(&mut self, mut miss: Miss, view: &View) -> Result<Miss, Fault> {
+        self.looked_ahead = self.looked_ahead.max(self.answered + 1);
+        while let Some(query) = self.queries.get(self.looked_ahead)
+            && view.pause_if_due().is_ok()
+        {
+            miss.absorb(match view.setup.store.select(query).0 {
+                Selection::Key(key) => view.newest(&key, |_| ()).map(drop),
+                Selection::Page(page) => view.table.seek(&page.start).map(drop),
+            })?;
+            self.looked_ahead += 1;
+        }
+        Ok(miss)
     }
 
     /// A branch that holds one of the read's keys, and may have committed by the time of the read.

@@ -2,7 +2,7 @@
 
 use ledgerline_model::{Answer, Query, Reason, TxnId};
 use ledgerline_protocol::Step;
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Miss};
 
 use crate::{Draft, Found, Key, Span, Value};
 
@@ -56,12 +56,17 @@ pub enum Stop {
     TooLarge,
     /// The request has had its slice of the thread. The same call goes on from where it stopped.
     Paused,
+    /// It needs data that is not in the page cache. A read goes on from where it stopped.
+    Missed(Miss),
     Fault(Fault),
 }
 
 impl From<Fault> for Stop {
     fn from(fault: Fault) -> Self {
-        Self::Fault(fault)
+        match fault {
+            Fault::Miss(miss) => Self::Missed(miss),
+            fault => Self::Fault(fault),
+        }
     }
 }
 

@@ -46,7 +46,8 @@ use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Clock, Moment, Tuning, codec, probe};
 use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{
-    Archive, Disk, Excerpt, Fault, Job, Log, Provenance, Segment, SegmentSpec, Table, directory,
+    Archive, Disk, Excerpt, Fault, Job, Log, Miss, Provenance, Segment, SegmentSpec, Table,
+    directory,
 };
 use raft::{RawNode, StateRole};
 use serde::{Deserialize, Serialize};
@@ -99,6 +100,7 @@ pub struct Replica {
     scrub: scrub::Scrub,
     set_aside: set_aside::SetAside,
 
+    is_fetching: bool,
     /// See [`Self::take_digest`].
     digest: Option<(u64, u64)>,
     output: Output,
@@ -151,6 +153,7 @@ enum Finished {
     ChunkWritten(transfer::Partial),
     Copy(Option<Arc<Run>>),
     Scrubbed(Box<Verification>),
+    Fetched,
     Digest { applied_index: u64, digest: u64 },
     Chore,
 }
@@ -242,6 +245,7 @@ impl Replica {
             scrub: found.scrub,
             unix_ms: 0,
             set_aside: found.set_aside,
+            is_fetching: false,
             digest: None,
             output: Output::default(),
             stats: StorageStats::default(),
@@ -320,6 +324,7 @@ impl Replica {
             Finished::Digest { applied_index, digest } => {
                 self.digest = Some((applied_index, digest))
             }
+            Finished::Fetched => self.is_fetching = false,
             Finished::Chore => {}
         }
         Ok(())
@@ -407,6 +412,16 @@ impl Replica {
     /// For applying entries, and for a leader's rows that are ahead of the log.
     pub fn table_mut(&mut self) -> &mut Table {
         &mut self.table
+    }
+
+    /// Runs a job that reads what lookups have missed. There is one at a time.
+    pub fn begin_fetch(&mut self, miss: Miss) {
+        assert!(!std::mem::replace(&mut self.is_fetching, true));
+        self.spawn(miss.fetch(), |()| Finished::Fetched);
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.is_fetching
     }
 
     /// Runs a job that hashes the table and the owner's state as they are now.

@@ -100,6 +100,16 @@ mod linux {
         }
     }
 
+    /// Reads as much as the page cache has. Since Linux 5.9 it also begins to read the rest.
+    pub fn read_without_waiting(
+        file: &fs::File,
+        offset: u64,
+        into: &mut [u8],
+    ) -> io::Result<usize> {
+        let flags = rustix::io::ReadWriteFlags::NOWAIT;
+        Ok(rustix::io::preadv2(file, &mut [io::IoSliceMut::new(into)], offset, flags)?)
+    }
+
     /// Sends a range to the device and waits for it, without making it durable. An error is
     /// reported here *instead of* by the next sync.
     #[allow(unsafe_code)]
@@ -155,6 +165,10 @@ mod portable {
 
     pub fn bypass_page_cache(_: &fs::File) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn read_without_waiting(_: &fs::File, _offset: u64, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn write_back(_: &fs::File, _offset: u64, _bytes: u64) -> io::Result<()> {

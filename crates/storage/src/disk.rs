@@ -2,6 +2,8 @@
 
 use std::{io, sync::Arc};
 
+use crate::Miss;
+
 /// The unit in which the log is written. A synced page is never written again while it is needed,
 /// so a torn write cannot harm an earlier one.
 pub const PAGE_BYTES: usize = 4096;
@@ -41,6 +43,11 @@ pub trait File: Send + Sync {
     /// Fills the whole buffer, or fails with [`io::ErrorKind::UnexpectedEof`]. Data that the device
     /// has lost is [`io::ErrorKind::InvalidData`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// The same if the bytes are in the page cache. If not, it begins to read them into the cache,
+    /// and returns false without waiting.
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.read_at(offset, buffer).map(|()| true)
+    }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
@@ -54,9 +61,12 @@ pub enum Access {
     Bulk,
 }
 
-/// Why a replica cannot go on. Neither is ever retried: the node stops.
+/// Why the files give no answer. Only a miss is ever retried: for any other fault the node stops.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
+    /// A lookup would have to wait for the disk. No job fails in this way.
+    #[error("not in the page cache: {0:?}")]
+    Miss(Miss),
     /// The disk refused a write, or a sync failed.
     #[error("disk error: {0}")]
     Io(io::Error),
@@ -84,7 +94,7 @@ impl From<io::Error> for Fault {
 /// Blocking disk work that a state machine hands out instead of doing it.
 pub struct Job<T> {
     pub lane: Lane,
-    /// It must not stand back for other work, as all but the log's and a copy's otherwise do.
+    /// It must not stand back for other work, as all but the log's, a fetch and a copy's otherwise do.
     pub is_urgent: bool,
     work: Box<dyn FnOnce() -> T + Send>,
 }
@@ -94,6 +104,8 @@ pub struct Job<T> {
 pub enum Lane {
     /// Someone is waiting.
     Log,
+    /// Reads what lookups have missed. Requests are waiting.
+    Fetch,
     /// Checkpoints, and new segments of the log.
     Checkpoint,
     /// The chunks of a table that is being copied. The group has no spare replica meanwhile.
@@ -108,7 +120,11 @@ pub enum Lane {
 
 impl<T: 'static> Job<T> {
     pub fn new(lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { lane, is_urgent: matches!(lane, Lane::Log | Lane::Copy), work: Box::new(work) }
+        Self {
+            lane,
+            is_urgent: matches!(lane, Lane::Log | Lane::Fetch | Lane::Copy),
+            work: Box::new(work),
+        }
     }
 
     pub fn run(self) -> T {

@@ -7,6 +7,7 @@ use ledgerline_model::{GroupId, Term};
 
 use crate::clients::{Clients, Crowd, Everyday, Extremes};
 use crate::cluster::network::both_ways;
+use crate::cluster::page_cache::PageCache;
 use crate::nemesis::Nemesis;
 use crate::recovery::{self, BOUND};
 use crate::setup::LONGEST_LINK;
@@ -22,11 +23,13 @@ pub enum Story {
     Rush,
     /// The same as `limits`, on machines so slow that large requests stay half done for a while.
     Slog,
+    /// The same as `storm` or `limits`, on machines that keep next to nothing in their page caches.
+    Cold,
 }
 
 impl Story {
     /// A run of `Rush` costs five times as much as these, so CI tells it for fewer seeds, on its own.
-    pub const ROUTINE: [Self; 3] = [Self::Storm, Self::Limits, Self::Slog];
+    pub const ROUTINE: [Self; 4] = [Self::Storm, Self::Limits, Self::Slog, Self::Cold];
 
     /// Forms a random cluster, loads it, demands that it recovers from whatever was done to it, and
     /// checks everything that its clients were told.
@@ -34,8 +37,9 @@ impl Story {
         // Otherwise the stories of one seed would all have a cluster of the same shape.
         let mut dice = (0..self as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
         let setup = Setup::random(&mut dice, if seed < FIRST_SEED_OF_FIVE { 3 } else { 5 });
-        let setup = match self {
-            Self::Storm => setup,
+        let plot = if self == Self::Cold { dice.pick(&[Self::Storm, Self::Limits]) } else { self };
+        let setup = match plot {
+            Self::Storm | Self::Cold => setup,
             Self::Limits => setup.with_small_limits(&mut dice),
             Self::Slog => setup.with_small_limits(&mut dice).with_slow_machines(&mut dice),
             Self::Rush => setup.with_slow_machines(&mut dice).in_proportion(),
@@ -44,8 +48,14 @@ impl Story {
         let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
         // With dice of its own, so that old seeds keep their faults.
         spread_out(&mut sim, &mut Dice::new(!seed));
-        let told = match self {
-            Self::Storm => {
+        if self == Self::Cold {
+            for node in sim.setup.topology.nodes() {
+                let cache = PageCache::new(dice.span(ms(100), ms(2_000)), dice.fork());
+                sim.cluster.host(node).drive.state().page_cache = Some(cache);
+            }
+        }
+        let told = match plot {
+            Self::Storm | Self::Cold => {
                 let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
                 storm(&mut sim, &mut clients, &mut dice)
             }

@@ -43,3 +43,8 @@ fn ordinary_seeds_pass() {
 fn ordinary_seeds_pass_on_slow_machines() {
     assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_030), &[Story::Rush, Story::Slog]);
 }
+
+#[test]
+fn ordinary_seeds_pass_on_cold_caches() {
+    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_060), &[Story::Cold]);
+}

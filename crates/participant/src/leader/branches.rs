@@ -1,4 +1,4 @@
-//! The branches that have arrived and have not been voted on: they wait for the thread, or for a key.
+//! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
 use std::collections::BTreeMap;
 
@@ -69,6 +69,10 @@ impl Branches {
 
     pub fn contains(&self, ticket: Ticket) -> bool {
         self.by_ticket.contains_key(&ticket)
+    }
+
+    pub fn flow_of(&self, ticket: Ticket) -> Option<Flow> {
+        self.by_ticket.get(&ticket).map(|branch| branch.share.flow())
     }
 
     pub fn ticket_of(&self, attempt: AttemptId) -> Option<Ticket> {

@@ -8,6 +8,7 @@
 mod batch;
 mod branches;
 mod fairness;
+mod fetches;
 mod finish;
 mod holders;
 mod inquiry;
@@ -45,6 +46,8 @@ const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
 /// Unfinished requests may hold this many times `Tuning::backlog_bytes`: by default 128 MiB, of which
 /// one partition's branches can have half. That is about two seconds of a hot counter's buyers.
 const PENDING_BACKLOGS: usize = 4;
+/// The estimated cost of putting a request back in the run queue.
+const WAKE_WORK: work::Work = 200;
 
 pub struct Leader {
     term: Term,
@@ -58,6 +61,7 @@ pub struct Leader {
     deferred_wakes: Every,
     run_queue: RunQueue,
     long_branches: long_branches::LongBranches,
+    fetches: fetches::Fetches,
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
@@ -110,6 +114,7 @@ impl Leader {
             deferred_wakes: Every::new(DEFERRED_WAKES_EVERY),
             run_queue: RunQueue::default(),
             long_branches: <_>::default(),
+            fetches: <_>::default(),
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(state.progress.clone()),
             inquirer: inquiry::Inquirer::new(),
@@ -166,12 +171,14 @@ impl Leader {
 
     /// Does at least one round of pending work, and more while the turn's allowance lasts.
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        self.fetches.advance(cx.replica);
         loop {
             self.has_more = self.take_over(cx)? || self.is_serving() && self.serve(cx)?;
             if !self.has_more || cx.turn.is_spent() {
                 break;
             }
         }
+        self.fetches.advance(cx.replica);
         self.batches.propose(cx);
         self.has_more |= self.batches.can_propose_more(cx);
         Ok(())
@@ -183,6 +190,7 @@ impl Leader {
         has_worked |=
             self.slice(cx, |it, cx| Ok(it.expire_branch(cx) || it.expire_read(cx.now)))?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.inquire(cx)))?;
+        has_worked |= self.slice(cx, |it, cx| Ok(it.wake_fetched(cx.now)))?;
         self.wake_waiters(cx);
         has_worked |= self.slice(cx, Self::retry_waiter)?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.begin_long_branch(cx) | it.run_next(cx)?))?;
@@ -213,6 +221,17 @@ impl Leader {
         }
         self.run_queue.charge(work::spent() - before);
         Ok(true)
+    }
+
+    /// Puts one request whose data has come from the disk in the run queue. Returns false if there is none.
+    fn wake_fetched(&mut self, now: Moment) -> bool {
+        let Some(ticket) = self.fetches.pop_fetched() else { return false };
+        work::charge(WAKE_WORK);
+        match self.branches.flow_of(ticket) {
+            Some(flow) => self.run_queue.push(flow, ticket),
+            None => self.wake_fetched_read(ticket, now),
+        }
+        true
     }
 
     /// Whether a request that has just arrived may go without queueing for the thread.
@@ -262,7 +281,7 @@ impl Leader {
     /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
     fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
         let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
-        let has_more = takeover.resume(&mut self.keys, &mut self.batches, cx)?;
+        let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
         if takeover.is_done() {
             self.phase = Phase::Serving { since: cx.now };
             // A branch that depends on one of the predecessors' commits must commit above it.

@@ -1,4 +1,4 @@
-//! A read's life at the leader: it waits for decisions and for the thread, and is answered or shed.
+//! A read's life at the leader: it waits for decisions, the thread and the disk, and is answered or shed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +40,8 @@ enum State {
     Running,
     /// Until the branch with this ticket has released its keys.
     Blocked(Ticket),
+    /// Until a fetch has ended. One that was running then goes on before other long reads.
+    Fetching { was_running: bool },
 }
 
 /// The reads that have arrived and have not been answered.
@@ -150,6 +152,12 @@ impl Leader {
                 probe!("a read waits for a decision");
                 self.keep_read(read, State::Blocked(blocker), cx);
             }
+            Progress::Missed(miss) => {
+                probe!("a read waits for the disk");
+                let was_running = !matches!(read.state, State::Queued(_));
+                self.fetches.wait(read.ticket, miss);
+                self.keep_read(read, State::Fetching { was_running }, cx);
+            }
         }
         Ok(())
     }
@@ -161,12 +169,25 @@ impl Leader {
         }
     }
 
+    /// What the read had missed has come from the disk.
+    pub(super) fn wake_fetched_read(&mut self, ticket: Ticket, now: Moment) {
+        let read = self.reads.by_ticket.get_mut(&ticket).expect("one that ends is forgotten");
+        if let State::Fetching { was_running: true } = read.state {
+            read.state = State::Running;
+            self.run_queue.push_front(Flow::of_long_reads(read.inner.partition()), ticket);
+        } else {
+            read.state = State::Queued(now);
+            self.run_queue.push(read.share.flow(), ticket);
+        }
+    }
+
     /// Drops one read whose sender has stopped waiting. Returns false if there is none.
     pub(super) fn expire_read(&mut self, now: Moment) -> bool {
         let Some(mut read) = self.reads.remove_expired(now) else { return false };
         probe!("a shard forgets a read");
         work::charge(READ_WORK);
         self.memory.release(&mut read.share);
+        self.fetches.forget(read.ticket);
         true
     }
 
@@ -182,7 +203,7 @@ impl Leader {
             State::Queued(_) => self.make_ready(read.share.flow(), read.ticket),
             State::QueuedAsLong(_) => self.run_queue.push(long(), read.ticket),
             State::Running => self.run_queue.push_front(long(), read.ticket),
-            State::Blocked(_) => {}
+            State::Blocked(_) | State::Fetching { .. } => {}
         }
         self.reads.insert(Read { state, ..read });
     }
@@ -194,6 +215,7 @@ impl Leader {
         cx: &mut Context,
     ) {
         self.memory.release(&mut read.share);
+        self.fetches.forget(read.ticket);
         let (gateway, number) = read.sender;
         cx.out.push((gateway, ToCoordinator::Readings { read: number, result }.into()));
     }

@@ -102,6 +102,7 @@ impl Leader {
             Verdict::Paused => self.refuse_as_busy(branch, cx),
             Verdict::Blocked(obstacle) if branch.may_wait => self.make_wait(branch, obstacle, cx),
             Verdict::Blocked(_) => self.answer(branch, Reply::Blocked, cx),
+            Verdict::Missed(miss) => self.await_fetch(branch, miss, cx),
             Verdict::Refused(reason, op) => self.answer(branch, Reply::Refused { reason, op }, cx),
             Verdict::Expired => self.answer(branch, Reply::Expired, cx),
         }
@@ -207,6 +208,7 @@ impl Leader {
             self.keys.locks.queues.leave(&obstacle, branch.ticket);
         }
         self.long_branches.release(branch.ticket);
+        self.fetches.forget(branch.ticket);
         self.memory.release(&mut branch.share);
     }
 }

@@ -8,6 +8,9 @@
 //! The replay takes as many turns as it needs, and its results are logged as it goes. If this leader
 //! fails too, its successor therefore has less to do, not more.
 //!
+//! Commits are replayed one after another, so on a cold cache each would wait for the disk in turn.
+//! While one waits, the leader therefore *rehearses* the later ones, only to have their data read.
+//!
 //! If it cannot be done, disks have lost commits or there is a bug, and any answer could be wrong.
 //! So the leader *halts*: it serves nobody, and the feeds keep the rest. Every later leader will find
 //! the same, until an operator vouches for one.
@@ -24,6 +27,7 @@ use ledgerline_protocol::{
 use ledgerline_storage::Fault;
 
 use super::batch::Batches;
+use super::fetches::Fetches;
 use super::{Context, Keys};
 use crate::evaluation::{Evaluation, Verdict};
 use crate::state::{Progress, State};
@@ -48,6 +52,8 @@ enum Stage {
     },
     /// With the commit that was paused halfway, if one was.
     Replaying(Option<Box<Replay>>),
+    /// The next commit waits for the disk.
+    Fetching,
     Halted(Halt),
     Done,
 }
@@ -66,9 +72,33 @@ struct Feed {
     /// How far it has been read.
     after: Place,
     is_complete: bool,
+    /// Its commits up to here have been rehearsed.
+    rehearsed: Place,
+}
+
+impl Replay {
+    fn new(group: GroupId, commit: Commit, cx: &Context) -> Box<Self> {
+        work::charge(COMMIT_WORK + BYTE_WORK * commit.body.len() as Work);
+        // Its reads were confirmed then, and their snapshot may have expired since.
+        let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
+        // A counter that did not exist at the vote may count now, and no limit may fail a commit.
+        let (examined_bytes, effects_bytes) = (usize::MAX, usize::MAX);
+        let limits = Limits { examined_bytes, effects_bytes, ..*cx.setup.topology.limits() };
+        let evaluation = Evaluation::new(commit.txn, Owner::REPLAY, &limits);
+        Box::new(Self { group, commit, body: body.ok(), evaluation })
+    }
+
+    /// Gives it one slice. `None` if it cannot be decoded.
+    fn resume(&mut self, keys: &mut Keys, cx: &Context) -> Result<Option<Verdict>, Fault> {
+        self.body.as_ref().map(|body| keys.resume(&mut self.evaluation, body, cx)).transpose()
+    }
 }
 
 impl Feed {
+    fn next_to_rehearse(&self) -> Option<&Commit> {
+        self.commits.get(self.commits.partition_point(|commit| commit.place <= self.rehearsed))
+    }
+
     /// The place before its commits.
     fn start(&self) -> Place {
         Place(self.after.0.saturating_sub(self.commits.len() as u64))
@@ -84,7 +114,15 @@ impl Takeover {
     pub fn new(term: Term, state: &State, setup: &Setup, now: Moment) -> Self {
         let feed = |group| {
             let after = state.progress.place(group);
-            (group, Feed { commits: VecDeque::new(), after, is_complete: false })
+            (
+                group,
+                Feed {
+                    commits: VecDeque::new(),
+                    after,
+                    is_complete: false,
+                    rehearsed: Place::default(),
+                },
+            )
         };
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
@@ -143,21 +181,28 @@ impl Takeover {
         &mut self,
         keys: &mut Keys,
         batches: &mut Batches,
+        fetches: &mut Fetches,
         cx: &mut Context,
     ) -> Result<bool, Fault> {
         self.fence_predecessors(cx);
         let slice = Allowance::of(cx.setup.tuning.slice_work);
+        if let Stage::Fetching = self.stage {
+            if fetches.pop_fetched().is_none() {
+                return self.rehearse(keys, fetches, cx);
+            }
+            self.stage = Stage::Replaying(None);
+        }
         while let Stage::Replaying(paused) = &mut self.stage {
             let replay = paused.take().or_else(|| self.next_replay(cx));
             self.stage = match replay {
-                Some(replay) => self.replay(replay, keys, batches, cx)?,
+                Some(replay) => self.replay(replay, keys, batches, fetches, cx)?,
                 None => Stage::Done,
             };
             if slice.is_spent() {
                 break;
             }
         }
-        Ok(matches!(self.stage, Stage::Replaying(_)))
+        Ok(matches!(self.stage, Stage::Replaying(_) | Stage::Fetching))
     }
 
     /// An operator's word that a halted leader may go on without what is lost.
@@ -206,14 +251,7 @@ impl Takeover {
         let (&group, feed) = heads.min_by_key(|(_, feed)| feed.commits[0].at)?;
         let commit = feed.commits.pop_front()?;
         probe!("a new shard leader runs a committed branch again");
-        work::charge(COMMIT_WORK + BYTE_WORK * commit.body.len() as Work);
-        // Its reads were confirmed then, and their snapshot may have expired since.
-        let body = codec::decode(&commit.body).map(|it| BranchBody { reads: Vec::new(), ..it });
-        // A counter that did not exist at the vote may count now, and no limit may fail a commit.
-        let (examined_bytes, effects_bytes) = (usize::MAX, usize::MAX);
-        let limits = Limits { examined_bytes, effects_bytes, ..*cx.setup.topology.limits() };
-        let evaluation = Evaluation::new(commit.txn, Owner::REPLAY, &limits);
-        Some(Box::new(Replay { group, commit, body: body.ok(), evaluation }))
+        Some(Replay::new(group, commit, cx))
     }
 
     /// Gives one commit a slice, and returns the stage that follows. The branch should find what it
@@ -224,24 +262,30 @@ impl Takeover {
         mut replay: Box<Replay>,
         keys: &mut Keys,
         batches: &mut Batches,
+        fetches: &mut Fetches,
         cx: &mut Context,
     ) -> Result<Stage, Fault> {
-        let Replay { group, commit, body, evaluation } = &mut *replay;
-        let transaction = commit.txn;
-        let intent = match body.as_ref().map(|it| keys.resume(evaluation, it, cx)).transpose()? {
+        let transaction = replay.commit.txn;
+        let intent = match replay.resume(keys, cx)? {
             Some(Verdict::Valid(intent)) => intent,
             Some(Verdict::Paused) => return Ok(Stage::Replaying(Some(replay))),
+            Some(Verdict::Missed(miss)) => {
+                probe!("a replay waits for the disk");
+                fetches.wait(Owner::REPLAY.ticket, miss);
+                self.put_back(*replay);
+                return Ok(Stage::Fetching);
+            }
             _ if self.is_vouched => {
                 tracing::error!(%transaction, "going on without this shard's part of a commit");
                 return Ok(self.pass_over_losses(batches, cx));
             }
             _ => return Ok(halted(Halt::Invalid { transaction })),
         };
+        let Replay { group, commit, .. } = &*replay;
         if intent.writes_hash() != commit.writes {
             if !self.is_vouched {
                 intent.release(&mut keys.locks);
-                let feed = self.feeds.get_mut(group).expect("the commit came from it");
-                feed.commits.push_front(replay.commit);
+                self.put_back(*replay);
                 return Ok(halted(Halt::Diverged { transaction }));
             }
             // Its other branches have taken effect, so this is nearer the truth than nothing.
@@ -251,6 +295,32 @@ impl Takeover {
         intent.release(&mut keys.locks);
         cx.stats.replayed += 1;
         Ok(Stage::Replaying(None))
+    }
+
+    fn put_back(&mut self, Replay { group, commit, .. }: Replay) {
+        self.feeds.get_mut(&group).expect("the commit came from it").commits.push_front(commit);
+    }
+
+    /// Gives a later commit one slice, and keeps nothing of it. Returns false if there is none.
+    fn rehearse(
+        &mut self,
+        keys: &mut Keys,
+        fetches: &mut Fetches,
+        cx: &Context,
+    ) -> Result<bool, Fault> {
+        let heads =
+            self.feeds.iter().filter_map(|(&group, it)| Some((group, it.next_to_rehearse()?)));
+        let Some((group, commit)) = heads.min_by_key(|(_, commit)| commit.at) else {
+            return Ok(false);
+        };
+        let mut rehearsal = Replay::new(group, commit.clone(), cx);
+        self.feeds.get_mut(&group).expect("it was just seen").rehearsed = rehearsal.commit.place;
+        if let Some(Verdict::Missed(miss)) = rehearsal.resume(keys, cx)? {
+            probe!("a rehearsal has a later commit's data read");
+            fetches.prefetch(miss);
+        }
+        rehearsal.evaluation.abandon(&mut keys.locks);
+        Ok(true)
     }
 
     fn pass_over_losses(&self, batches: &mut Batches, cx: &mut Context) -> Stage {

@@ -1,8 +1,8 @@
-//! A branch that cannot be voted on at once waits for the thread, or for a key, but not for long.
+//! A branch that cannot be voted on at once waits for the thread, a key or the disk, but not for long.
 
 use ledgerline_protocol::timing::BRANCH_WAIT;
 use ledgerline_protocol::{Reply, probe};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Miss};
 
 use super::branches::Branch;
 use super::fairness::Flow;
@@ -87,6 +87,23 @@ impl Leader {
         }
         queues.join(&obstacle, branch.ticket);
         branch.obstacle = Some(obstacle);
+        self.branches.insert(branch);
+    }
+
+    /// Has the branch wait for the disk. It holds nothing meanwhile, not even a place in a queue:
+    /// those behind it would otherwise have their data read one after another.
+    pub(super) fn await_fetch(&mut self, mut branch: Branch, miss: Miss, cx: &mut Context) {
+        probe!("a branch waits for the disk");
+        self.long_branches.release(branch.ticket);
+        if let Some(obstacle) = branch.obstacle.take() {
+            probe!("a waiter leaves its queue to wait for the disk");
+            self.keys.locks.queues.leave(&obstacle, branch.ticket);
+        }
+        let bytes = branch.bytes();
+        if !self.memory.resize(&mut branch.share, bytes) {
+            return self.refuse_as_busy(branch, cx);
+        }
+        self.fetches.wait(branch.ticket, miss);
         self.branches.insert(branch);
     }
 

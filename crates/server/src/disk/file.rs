@@ -117,6 +117,16 @@ impl File for RealFile {
         })
     }
 
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match os::read_without_waiting(&self.file, offset, buffer) {
+            // If the file is cut short, the read that waits for the rest will say so.
+            Ok(read) => Ok(read == buffer.len()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            // Some file systems cannot tell. Any other error comes again.
+            Err(_) => self.read_at(offset, buffer).map(|()| true),
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if self.access == Access::Bulk {
             return self.write_bulk(offset, bytes);

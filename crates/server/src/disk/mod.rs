@@ -175,6 +175,26 @@ mod tests {
         }
     }
 
+    /// A file system that keeps everything in memory never misses, and passes the first half trivially.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_read_that_does_not_wait_gives_all_of_the_bytes_or_says_that_it_has_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = replica_in(dir.path());
+        let bytes: Vec<u8> = (0..64 * PAGE_BYTES).map(|_| fastrand::u8(1..)).collect();
+        let file = disk.create("run", Access::Bulk).unwrap();
+        file.write_at(0, &bytes).unwrap();
+        file.sync().unwrap();
+        let same = fs::File::open(disk.path.join("run")).unwrap();
+        rustix::fs::fadvise(&same, PAGE_BYTES as u64, None, rustix::fs::Advice::DontNeed).unwrap();
+
+        let mut read = vec![0; bytes.len()];
+        assert!(!file.read_if_cached(0, &mut read).unwrap() || read == bytes);
+        file.read_at(0, &mut vec![0; bytes.len()]).unwrap();
+        assert!(file.read_if_cached(0, &mut read).unwrap() && read == bytes);
+        assert!(!file.read_if_cached(1, &mut read).unwrap_or(false));
+    }
+
     #[test]
     fn a_replaced_file_stays_readable_and_everything_is_private() {
         let dir = tempfile::tempdir().unwrap();

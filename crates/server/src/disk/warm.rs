@@ -1,7 +1,7 @@
 //! Fills the page cache after a reboot.
 //!
-//! A leader reads a table's blocks one at a time, and does nothing else meanwhile. Left to those
-//! reads, the cache would take minutes to fill, just when a backlog of requests is waiting.
+//! A leader reads only the blocks that it needs. Left to those reads, the cache would take minutes to
+//! fill, just when a backlog of requests is waiting.
 
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};

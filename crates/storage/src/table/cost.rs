@@ -14,6 +14,8 @@ pub const PROBE: Work = 40;
 pub const FILTER: Work = 100;
 /// The system call that reads a block or a page.
 pub const READ: Work = 1_000;
+/// One that misses the page cache, and begins a read. Measured: `journal/cold-reads.md`.
+pub const MISS: Work = 15_000;
 /// Stepping from one row to the next.
 pub const ROW: Work = 20;
 

@@ -15,6 +15,7 @@ mod layer;
 mod layers;
 mod memtable;
 mod merging;
+mod miss;
 mod rewrite;
 mod run;
 #[cfg(test)]
@@ -35,6 +36,7 @@ pub use self::layer::LayerInfo;
 use self::layers::Layers;
 use self::memtable::{Frozen, Indexed, Memtable};
 use self::merging::Policy;
+pub use self::miss::Miss;
 use self::rewrite::Rewrite;
 pub use self::rewrite::{Retention, Sieve, Verdict};
 use self::run::{Packing, Reader};
@@ -220,17 +222,20 @@ impl Table {
         Ok(None)
     }
 
-    /// A cursor at the first key not below `from`. It is only meaningful within that key's family.
+    /// A cursor at the first key not below `from`. It is only meaningful within that key's family,
+    /// and only until one of its moves fails, as with a [`Miss`].
     pub fn seek(&self, from: &[u8]) -> Result<Cursor<'_>, Fault> {
         self.lookups.update(|count| count + 1);
         work::charge(cost::FAMILY);
         let in_memory = self.memtables().filter_map(|memtable| memtable.seek(from));
         let mut sources: Vec<_> = in_memory.map(Source::Indexed).collect();
         let hash = run::hash(&from[..8]);
+        // A scan needs every layer, so it has them all read at once.
+        let mut miss = Miss::default();
         for layer in self.layers.iter().rev() {
-            sources.extend(layer.scan(from, hash)?.map(Source::Layer));
+            sources.extend(miss.absorb(layer.scan(from, hash))?.flatten().map(Source::Layer));
         }
-        Ok(Cursor::new(sources))
+        if miss.is_empty() { Ok(Cursor::new(sources)) } else { Err(Fault::Miss(miss)) }
     }
 
     /// A job that hashes every key with its newest value, as `essence` reduces it. It reads all that

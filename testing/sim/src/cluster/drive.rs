@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use ledgerline_model::GroupId;
 use ledgerline_storage::{Access, Disk, File, PAGE_BYTES, Space};
 
+use super::page_cache::PageCache;
 use super::platter::{Directory, Edit, Inode};
 
 #[derive(Clone, Default)]
@@ -30,6 +31,9 @@ pub struct DriveState {
     pub has_been_limited: bool,
     /// The process was given an error, so it has a reason to stop.
     pub has_failed: bool,
+    /// Without one, all of every file counts as cached.
+    pub page_cache: Option<PageCache>,
+    handles: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +110,11 @@ impl Mount {
         Ok(drive)
     }
 
+    fn handle(&self, drive: &mut DriveState, inode: Inode, access: Access) -> Arc<dyn File> {
+        drive.handles += 1;
+        Arc::new(Handle { drive: self.drive.clone(), inode, access, number: drive.handles })
+    }
+
     fn find(&self, drive: &mut DriveState, name: &str) -> io::Result<Inode> {
         drive.directory(self.group).files.get(name).cloned().ok_or(ErrorKind::NotFound.into())
     }
@@ -122,12 +131,13 @@ impl Disk for Mount {
         let inode = Inode::default();
         let add = Some((name.into(), inode.clone()));
         drive.directory(self.group).edit(Edit { remove: None, add });
-        Ok(Arc::new(Handle { drive: self.drive.clone(), inode, access }))
+        Ok(self.handle(&mut drive, inode, access))
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        let inode = self.find(&mut *self.begin(Operation::Read)?, name)?;
-        Ok(Arc::new(Handle { drive: self.drive.clone(), inode, access }))
+        let mut drive = self.begin(Operation::Read)?;
+        let inode = self.find(&mut drive, name)?;
+        Ok(self.handle(&mut drive, inode, access))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -171,6 +181,8 @@ struct Handle {
     drive: Drive,
     inode: Inode,
     access: Access,
+    /// Names it in the page cache.
+    number: u64,
 }
 
 impl Handle {
@@ -192,7 +204,19 @@ impl File for Handle {
         self.drive.state().begin(Operation::Read)?;
         let (range, content) = (self.range(offset, buffer.len()), self.inode.content());
         buffer.copy_from_slice(content.bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+        drop(content);
+        if let Some(cache) = &mut self.drive.state().page_cache {
+            cache.fill(self.number, offset);
+        }
         Ok(())
+    }
+
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let has = |cache: &mut PageCache| cache.has(self.number, offset);
+        if !self.drive.state().page_cache.as_mut().is_none_or(has) {
+            return Ok(false);
+        }
+        self.read_at(offset, buffer).map(|()| true)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod idleness;
 mod inbox;
 mod inspect;
 pub mod network;
+pub mod page_cache;
 pub mod platter;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -236,6 +237,9 @@ impl Cluster {
         let Some(process) = host.process.as_mut().filter(|_| !host.paused) else { return };
         let overhead = us(1) + self.dice.within(self.pace.turn);
         let mut output = std::mem::take(&mut self.output);
+        if let Some(cache) = &mut host.drive.state().page_cache {
+            cache.evict_if_due(self.now);
+        }
         let (probes, spent) = (probe::count(), work::spent());
         let result = process.turn(self.now, host.clocks.read(self.now), &mut output);
         let work = work::spent() - spent;
@@ -320,7 +324,11 @@ impl Cluster {
             return;
         }
         queue.is_moving = true;
-        let longest = if lane == Lane::Log { self.pace.log } else { self.pace.background };
+        let longest = match lane {
+            Lane::Log => self.pace.log,
+            Lane::Fetch => self.pace.log / 2,
+            _ => self.pace.background,
+        };
         let takes = self.dice.span(longest / 8, longest) + self.host(node).disk_delay;
         self.schedule(node, self.now + takes, Local::Job(group, lane));
     }

@@ -6,10 +6,11 @@
 
 use std::borrow::Cow;
 use std::cell::{Cell, OnceCell};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use ledgerline_protocol::work;
+use ledgerline_protocol::{codec, work};
 
 use super::super::{cost, family_of};
 use super::{Run, Summary, filter, index::Index};
@@ -89,7 +90,8 @@ impl Reader {
         work::charge(cost::FILTER);
         let line = filter::line_of(hash, filter_bytes);
         let page = cache.filter[line / filter_page_bytes].get(|| {
-            let page = self.run.read_filter_page(line / filter_page_bytes)?;
+            let page =
+                self.read(self.run.filter_page_extent(line / filter_page_bytes), "its filter")?;
             cache.grow(page.len());
             Ok(page.into())
         })?;
@@ -98,14 +100,31 @@ impl Reader {
 
     pub(super) fn index_page(&self, page: usize) -> Result<Cow<'_, Index>, Fault> {
         let Some(cache) = &self.cache else {
-            return self.run.read_index_page(page).map(Cow::Owned);
+            return self.read_index_page(page).map(Cow::Owned);
         };
         let page = cache.index[page].get(|| {
-            let page = self.run.read_index_page(page)?;
+            let page = self.read_index_page(page)?;
             cache.grow(page.memory_bytes());
             Ok(Box::new(page))
         })?;
         Ok(Cow::Borrowed(page))
+    }
+
+    /// Every read of a block or a page goes through here. Only a job may wait for the disk.
+    pub(super) fn read(&self, extent: Range<u64>, part: &str) -> Result<Vec<u8>, Fault> {
+        let length = extent.end - extent.start;
+        work::charge(cost::READ + length / 4);
+        let sealed = match self.cache {
+            Some(_) => self.run.read_if_cached(extent)?,
+            None => self.run.read_raw(extent.start, length as usize)?,
+        };
+        self.run.unseal(sealed, part)
+    }
+
+    fn read_index_page(&self, page: usize) -> Result<Index, Fault> {
+        let bytes = self.read(self.run.summary.index_pages.extent(page), "its index")?;
+        cost::copy(bytes.len());
+        Ok(codec::decode(&bytes).expect("checksummed"))
     }
 
     /// Evicts the pages that have not been used since the last sweep.

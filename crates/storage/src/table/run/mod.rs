@@ -30,7 +30,7 @@ pub(super) use self::{
     rows::Rows,
     writer::Writer,
 };
-use super::cost;
+use super::{Miss, cost};
 use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -111,23 +111,25 @@ impl Run {
         self.summary.index_pages.last_key(self.summary.index_pages.len() - 1)
     }
 
-    fn read_index_page(&self, page: usize) -> Result<Index, Fault> {
-        let bytes = self.read_sealed(self.summary.index_pages.extent(page), "its index")?;
-        cost::copy(bytes.len());
-        Ok(codec::decode(&bytes).expect("checksummed"))
-    }
-
-    fn read_filter_page(&self, page: usize) -> Result<Vec<u8>, Fault> {
+    fn filter_page_extent(&self, page: usize) -> Range<u64> {
         let Summary { index_pages, filter_page_bytes, .. } = &self.summary;
         let sealed_bytes = (filter_page_bytes + CHECKSUM_BYTES) as u64;
         let start = index_pages.start_of(index_pages.len()) + page as u64 * sealed_bytes;
-        self.read_sealed(start..self.info.summary_at.min(start + sealed_bytes), "its filter")
+        start..self.info.summary_at.min(start + sealed_bytes)
     }
 
-    /// Every read that a lookup makes goes through here.
-    fn read_sealed(&self, extent: Range<u64>, part: &str) -> Result<Vec<u8>, Fault> {
-        work::charge(cost::READ + (extent.end - extent.start) / 4);
-        let mut bytes = self.read_raw(extent.start, (extent.end - extent.start) as usize)?;
+    /// Fails with a [`Miss`] instead of waiting for the disk.
+    fn read_if_cached(self: &Arc<Self>, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+        let mut bytes = vec![0; (extent.end - extent.start) as usize];
+        let is_cached = self.file.read_if_cached(extent.start, &mut bytes);
+        if is_cached.map_err(|error| self.note(error.into()))? {
+            return Ok(bytes);
+        }
+        work::charge(cost::MISS);
+        Err(Fault::Miss(Miss::of(self.clone(), extent)))
+    }
+
+    fn unseal(&self, mut bytes: Vec<u8>, part: &str) -> Result<Vec<u8>, Fault> {
         let content = unseal(&bytes).ok_or_else(|| self.note(bad_checksum(self.info, part)))?;
         bytes.truncate(content.len());
         Ok(bytes)

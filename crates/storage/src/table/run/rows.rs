@@ -133,7 +133,7 @@ impl<'a> Rows<'a> {
         }
         let (page, slot) = self.entry_of(block)?;
         let extent = page.extent(slot);
-        self.bytes = block::decompress(&self.reader.run.read_sealed(extent, "a block")?);
+        self.bytes = block::decompress(&self.reader.read(extent, "a block")?);
         self.parse(0);
         Ok(())
     }

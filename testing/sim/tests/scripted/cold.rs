@@ -1,0 +1,69 @@
+//! Data that is not in the page cache, on a disk that is slow to read it.
+
+use anyhow::{Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{Condition, Op, Outcome, ReadRequest, kv};
+use ledgerline_protocol::{Response, Tuning};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::page_cache::PageCache;
+use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_storage::Lane;
+
+use crate::{C0, SEATS, Script};
+
+/// Ann has seat 1, which is in a run on every replica, and in no page cache.
+fn with_a_cold_seat() -> Result<Script> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(200));
+    for node in SEATS {
+        let cache = PageCache::new(ms(60_000), Dice::new(0));
+        script.cluster.host(node).drive.state().page_cache = Some(cache);
+    }
+    Ok(script)
+}
+
+fn pass_on(from: &str, to: &str) -> Vec<Op> {
+    let when = Condition::Equals(kv::Value::Text(from.into()));
+    vec![ops::kv("block", "1", kv::Change::Put(to.into()), Some(when))]
+}
+
+#[test]
+fn a_branch_that_waits_for_the_disk_holds_up_nobody_and_is_judged_when_it_resumes() -> Result<()> {
+    let mut script = with_a_cold_seat()?;
+    script.cluster.stall(SEATS[0], &[Lane::Fetch]);
+    let reads = vec![ops::get("block", "1")];
+    let read = script.send(C0, Ask::Read(ReadRequest { reads, snapshot: None }), ms(5_000));
+    let gift = script.begin(C0, pass_on("ann", "bob"));
+
+    // A write without a condition needs nothing from the disk.
+    script.commit(C0, vec![ops::put("block", "1", "cat")])?;
+    ensure!(script.response(read).is_none() && script.response(gift).is_none());
+
+    script.cluster.stall(SEATS[0], &[]);
+    script.run_for(ms(50));
+    ensure!(matches!(script.response(read), Some(Response::Read(_))));
+    ensure!(matches!(script.response(gift), Some(Response::Decided(Outcome::Aborted { .. }))));
+    script.finish()
+}
+
+#[test]
+fn a_replay_waits_for_the_disk_and_keeps_its_leader() -> Result<()> {
+    let mut script = with_a_cold_seat()?;
+    let seats = script.group_of(SEATS[0]);
+    script.commit_unlogged(C0, pass_on("ann", "bob"))?;
+    script.cluster.crash(SEATS[0]);
+    SEATS[1..].iter().for_each(|&node| script.cluster.stall(node, &[Lane::Fetch]));
+    script.run_for(ms(1_000));
+    let term = |script: &mut Script| script.cluster.replica(SEATS[1], seats).map(|it| it.term);
+    let before = term(&mut script);
+    script.run_for(ms(1_000));
+    ensure!(script.cluster.leader(seats).is_none(), "it serves without the commit");
+
+    SEATS[1..].iter().for_each(|&node| script.cluster.stall(node, &[]));
+    script.commit(C0, pass_on("bob", "cat"))?;
+    ensure!(term(&mut script) == before, "there was another election");
+    script.finish()
+}
