@@ -555,3 +555,9 @@ Reviewed by somebody who had not written the change, by reading.
 | change | why | review |
 |---|---|---|
 | The script for a copy on a disk without room for two tables fills its peers to 82%, and then to 80% again | The peers [archived what the replica missed](catching-up-from-the-log.md), so it became sound without the copy that the script demands. At 82% they give their archives up. | As strict: the same situation, checks and time limit. The reviewer asked that the old workload be kept as a test of catching up from an archive on a tight disk, and it is. |
+
+## A shard that waits for the disk is not idle
+
+| change | why | review |
+|---|---|---|
+| The simulator's check of idleness excuses a shard while its node has a fetch under way | It knew only of work for the thread and the log. In the new `cold` story, seeds 11, 41, 466, 500 and 527 failed it while [blocks were being fetched](cold-reads.md). | By an independent reader. As strict in every other story, since none has a fetch. It cannot see a request that fetches for ever: only the deadlines of the last reads can, and they caught seed 527. The reviewer asked for that to be planted, as `read-starts-again-after-a-miss`. |

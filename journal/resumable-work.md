@@ -77,4 +77,4 @@ among them, for ever. Such wake-ups are now put off for up to 10 ms.
   limit counts those keys, since an answer must not depend on them. A commit based on 1,000 such scans over 40,000 deleted
   keys was refused as `busy` after 2 s, each time.
 - **Releasing a range is linear in the keys that have waiters** within it, of which a shard has at most 20,000.
-- **A read that misses the cache still blocks the thread.** The meter counts CPU, not the disk.
+- A read that missed the cache still blocked the thread. It [no longer does](cold-reads.md).

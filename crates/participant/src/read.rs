@@ -19,6 +19,8 @@ use crate::{Key, Selection, Span, Stop};
 /// A read looks at this many of a span's locks at a time, and waits for the one that is likely to
 /// be decided last. More would make each look dearer, and fewer would make for more waits.
 const LOCKS_AT_A_TIME: usize = 256;
+/// A read that misses the cache looks so far ahead. Guessed: so many misses take about a slice.
+const QUERIES_AHEAD: usize = 16;
 /// The estimated cost of finding a span in the lock table.
 const SPAN_WORK: Work = 100;
 
@@ -34,7 +36,7 @@ pub struct SnapshotRead {
     settled_until: Option<Key>,
     answered: usize,
     answering: Option<Comparison>,
-    /// The queries before this one have had their first rows asked of the disk.
+    /// The queries before this one have been found to begin with rows that are cached.
     looked_ahead: usize,
     answers: Vec<u8>,
     is_stale: bool,
@@ -105,18 +107,18 @@ impl SnapshotRead {
         size_of_val(&self.queries[..]) + self.answers.len() + answering
     }
 
-    /// One query has missed the cache, so the later ones probably will. This spends the rest of the
-    /// slice on finding what they need, so that it is all read at once.
+    /// One query has missed the cache, so the next ones probably will. This finds what they need, so
+    /// that it is all read at once. One that misses is looked up again the next time, because what
+    /// it has missed may be only the index to its block.
     fn look_ahead(&mut self, mut miss: Miss, view: &View) -> Result<Miss, Fault> {
         self.looked_ahead = self.looked_ahead.max(self.answered + 1);
-        while let Some(query) = self.queries.get(self.looked_ahead)
-            && view.pause_if_due().is_ok()
-        {
-            miss.absorb(match view.setup.store.select(query).0 {
+        let end = self.queries.len().min(self.answered + 1 + QUERIES_AHEAD);
+        for next in self.looked_ahead..end {
+            let found = miss.absorb(match view.setup.store.select(&self.queries[next]).0 {
                 Selection::Key(key) => view.newest(&key, |_| ()).map(drop),
                 Selection::Page(page) => view.table.seek(&page.start).map(drop),
             })?;
-            self.looked_ahead += 1;
+            self.looked_ahead += usize::from(found.is_some() && next == self.looked_ahead);
         }
         Ok(miss)
     }

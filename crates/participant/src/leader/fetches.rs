@@ -1,42 +1,37 @@
 //! The requests that wait for the disk, because a lookup of theirs has missed the page cache.
 //!
-//! One fetch is under way at a time, for all that was missed before it began. When it ends, those
-//! requests go back to the run queue. A branch holds nothing meanwhile, and is evaluated afresh. A
-//! read goes on from where it was.
+//! One fetch is under way at a time, for the oldest of them. When it ends, those go back to the run
+//! queue. A branch holds nothing meanwhile, and is evaluated afresh. A read goes on from where it was.
 
-use std::{collections::BTreeSet, mem};
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_replica::Replica;
 use ledgerline_storage::Miss;
 
 use crate::locks::Ticket;
 
+/// A fetch takes no more requests once it has so many pieces. If it were long, its first pieces could
+/// be evicted before its end. Guessed: about what a device queues. See `journal/cold-reads.md`.
+const PIECES_PER_FETCH: usize = 128;
+
 #[derive(Default)]
 pub struct Fetches {
-    /// For the next fetch.
-    missed: Miss,
-    /// Who waits for the next fetch, who for the one under way, and who can try again.
-    next: BTreeSet<Ticket>,
-    current: BTreeSet<Ticket>,
+    /// Who waits for a later fetch, who for the one under way, and who can try again.
+    queued: BTreeMap<Ticket, Miss>,
+    fetching: BTreeSet<Ticket>,
     fetched: BTreeSet<Ticket>,
 }
 
 impl Fetches {
     pub fn wait(&mut self, ticket: Ticket, miss: Miss) {
-        self.missed.join(miss);
-        self.next.insert(ticket);
-    }
-
-    /// For data that nobody waits for yet.
-    pub fn prefetch(&mut self, miss: Miss) {
-        self.missed.join(miss);
+        self.queued.insert(ticket, miss);
     }
 
     /// The request has ended, whether or not it was waiting.
     pub fn forget(&mut self, ticket: Ticket) {
-        for waiters in [&mut self.next, &mut self.current, &mut self.fetched] {
-            waiters.remove(&ticket);
-        }
+        self.queued.remove(&ticket);
+        self.fetching.remove(&ticket);
+        self.fetched.remove(&ticket);
     }
 
     /// Notices the end of a fetch, and begins the next.
@@ -44,10 +39,16 @@ impl Fetches {
         if replica.is_fetching() {
             return;
         }
-        self.fetched.append(&mut self.current);
-        if !self.missed.is_empty() {
-            self.current = mem::take(&mut self.next);
-            replica.begin_fetch(mem::take(&mut self.missed));
+        self.fetched.append(&mut self.fetching);
+        let mut all = Miss::default();
+        while all.pieces() < PIECES_PER_FETCH
+            && let Some((ticket, miss)) = self.queued.pop_first()
+        {
+            all.join(miss);
+            self.fetching.insert(ticket);
+        }
+        if !all.is_empty() {
+            replica.begin_fetch(all);
         }
     }
 

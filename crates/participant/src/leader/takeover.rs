@@ -188,7 +188,7 @@ impl Takeover {
         let slice = Allowance::of(cx.setup.tuning.slice_work);
         if let Stage::Fetching = self.stage {
             if fetches.pop_fetched().is_none() {
-                return self.rehearse(keys, fetches, cx);
+                return self.rehearse(keys, cx);
             }
             self.stage = Stage::Replaying(None);
         }
@@ -302,22 +302,16 @@ impl Takeover {
     }
 
     /// Gives a later commit one slice, and keeps nothing of it. Returns false if there is none.
-    fn rehearse(
-        &mut self,
-        keys: &mut Keys,
-        fetches: &mut Fetches,
-        cx: &Context,
-    ) -> Result<bool, Fault> {
-        let heads =
+    fn rehearse(&mut self, keys: &mut Keys, cx: &Context) -> Result<bool, Fault> {
+        let next =
             self.feeds.iter().filter_map(|(&group, it)| Some((group, it.next_to_rehearse()?)));
-        let Some((group, commit)) = heads.min_by_key(|(_, commit)| commit.at) else {
+        let Some((group, commit)) = next.min_by_key(|(_, commit)| commit.at) else {
             return Ok(false);
         };
         let mut rehearsal = Replay::new(group, commit.clone(), cx);
         self.feeds.get_mut(&group).expect("it was just seen").rehearsed = rehearsal.commit.place;
-        if let Some(Verdict::Missed(miss)) = rehearsal.resume(keys, cx)? {
+        if let Some(Verdict::Missed(_)) = rehearsal.resume(keys, cx)? {
             probe!("a rehearsal has a later commit's data read");
-            fetches.prefetch(miss);
         }
         rehearsal.evaluation.abandon(&mut keys.locks);
         Ok(true)

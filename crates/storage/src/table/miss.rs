@@ -9,10 +9,6 @@ use std::{fmt, ops::Range, sync::Arc};
 use super::Run;
 use crate::{Fault, Job, Lane};
 
-/// More are not waited for, and whoever needs them misses again. Guessed: several times what a
-/// device queues.
-const MOST_PIECES: usize = 4_096;
-
 /// Pieces of runs that lookups need, and that are not in the page cache.
 #[derive(Default)]
 pub struct Miss(Vec<(Arc<Run>, Range<u64>)>);
@@ -26,8 +22,12 @@ impl Miss {
         self.0.is_empty()
     }
 
+    pub fn pieces(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn join(&mut self, other: Self) {
-        self.0.extend(other.0.into_iter().take(MOST_PIECES - self.0.len()));
+        self.0.extend(other.0);
     }
 
     /// Notes a lookup's miss, so that the caller can go on and find the next. Faults are passed on.
@@ -45,10 +45,14 @@ impl Miss {
     /// A job that ends when all of the pieces have been read.
     pub fn fetch(self) -> Job<Result<(), Fault>> {
         Job::new(Lane::Fetch, move || {
-            let read = |(run, extent): (Arc<Run>, Range<u64>)| {
+            // A piece that has been evicted since it was missed begins to be read again here.
+            let mut rest = Self::default();
+            for (run, extent) in self.0 {
+                rest.absorb(run.read_if_cached(extent))?;
+            }
+            rest.0.into_iter().try_for_each(|(run, extent)| {
                 run.read_raw(extent.start, (extent.end - extent.start) as usize).map(drop)
-            };
-            self.0.into_iter().try_for_each(read)
+            })
         })
     }
 

@@ -5,8 +5,8 @@
 //!
 //! - A decision leader must not throttle a shard that has answered the newest branch sent to it.
 //! - It must not go on throttling a group that is well and reachable, and has been given nothing new.
-//! - A shard must not go on keeping requests waiting while no key is held, and its thread and its
-//!   log have nothing to do.
+//! - A shard must not go on keeping requests waiting while no key is held, and its thread, its
+//!   log and its lane of fetches have nothing to do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

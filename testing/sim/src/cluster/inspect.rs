@@ -124,7 +124,10 @@ impl Cluster {
             let has_quick_disk = host.stalled.is_empty() && host.disk_delay.is_zero();
             let process = host.process.as_ref().filter(|it| it.inbox.waiting().len() == 0);
             if let Some(process) = process.filter(|_| has_quick_disk) {
-                let has_work_left = had_backlog || process.has_backlog;
+                let mut fetches =
+                    process.lanes.iter().filter(|((_, lane), _)| *lane == Lane::Fetch);
+                let is_fetching = fetches.any(|(_, queue)| queue.is_moving);
+                let has_work_left = had_backlog || process.has_backlog || is_fetching;
                 let sight = |replica| Sighting { node, replica, has_work_left };
                 seen.extend(status.replicas.into_iter().map(sight));
             }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Condition, Op, Outcome, ReadRequest, kv};
+use ledgerline_model::{Condition, Op, Outcome, Query, ReadRequest, kv};
 use ledgerline_protocol::{Response, Tuning};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::page_cache::PageCache;
@@ -65,5 +65,23 @@ fn a_replay_waits_for_the_disk_and_keeps_its_leader() -> Result<()> {
     SEATS[1..].iter().for_each(|&node| script.cluster.stall(node, &[]));
     script.commit(C0, pass_on("bob", "cat"))?;
     ensure!(term(&mut script) == before, "there was another election");
+    script.finish()
+}
+
+#[test]
+fn a_long_read_ends_though_its_first_blocks_are_evicted_before_its_last_are_read() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, block_bytes: 64, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    let seats = (0..400).map(|seat| ops::put("block", &seat.to_string(), "sold"));
+    script.commit(C0, seats.collect())?;
+    script.run_for(ms(200));
+    let cache = PageCache::new(ms(10), Dice::new(0));
+    script.cluster.host(SEATS[0]).drive.state().page_cache = Some(cache);
+
+    let scan = kv::Query::Scan { partition: "block".into(), after: None, limit: 1_000 };
+    let request = ReadRequest { reads: vec![ops::read(Query::Kv(scan))], snapshot: None };
+    let response = script.call(C0, Ask::Read(request), ms(1_000));
+    ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
     script.finish()
 }

@@ -119,7 +119,7 @@ impl Run {
     }
 
     /// Fails with a [`Miss`] instead of waiting for the disk.
-    fn read_if_cached(self: &Arc<Self>, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+    pub(super) fn read_if_cached(self: &Arc<Self>, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; (extent.end - extent.start) as usize];
         let is_cached = self.file.read_if_cached(extent.start, &mut bytes);
         if is_cached.map_err(|error| self.note(error.into()))? {
