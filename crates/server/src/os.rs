@@ -1,6 +1,7 @@
 //! Clocks, and everything that differs between Linux and other systems.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{fs::File, os::unix::fs::FileExt};
 
 use ledgerline_protocol::{Clock, Moment};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -25,10 +26,22 @@ pub fn process_cpu_time() -> Duration {
     read(ClockId::ProcessCPUTime)
 }
 
-/// For how long the calling thread has been ready to run and waiting for a core. Only Linux says.
-pub fn run_queue_time() -> Option<Duration> {
-    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+/// The scheduler's figures for the thread that opened them. Only Linux has any. The file is kept
+/// open, because finding it costs several times as much as reading it.
+pub struct Scheduler(Option<File>);
+
+impl Scheduler {
+    pub fn of_this_thread() -> Self {
+        Self(File::open("/proc/thread-self/schedstat").ok())
+    }
+
+    /// For how long the thread has been ready to run and waiting for a core.
+    pub fn run_queue_time(&self) -> Option<Duration> {
+        let mut line = [0; 64];
+        let length = self.0.as_ref()?.read_at(&mut line, 0).ok()?;
+        let nanos = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?;
+        nanos.parse().ok().map(Duration::from_nanos)
+    }
 }
 
 /// The time now, with the CPU times of `metered`.

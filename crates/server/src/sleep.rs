@@ -7,7 +7,7 @@ use std::{io, time::Duration};
 use ledgerline_protocol::{Clock, Every, Moment};
 use mio::{Events, Poll, Registry, Token, Waker, event::Event};
 
-use crate::os::{self, Alarm};
+use crate::os::{self, Alarm, Scheduler};
 
 /// Stands for the bell and the alarm. Every other token is the network's.
 const WAKE: Token = Token(usize::MAX);
@@ -28,6 +28,7 @@ pub struct Sleeper {
     bell: Arc<Bell>,
     metered: Clock,
     metering: Every,
+    scheduler: Scheduler,
     asking_the_scheduler: Every,
 }
 
@@ -46,6 +47,7 @@ impl Bell {
 }
 
 impl Sleeper {
+    /// Call it on the thread that will sleep.
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKE)?;
@@ -54,6 +56,7 @@ impl Sleeper {
             alarm: Alarm::new(poll.registry(), WAKE)?,
             bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
             metered: Clock::default(),
+            scheduler: Scheduler::of_this_thread(),
             asking_the_scheduler: Every::new(SCHEDULER_PERIOD),
             metering: Every::new(METERING_PERIOD),
             poll,
@@ -84,7 +87,7 @@ impl Sleeper {
         if self.metering.is_due(clock.now) {
             clock.worked = os::cpu_time();
             if self.asking_the_scheduler.is_due(clock.now) {
-                clock.queued = os::run_queue_time().unwrap_or(clock.queued);
+                clock.queued = self.scheduler.run_queue_time().unwrap_or(clock.queued);
                 clock.helpers_worked = os::process_cpu_time().saturating_sub(clock.worked);
             }
             self.metered = clock;
