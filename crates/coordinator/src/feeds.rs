@@ -3,7 +3,7 @@
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
 //! however long that takes. So the leader commits only what there is [`Room`] for.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
@@ -26,9 +26,11 @@ pub struct Feed {
     pub end: Place,
     commits: VecDeque<Kept>,
     bytes: usize,
-    /// Where each of `commits` is, by its attempt's term and sequence number.
+    /// Where each of `commits` is, sorted by its attempt's term and sequence number. Attempts commit
+    /// in nearly that order, so it changes only near its ends. A commit that has been dropped stays
+    /// here until all those before it have been.
     #[serde(skip)]
-    index: BTreeMap<(Term, u64), Place>,
+    index: VecDeque<((Term, u64), Place)>,
 }
 
 /// A commit, and the attempt that became it, by which a shard would ask about it.
@@ -121,6 +123,7 @@ impl Feeds {
         for feed in &mut self.0 {
             feed.index =
                 feed.commits().map(|it| ((it.term, it.sequence), it.commit.place)).collect();
+            feed.index.make_contiguous().sort();
         }
     }
 
@@ -143,8 +146,10 @@ impl Feed {
         self.bytes += size(&body);
         let commit = Commit { place: self.end, txn, at, body, writes };
         self.commits.push_back(Kept { term, sequence, commit });
-        self.index.insert((term, sequence), self.end);
-        work::charge(cost::VISIT);
+        let attempt = (term, sequence);
+        let later = self.index.iter().rev().take_while(|(other, _)| *other > attempt).count();
+        self.index.insert(self.index.len() - later, (attempt, self.end));
+        work::charge(cost::VISIT + later as u64);
     }
 
     /// Returns how much room that makes.
@@ -152,9 +157,9 @@ impl Feed {
         let before = self.bytes;
         while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
             self.bytes -= size(&kept.commit.body);
-            self.index.remove(&(kept.term, kept.sequence));
             work::charge(cost::VISIT);
         }
+        while self.index.pop_front_if(|(_, place)| *place <= logged).is_some() {}
         before - self.bytes
     }
 
@@ -165,8 +170,9 @@ impl Feed {
     /// The commit that the attempt became, if that is kept.
     pub fn find(&self, term: Term, sequence: u64) -> Option<&Commit> {
         work::charge(cost::VISIT);
-        let place = self.index.get(&(term, sequence))?;
-        Some(&self.commits[(place.0 - self.start()?.0) as usize].commit)
+        let at = self.index.binary_search_by_key(&(term, sequence), |(it, _)| *it).ok()?;
+        let (_, place) = self.index[at];
+        Some(&self.commits[place.0.checked_sub(self.start()?.0)? as usize].commit)
     }
 
     /// The place of the oldest commit that is kept.
@@ -185,5 +191,37 @@ impl Feed {
             fits.then(|| commit.clone())
         });
         fence.answer(self.fence, as_of, commits.collect(), self.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::codec;
+
+    use super::*;
+
+    const ID: [u8; 16] = [1, 0, 0, 0, 0, 0, 0x70, 0, 0x80, 0, 0, 0, 0, 0, 0, 0];
+
+    #[test]
+    fn a_commit_is_found_by_its_attempt_in_whatever_order_they_committed_until_it_is_dropped() {
+        let attempts = [(1, 5), (1, 7), (1, 6), (1, 2), (1, 9), (2, 3), (2, 1)];
+        let mut feeds = Feeds(vec![Feed::default()]);
+        for (term, sequence) in attempts {
+            let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
+            feeds.0[0].push(Term(term), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
+        }
+        let mut restored: Feeds = codec::decode(&codec::encode(&feeds)).unwrap();
+        restored.rebuild_indexes();
+        for feed in feeds.0.iter_mut().chain(&mut restored.0) {
+            for logged in 0..=attempts.len() as u64 {
+                feed.drop_through(Place(logged));
+                for (place, (term, sequence)) in (1..).zip(attempts) {
+                    let found = feed.find(Term(term), sequence).map(|it| it.place.0);
+                    assert_eq!(found, (place > logged).then_some(place));
+                }
+                assert!(feed.find(Term(1), 3).is_none());
+            }
+            assert!(feed.index.is_empty());
+        }
     }
 }

@@ -29,7 +29,8 @@ use self::{placement::Placement, role::Role, turns::TurnLog};
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Replica(GroupId, Envelope),
+    /// Boxed, because these are few and large, and every other message would be copied at their size.
+    Replica(GroupId, Box<Envelope>),
     Protocol(protocol::Message),
     Placement(GroupId, placement::Signal),
 }
@@ -115,7 +116,7 @@ impl Node {
         match message {
             Message::Replica(group, envelope) => {
                 if let Some(replica) = self.role.replica(group) {
-                    replica.handle_message(from, envelope);
+                    replica.handle_message(from, *envelope);
                 }
                 Ok(())
             }
@@ -180,8 +181,8 @@ impl Node {
         for replica in self.role.replicas() {
             let group = replica.group();
             let (work, due) = replica.flush();
-            let messages = work.messages.drain(..);
-            output.messages.extend(messages.map(|(to, it)| (to, Message::Replica(group, it))));
+            let wrap = |(to, envelope)| (to, Message::Replica(group, Box::new(envelope)));
+            output.messages.extend(work.messages.drain(..).map(wrap));
             output.jobs.extend(work.jobs.drain(..).map(|job| (group, job)));
             next_turn = next_turn.min(due);
         }
@@ -213,6 +214,9 @@ impl Node {
     /// Returns whether any message was for this node itself.
     fn dispatch(&mut self, output: &mut Output) -> Result<bool, Fault> {
         if let Role::Coordinator(coordinator) = &mut self.role {
+            if self.outbox.is_empty() {
+                mem::swap(&mut self.outbox, coordinator.outbox());
+            }
             self.outbox.append(coordinator.outbox());
         }
         let mut any_own = false;
