@@ -1,48 +1,57 @@
-//! The one task that owns every call in flight.
+//! The one task that owns every call.
 //!
-//! It sends each call to its coordinator and hands back the reply. Everything else (deadlines,
-//! resends, noticing a dead coordinator) happens in a *sweep* over all calls, a few dozen times a
-//! second while there are any.
+//! It sends each call to its coordinator, once that has room in its window, and hands back the
+//! reply. Everything else (deadlines, resends, noticing a dead coordinator) happens in a *sweep* over
+//! the calls in flight, a few dozen times a second while there are any.
 //!
 //! Sending a call twice is always safe, because an id has one outcome. It is not free, so a call
-//! is sent again only if its stream broke or its route changed. One that is turned away goes back
-//! to its caller, and through its `gate` again.
+//! is sent again only if its stream broke or its route changed, or after a pause if it was turned away.
 
+use std::collections::BTreeMap;
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{Topology, limits};
+use ledgerline_model::{GroupId, Topology, limits};
 use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{self as proto, Encoded};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::backlog::Backlog;
 use crate::dial::{Credentials, Dialler};
-use crate::gate::{Pass, Signal};
 use crate::link::Link;
 use crate::routes::{Guide, Route, Routes};
 
-/// Beyond these, a new call ends at once as if the cluster were overloaded.
-const IN_FLIGHT_CALLS: usize = 1 << PLACE_BITS;
-const IN_FLIGHT_BYTES: usize = 512 << 20;
+/// Once the calls hold this much memory, a new one ends at once as if the cluster were overloaded.
+const MOST_BYTES: usize = 512 << 20;
 /// Callers wait when this many calls have yet to reach the driver.
 const QUEUED_CALLS: usize = 16_384;
 /// A tag is a serial number and then the call's place, so a late reply finds no stranger there.
-const PLACE_BITS: u32 = 18;
+const PLACE_BITS: u32 = 24;
+const _: () = assert!(MOST_BYTES / size_of::<Flight>() < 1 << PLACE_BITS);
 
 const SWEEP: Duration = Duration::from_millis(20);
 /// A call that has waited this long hints at a change of leader, and follows one.
 const SLOW: Duration = Duration::from_millis(100);
+/// A call that has waited this long no longer counts against the window, as the protocol asks.
+const STUCK: Duration = Duration::from_millis(500);
 /// The coordinator is told to finish up to this much early, so that its answer arrives in time.
-pub const MARGIN: Duration = Duration::from_millis(100);
+const MARGIN: Duration = Duration::from_millis(100);
+/// A call is not sent with less time left than this, or than a quarter of its timeout. Under
+/// overload that would be work wasted.
+const LEAST_LEFT: Duration = Duration::from_millis(750);
+/// However many calls are being turned away, about one window of them goes again in this time.
+const REPEAT_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Call {
     pub request: Encoded,
     pub route: Route,
-    pub pass: Option<Pass>,
+    pub made: Instant,
     pub deadline: Instant,
     pub caller: oneshot::Sender<Ending>,
+    /// What has come of it so far.
+    pub ending: Ending,
 }
 
 #[derive(Default)]
@@ -50,35 +59,29 @@ pub struct Ending {
     pub response: Option<Response>,
     /// How many times the call was sent.
     pub sends: u32,
-    /// The call's own, if it was turned away.
-    pub pass: Option<Pass>,
 }
 
 struct Flight {
     call: Call,
     tag: u64,
-    /// The gate takes the time since then for the cluster's pace. A wait for a coordinator that has
-    /// failed says nothing of that, so a resend starts it again.
-    began: Instant,
-    sends: u32,
-    state: State,
-}
-
-#[derive(Clone, Copy)]
-enum State {
-    Sent {
-        link: usize,
-        stream: u32,
-        at: Instant,
-    },
-    /// For a stream that has room.
-    Waiting,
+    link: usize,
+    /// `None` while the link has no stream with room for it.
+    stream: Option<u32>,
+    sent_at: Instant,
+    is_in_window: bool,
 }
 
 struct Driver {
     links: Vec<Link>,
     routes: Routes,
     flights: Slab<Flight>,
+    /// For each link, how many of those count against its window.
+    in_window: Vec<usize>,
+    /// Indexed by the group whose leader they are for.
+    backlogs: Vec<Backlog<Call>>,
+    /// The calls that were turned away, by when they may go again and by their last tags.
+    paused: BTreeMap<(Instant, u64), Call>,
+    /// Of all the calls.
     bytes: usize,
     serial: u64,
     /// The last sweep found a slow call.
@@ -107,8 +110,11 @@ impl Driver {
         let link = |&node| Link::new(Dialler::node(&topology, node, credentials));
         Self {
             links: topology.coordinators().iter().map(link).collect(),
-            routes: Routes::new(topology, guide),
             flights: Slab::new(),
+            in_window: vec![0; topology.coordinators().len()],
+            backlogs: topology.coordinator_groups().iter().map(|_| Backlog::new()).collect(),
+            paused: BTreeMap::new(),
+            routes: Routes::new(topology, guide),
             bytes: 0,
             serial: 0,
             worried: false,
@@ -129,8 +135,8 @@ impl Driver {
                 }
                 arrived.drain(..).for_each(|call| self.start(call));
             }
-            if self.flights.is_empty() {
-                // With nothing in flight there are no sweeps.
+            if self.bytes == 0 {
+                // With no calls there are no sweeps.
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
@@ -139,6 +145,7 @@ impl Driver {
                 // A stream that the sweep opened has yet to be polled.
                 self.take_replies(context);
             }
+            self.send_backlogs();
             if timer.as_mut().poll(context).is_ready() {
                 context.waker().wake_by_ref();
             }
@@ -147,19 +154,59 @@ impl Driver {
         .await
     }
 
-    fn start(&mut self, call: Call) {
-        let bytes = call.request.encoded_len();
-        if self.flights.len() == IN_FLIGHT_CALLS || self.bytes + bytes > IN_FLIGHT_BYTES {
-            let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
-            let _ =
-                call.caller.send(Ending { response: Some(overloaded), sends: 0, pass: call.pass });
-            return;
+    fn start(&mut self, mut call: Call) {
+        self.bytes += call.bytes();
+        if self.bytes > MOST_BYTES {
+            call.ending.response = Some(OVERLOADED);
+            return self.end(call);
         }
-        self.bytes += bytes;
+        self.send_or_queue(call);
+    }
+
+    /// Somebody who is in doubt about an id must not wait behind new work, and a client that is
+    /// tied to one coordinator is left to pace itself.
+    fn send_or_queue(&mut self, mut call: Call) {
+        match (&call.request, call.route) {
+            (Encoded::Commit(_) | Encoded::Read(_), Route::Leader(group))
+                if !self.has_room(group) || !self.backlogs[usize::from(group.0)].is_empty() =>
+            {
+                call.ending.response.get_or_insert(OVERLOADED);
+                let (made, leave_by) = (call.made, call.last_start());
+                self.backlogs[usize::from(group.0)].push(call, made, leave_by);
+            }
+            _ => self.send(call),
+        }
+    }
+
+    fn has_room(&self, group: GroupId) -> bool {
+        let link = self.routes.target(Route::Leader(group));
+        self.in_window[link] < self.links[link].window()
+    }
+
+    /// The groups take turns, because one coordinator may lead several.
+    fn send_backlogs(&mut self) {
+        let mut has_sent = true;
+        while std::mem::take(&mut has_sent) {
+            for group in 0..self.backlogs.len() {
+                if self.has_room(GroupId(group as u16))
+                    && let Some(call) = self.backlogs[group].pop(self.now)
+                {
+                    self.send(call);
+                    has_sent = true;
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, call: Call) {
+        if call.caller.is_closed() {
+            return self.end(call);
+        }
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
-        let mut flight = Flight { call, tag, began: self.now, sends: 0, state: State::Waiting };
-        flight.send(&self.links, &self.routes, self.now);
+        let mut flight =
+            Flight { call, tag, link: 0, stream: None, sent_at: self.now, is_in_window: false };
+        flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
         self.flights.insert(flight);
     }
 
@@ -180,10 +227,30 @@ impl Driver {
         let Some(flight) = self.flights.get(place).filter(|flight| flight.tag == tag) else {
             return;
         };
-        // If it has been sent elsewhere since, that send may yet be answered.
-        let is_latest = matches!(flight.state, State::Sent { link, .. } if link == from);
-        if is_latest || !matches!(response, Some(Response::Unavailable(_))) {
-            self.end(place, response);
+        match response {
+            // It has been sent elsewhere since, and that send may yet be answered.
+            Some(Response::Unavailable(_)) if flight.link != from => {}
+            Some(Response::Unavailable(_)) => {
+                let call = self.land(place, response);
+                self.pause(call, tag, self.links[from].window());
+            }
+            _ => {
+                let call = self.land(place, response);
+                self.end(call);
+            }
+        }
+    }
+
+    /// The first pause is 10 to 20 ms, and each is twice the last, up to about half a second. They
+    /// are random, so that calls that were turned away together do not come back together.
+    fn pause(&mut self, call: Call, tag: u64, window: usize) {
+        let own = Duration::from_millis(5 << call.ending.sends.min(6));
+        let least = own.max(REPEAT_PERIOD.mul_f64(self.paused.len() as f64 / window as f64));
+        let again_at = self.now + least.mul_f64(1.0 + fastrand::f64());
+        if again_at < call.last_start() {
+            self.paused.insert((again_at, tag), call);
+        } else {
+            self.end(call);
         }
     }
 
@@ -195,59 +262,74 @@ impl Driver {
             self.routes.set_lag(index, link.lag());
         }
 
-        self.worried = false;
-        let mut overdue = Vec::new();
-        for (place, flight) in &mut self.flights {
-            let due = match flight.state {
-                State::Waiting => true,
-                State::Sent { link, stream, .. }
-                    if let Some(why) = self.links[link].rejection_of(stream) =>
-                {
-                    overdue.push((place, Some(Response::Rejected(why.clone().into()))));
-                    continue;
-                }
-                State::Sent { link, stream, at } => {
-                    let slow = at + SLOW <= self.now;
-                    self.worried |= slow;
-                    self.links[link].stream() != Some(stream)
-                        || slow && self.routes.target(flight.call.route) != link
-                }
-            };
-            if flight.call.deadline <= self.now || due && flight.call.caller.is_closed() {
-                overdue.push((place, None));
-            } else if due {
-                flight.send(&self.links, &self.routes, self.now);
+        self.sweep_flights();
+        while let Some(due) = self.paused.first_entry().filter(|it| it.key().0 <= self.now) {
+            let call = due.remove();
+            self.send_or_queue(call);
+        }
+        for group in 0..self.backlogs.len() {
+            while let Some(call) = self.backlogs[group].pop_expired(self.now) {
+                self.end(call);
             }
         }
-        overdue.into_iter().for_each(|(place, response)| self.end(place, response));
+    }
+
+    fn sweep_flights(&mut self) {
+        self.worried = false;
+        let mut over = Vec::new();
+        for (place, flight) in &mut self.flights {
+            let (link, waited) = (&self.links[flight.link], self.now - flight.sent_at);
+            if let Some(why) = flight.stream.and_then(|stream| link.rejection_of(stream)) {
+                over.push((place, Some(Response::Rejected(why.clone().into()))));
+                continue;
+            }
+            self.worried |= waited >= SLOW;
+            let is_due = flight.stream.is_none()
+                || flight.stream != link.stream()
+                || waited >= SLOW && self.routes.target(flight.call.route) != flight.link;
+            if flight.call.deadline <= self.now || is_due && flight.call.caller.is_closed() {
+                over.push((place, None));
+            } else if is_due {
+                flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
+            } else if waited >= STUCK {
+                flight.leave_window(&mut self.in_window);
+            }
+        }
+        for (place, response) in over {
+            let call = self.land(place, response);
+            self.end(call);
+        }
         // A sweep costs as much as the slab is long, so a burst must not leave it long.
         if self.flights.capacity() > 1_024.max(8 * self.flights.len()) {
             self.flights.shrink_to_fit();
         }
     }
 
-    fn end(&mut self, place: usize, response: Option<Response>) {
-        let Flight { call, began, sends, .. } = self.flights.remove(place);
-        let Call { request, mut pass, caller, .. } = call;
-        self.bytes -= request.encoded_len();
-        let signal = match &response {
-            Some(response) if is_overload(response) => Signal::Overloaded,
-            Some(Response::Unavailable(_)) | None => Signal::Unanswered,
-            Some(_) => Signal::Answered(self.now - began),
-        };
-        pass.iter().for_each(|pass| pass.note(signal, self.now));
-        // Otherwise it is dropped after the caller has heard, who can then call off any repeats.
-        let kept = pass.take_if(|_| matches!(response, Some(Response::Unavailable(_))));
-        if let Err(unheard) = caller.send(Ending { response, sends, pass: kept })
-            && let (Some(Response::Outcome(outcome)), Some(pass)) = (unheard.response, &mut pass)
-        {
-            pass.hand_on(request, outcome);
-        }
+    fn land(&mut self, place: usize, response: Option<Response>) -> Call {
+        let mut flight = self.flights.remove(place);
+        flight.leave_window(&mut self.in_window);
+        flight.call.ending.response = response;
+        flight.call
+    }
+
+    fn end(&mut self, call: Call) {
+        self.bytes -= call.bytes();
+        let _ = call.caller.send(call.ending);
+    }
+}
+
+impl Call {
+    fn bytes(&self) -> usize {
+        size_of::<Flight>() + self.request.encoded_len()
+    }
+
+    fn last_start(&self) -> Instant {
+        self.deadline - LEAST_LEFT.min((self.deadline - self.made) / 4)
     }
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, now: Instant) {
+    fn send(&mut self, links: &[Link], routes: &Routes, in_window: &mut [usize], now: Instant) {
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -255,102 +337,116 @@ impl Flight {
             timeout_ms: (timeout.as_millis() as u32).max(1),
             request: Some(self.call.request.clone()),
         };
-        let link = routes.target(self.call.route);
-        if matches!(self.state, State::Sent { link: before, .. } if before != link) {
-            self.call.pass.iter().for_each(|pass| pass.note(Signal::Rerouted, now));
-        }
-        self.state = match links[link].send(call) {
-            Some(stream) => {
-                if self.sends > 0 {
-                    self.began = now;
-                }
-                self.sends += 1;
-                State::Sent { link, stream, at: now }
-            }
-            None => State::Waiting,
-        };
+        self.leave_window(in_window);
+        (self.link, self.sent_at, self.is_in_window) = (routes.target(self.call.route), now, true);
+        in_window[self.link] += 1;
+        self.stream = links[self.link].send(call);
+        self.call.ending.sends += u32::from(self.stream.is_some());
+    }
+
+    fn leave_window(&mut self, in_window: &mut [usize]) {
+        in_window[self.link] -= usize::from(std::mem::take(&mut self.is_in_window));
     }
 }
 
-pub fn is_overload(response: &Response) -> bool {
-    *response == Response::Unavailable(pb::Unavailable::Overloaded.into())
-}
-
-/// 10 to 20 ms after the first try, doubling up to about a second. Random, so that calls that
-/// were turned away together do not come back together.
-pub fn back_off(tries: u32) -> Duration {
-    let least_us = 5_000 << tries.min(7);
-    Duration::from_micros(fastrand::u64(least_us..2 * least_us))
-}
+pub const OVERLOADED: Response = Response::Unavailable(pb::Unavailable::Overloaded as i32);
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_model::{GroupId, NodeId};
+    use ledgerline_model::NodeId;
 
     use super::*;
     use crate::routes::tests::{guide, topology};
 
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    const COMMIT: Encoded = Encoded::Commit(bytes::Bytes::new());
+
     /// Its streams are never polled, so nothing connects and the test plays the coordinators.
-    fn driver_with(calls: u32) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
-        let leaders = guide();
-        let mut driver = Driver::new(topology(), &Credentials::default(), leaders);
+    fn driver_with(calls: usize) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
+        let mut driver = Driver::new(topology(), &Credentials::default(), guide());
         driver.sweep();
-        let endings = (0..calls).map(|_| start(&mut driver, None)).collect();
+        let endings = (0..calls).map(|_| start(&mut driver, COMMIT)).collect();
         (driver, endings)
     }
 
-    fn start(driver: &mut Driver, pass: Option<Pass>) -> oneshot::Receiver<Ending> {
-        let (caller, ending) = oneshot::channel();
-        let (request, route) = (Encoded::Commit("".into()), Route::Leader(GroupId(1)));
-        driver.start(Call { request, route, pass, deadline: driver.now + 10 * SLOW, caller });
+    fn window() -> usize {
+        driver_with(0).0.links[0].window()
+    }
+
+    fn start(driver: &mut Driver, request: Encoded) -> oneshot::Receiver<Ending> {
+        let ((caller, ending), made) = (oneshot::channel(), driver.now);
+        let (route, deadline) = (Route::Leader(GroupId(1)), made + TIMEOUT);
+        driver.start(Call { request, route, made, deadline, caller, ending: Ending::default() });
         ending
     }
 
-    #[test]
-    fn a_call_that_is_turned_away_keeps_its_pass_and_one_that_is_answered_does_not() {
-        let ((mut driver, _), gate) = (driver_with(0), crate::gate::Gate::new());
-        let overloaded = Response::Unavailable(pb::Unavailable::Overloaded.into());
-        for (response, keeps) in
-            [(overloaded, true), (Response::Outcome(Default::default()), false)]
-        {
-            let mut ending = start(&mut driver, gate.enter(1).ok());
-            let tag = driver.flights[0].tag;
-            driver.take_reply(0, pb::Reply { tag, response: Some(response) });
-            assert_eq!(ending.try_recv().unwrap().pass.is_some(), keeps);
+    fn reply_to_all(driver: &mut Driver, response: &Response) {
+        for (link, tag) in Vec::from_iter(driver.flights.iter().map(|(_, it)| (it.link, it.tag))) {
+            driver.take_reply(link, pb::Reply { tag, response: Some(response.clone()) });
         }
+        driver.send_backlogs();
+    }
+
+    fn wait(driver: &mut Driver, time: Duration) {
+        driver.now += time;
+        driver.sweep();
+        driver.send_backlogs();
     }
 
     #[test]
-    fn calls_that_waited_for_a_failed_leader_do_not_make_the_gate_hold_others_back() {
-        let ((mut driver, _), gate) = (driver_with(0), crate::gate::Gate::new());
-        let _endings = Vec::from_iter((0..100).map(|key| start(&mut driver, gate.enter(key).ok())));
-        driver.now += 7 * SLOW;
-        driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
-        driver.sweep();
-        for tag in Vec::from_iter(driver.flights.iter().map(|(_, flight)| flight.tag)) {
-            let response = Some(Response::Outcome(Default::default()));
-            driver.take_reply(1, pb::Reply { tag, response });
+    fn calls_beyond_the_window_wait_for_answers_but_a_resolve_does_not() {
+        let (mut driver, _endings) = driver_with(window() + 10);
+        let _resolve = start(&mut driver, Encoded::Resolve("".into()));
+        assert_eq!(driver.flights.len(), window() + 1);
+        reply_to_all(&mut driver, &Response::Outcome(Default::default()));
+        assert_eq!(driver.flights.len(), 10);
+        reply_to_all(&mut driver, &Response::Outcome(Default::default()));
+        assert_eq!((driver.bytes, driver.in_window[0]), (0, 0));
+    }
+
+    #[test]
+    fn calls_that_are_stuck_or_turned_away_keep_no_others_out() {
+        let (mut driver, _endings) = driver_with(4 * window());
+        wait(&mut driver, STUCK);
+        assert_eq!(driver.flights.len(), 2 * window());
+        reply_to_all(&mut driver, &OVERLOADED);
+        assert_eq!((driver.paused.len(), driver.flights.len()), (2 * window(), window()));
+    }
+
+    #[test]
+    fn a_crowd_that_is_turned_away_comes_back_a_window_at_a_time_until_its_time_is_up() {
+        let (mut driver, mut endings) = driver_with(4 * window());
+        while driver.bytes > 0 {
+            reply_to_all(&mut driver, &OVERLOADED);
+            wait(&mut driver, SWEEP);
         }
-        assert!(driver.flights.is_empty());
-        let passes = Vec::from_iter((100..1_000).map_while(|key| gate.enter(key).ok()));
-        assert_eq!(passes.len(), 900);
+        let endings = Vec::from_iter(endings.iter_mut().map(|it| it.try_recv().unwrap()));
+        assert!(endings.iter().all(|it| it.response == Some(OVERLOADED) && it.sends > 1));
+        let periods = TIMEOUT.div_duration_f64(REPEAT_PERIOD) as usize;
+        let repeats: usize = endings.iter().map(|it| it.sends as usize - 1).sum();
+        assert!(repeats < periods * window(), "{repeats}");
+    }
+
+    #[test]
+    fn a_backlog_follows_its_group_to_a_new_leader() {
+        let (mut driver, _endings) = driver_with(2 * window());
+        driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
+        wait(&mut driver, SLOW);
+        assert_eq!(driver.in_window[..2], [0, window()]);
+        reply_to_all(&mut driver, &Response::Outcome(Default::default()));
+        assert_eq!(driver.in_window[..2], [0, window()]);
     }
 
     #[test]
     fn a_call_ends_at_its_deadline_and_a_late_reply_does_not_answer_the_next() {
         let (mut driver, mut endings) = driver_with(1);
         let tag = driver.flights[0].tag;
-        driver.now += 10 * SLOW;
-        driver.sweep();
+        wait(&mut driver, TIMEOUT);
         assert_eq!(endings[0].try_recv().unwrap().response, None);
 
-        let (caller, mut next) = oneshot::channel();
-        let (request, route) = (Encoded::Commit("".into()), Route::Via(NodeId(0)));
-        driver.start(Call { request, route, pass: None, deadline: driver.now + SLOW, caller });
-        driver.take_reply(
-            0,
-            pb::Reply { tag, response: Some(Response::Outcome(Default::default())) },
-        );
+        let mut next = start(&mut driver, COMMIT);
+        let response = Some(Response::Outcome(Default::default()));
+        driver.take_reply(0, pb::Reply { tag, response });
         assert!(driver.flights.contains(0) && next.try_recv().is_err());
     }
 }

@@ -3,10 +3,12 @@
 //! The servers keep nothing for one. Its reads share a snapshot, and its commit carries them as
 //! conditions, so dropping it costs nothing and holds up nobody.
 
+use std::time::Duration;
+
 use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction, TxnId};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Client, Error, Rejection, Verdict, driver::back_off};
+use crate::{Client, Error, Rejection, Verdict};
 
 pub struct Interactive {
     client: Client,
@@ -146,4 +148,11 @@ impl Interactive {
             basis => self.client.commit(Transaction { id, ops: self.ops, basis }).await,
         }
     }
+}
+
+/// 10 to 20 ms after the first try, doubling up to about a second. Random, so that transactions
+/// that conflicted do not come back together.
+fn back_off(tries: u32) -> Duration {
+    let least_us = 5_000 << tries.min(7);
+    Duration::from_micros(fastrand::u64(least_us..2 * least_us))
 }

@@ -18,6 +18,8 @@ use crate::dial::{self, Dialler};
 
 /// Calls that may wait for room in the socket.
 const QUEUED_CALLS: usize = 65_536;
+/// The window until a coordinator names one, which takes a round trip. Guessed.
+const FIRST_WINDOW: usize = 256;
 /// No call has this tag.
 const PROBE_TAG: u64 = 0;
 const PROBE_TIMEOUT_MS: u32 = 1_000;
@@ -38,6 +40,8 @@ pub struct Link {
     /// Counts the streams opened, so that a call knows whether its own is still there.
     opened: u32,
     trusted: bool,
+    /// How many calls the coordinator asks for at once.
+    window: usize,
     /// The last stream that was rejected as it opened, and so had none of its calls read.
     rejected: Option<(u32, Rejection)>,
     sweeps_since_probe: u32,
@@ -61,6 +65,7 @@ impl Link {
             stream: None,
             opened: 0,
             trusted: true,
+            window: FIRST_WINDOW,
             sweeps_since_probe: PROBE_SWEEPS,
             silent_sweeps: None,
             probe_sweeps: None,
@@ -80,6 +85,10 @@ impl Link {
     /// It has not broken or fallen silent since it last spoke.
     pub fn is_trusted(&self) -> bool {
         self.trusted
+    }
+
+    pub fn window(&self) -> usize {
+        self.window
     }
 
     /// In sweeps, how long the coordinator takes to answer at best. A hiccup does not show in it.
@@ -114,13 +123,15 @@ impl Link {
     pub fn poll_replies(&mut self, context: &mut Context) -> Poll<Option<Vec<pb::Reply>>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let next = ready!(stream.replies.poll_next_unpin(context));
-        let Some(Ok(pb::Replies { replies })) = next else {
+        let Some(Ok(pb::Replies { replies, window })) = next else {
             if let Some(Err(Error::Rejected(why))) = next {
                 self.rejected = Some((self.opened, why));
             }
             self.close();
             return Poll::Ready(None);
         };
+        // A coordinator of an older build names none.
+        self.window = if window == 0 { usize::MAX } else { window as usize };
         // The API's threads can turn calls away even while the node's own thread is stuck.
         let is_from_the_node = |reply: &pb::Reply| {
             !matches!(reply.response, Some(Response::Unavailable(_) | Response::Rejected(_)))

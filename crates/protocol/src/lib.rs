@@ -16,6 +16,7 @@ mod request;
 mod time;
 pub mod timing;
 mod tuning;
+mod window;
 pub mod work;
 
 pub use digest::ContentDigest;
@@ -30,3 +31,4 @@ pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, T
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
+pub use window::ClientWindows;

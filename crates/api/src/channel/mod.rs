@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, time::Duration};
 
-use ledgerline_protocol::{Request, RequestId, Response, Unavailable};
+use ledgerline_protocol::{ClientWindows, Moment, Request, RequestId, Response, Unavailable};
 use slab::Slab;
 use tokio::time::{Instant, sleep};
 
@@ -33,6 +33,8 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
     let shared = Arc::new(Shared {
         queue: Mutex::default(),
         last_turn: Mutex::new(Instant::now()),
+        windows: Mutex::default(),
+        began: Instant::now(),
         answers: Account::default(),
         shed: Default::default(),
         wake: Box::new(wake),
@@ -50,6 +52,8 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
 struct Shared {
     queue: Mutex<Queue>,
     last_turn: Mutex<Instant>,
+    windows: Mutex<ClientWindows>,
+    began: Instant,
     /// What all clients have yet to collect.
     answers: Account,
     /// By [`Shed`].
@@ -130,6 +134,16 @@ impl NodeHandle {
     /// The response to a request that is beyond [`Self::room_for`].
     pub(crate) fn turn_away(&self, tag: u64) -> Delivery {
         self.0.shed(tag, Shed::QueueFull)
+    }
+
+    /// Notes that a stream's unanswered calls have gone from one count to another, and that `served`
+    /// calls were answered and not turned away. Returns the stream's window.
+    pub(crate) fn update_window(&self, before: usize, after: usize, served: usize) -> usize {
+        let now = Moment::default() + self.0.began.elapsed();
+        let mut windows = lock(&self.0.windows);
+        windows.note_unanswered(before, after);
+        windows.note_answered(served, now);
+        windows.window(after)
     }
 
     /// The response in place of a read's answer for which there is no room.

@@ -5,9 +5,11 @@
 //! So there is no task for a call or even for a stream, and a client that stops reading replies
 //! stops being read. Only a call or an answer that is [`costly`](crate::costly) gets a task, so that
 //! it holds up neither its own stream nor any other.
+//!
+//! Each batch of replies names the stream's [window](ledgerline_protocol::ClientWindows).
 
 use std::task::{Context, Poll};
-use std::{collections::VecDeque, pin::Pin};
+use std::{collections::VecDeque, mem, pin::Pin};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
@@ -71,7 +73,7 @@ impl Session {
             let invalid = Invalid::too_large("calls", BATCH_CALLS, "elements");
             return Err(Status::resource_exhausted(invalid.to_string()));
         }
-        self.unanswered += calls.len();
+        self.set_unanswered(self.unanswered + calls.len(), 0);
         let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
         let (caller, room) =
             (self.api.keyring.identify(&self.bearer), node.room_for(&self.mailbox));
@@ -124,9 +126,23 @@ impl Session {
             bytes += reply.encoded_len();
             replies.push(reply);
         }
-        self.unanswered -= replies.len();
         replies
     }
+
+    /// Returns the stream's window.
+    fn set_unanswered(&mut self, count: usize, served: usize) -> usize {
+        self.api.node.update_window(mem::replace(&mut self.unanswered, count), count, served)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.set_unanswered(0, 0);
+    }
+}
+
+fn is_served(reply: &&pb::Reply) -> bool {
+    matches!(reply.response, Some(reply::Response::Outcome(_) | reply::Response::Read(_)))
 }
 
 async fn submit_costly(
@@ -163,7 +179,9 @@ impl Stream for Session {
             let more_to_read = this.read_calls(context)?;
             let replies = this.next_replies(context);
             if !replies.is_empty() {
-                return Poll::Ready(Some(Ok(pb::Replies { replies })));
+                let served = replies.iter().filter(is_served).count();
+                let window = this.set_unanswered(this.unanswered - replies.len(), served) as u32;
+                return Poll::Ready(Some(Ok(pb::Replies { replies, window })));
             } else if this.calls.is_none() && this.unanswered == 0 {
                 return Poll::Ready(None);
             } else if !more_to_read {

@@ -1,0 +1,88 @@
+//! The calls that wait for room in a coordinator's window.
+//!
+//! They leave in the order of their deadlines, which keeps the longest wait short after a stall. But
+//! once the oldest has waited for seconds, that order would make everybody wait as long, for as long as
+//! the crowd lasts. Then new calls go first, and the old ones get the capacity that those leave.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// New calls overtake once the oldest has waited this long. It is more than any one fault takes.
+const OVERTAKE_AFTER: Duration = Duration::from_millis(2_500);
+/// A call is new for this long.
+const NEW_FOR: Duration = Duration::from_millis(250);
+
+pub struct Backlog<T> {
+    /// By when each must leave, and then by a serial number. Each has the time at which it was made.
+    calls: BTreeMap<(Instant, u64), (Instant, T)>,
+    serial: u64,
+}
+
+impl<T> Backlog<T> {
+    pub fn new() -> Self {
+        Self { calls: BTreeMap::new(), serial: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// A call that comes back with the same times has the same place.
+    pub fn push(&mut self, call: T, made: Instant, leave_by: Instant) {
+        self.serial += 1;
+        self.calls.insert((leave_by, self.serial), (made, call));
+    }
+
+    pub fn pop(&mut self, now: Instant) -> Option<T> {
+        let age = |(_, (made, _)): (_, &(Instant, T))| now - *made;
+        let overtakes = age(self.calls.first_key_value()?) >= OVERTAKE_AFTER
+            && age(self.calls.last_key_value()?) < NEW_FOR;
+        let next = if overtakes { self.calls.pop_last() } else { self.calls.pop_first() };
+        next.map(|(_, (_, call))| call)
+    }
+
+    pub fn pop_expired(&mut self, now: Instant) -> Option<T> {
+        let first = self.calls.first_entry().filter(|first| first.key().0 <= now)?;
+        Some(first.remove().1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(10);
+
+    /// Each call is named by its age in milliseconds.
+    fn backlog_of(ages_ms: &[u64]) -> (Backlog<u64>, Instant) {
+        let (mut backlog, now) = (Backlog::new(), Instant::now() + 2 * PATIENCE);
+        for &age in ages_ms {
+            let made = now - Duration::from_millis(age);
+            backlog.push(age, made, made + PATIENCE);
+        }
+        (backlog, now)
+    }
+
+    #[test]
+    fn after_a_stall_the_oldest_goes_first() {
+        let (mut backlog, now) = backlog_of(&[700, 0, 1_500, 10]);
+        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop(now))), [1_500, 700, 10, 0]);
+    }
+
+    #[test]
+    fn new_calls_overtake_a_crowd_which_then_leaves_oldest_first() {
+        let (mut backlog, now) = backlog_of(&[6_000, 4_000, 700, 10, 0]);
+        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop(now))), [0, 10, 6_000, 4_000, 700]);
+    }
+
+    #[test]
+    fn only_calls_whose_time_is_up_expire() {
+        let (mut backlog, now) = backlog_of(&[9_999, 11_000, 10_000]);
+        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop_expired(now))), [11_000, 10_000]);
+        assert!(!backlog.is_empty());
+    }
+}
