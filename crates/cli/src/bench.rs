@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, process, sync::Arc, thread};
 
 use anyhow::Result;
-use ledgerline_bench::ledgerline::{Cluster, Fault};
+use ledgerline_bench::ledgerline::{Callers, Cluster, Fault};
 use ledgerline_bench::{Overrides, Part, Workload, generator_threads};
 use ledgerline_client::{Client, Credentials};
 use ledgerline_local::{GeneratorShare, LocalCluster, Shape};
@@ -45,6 +45,8 @@ pub struct Args {
     identity: IdentityArg,
     #[command(flatten)]
     overrides: Overrides,
+    #[command(flatten)]
+    callers: Callers,
 
     /// A fault at a time from the start of the first phase: 20s:kill:TARGET, 20s:pause:TARGET,
     /// 20s:kill-majority:TARGET, 30s:restart, 30s:restart-empty or 30s:resume. A target is a node,
@@ -77,7 +79,8 @@ pub fn run(args: Args) -> Result<()> {
     let report = if let Some(file) = &args.cluster {
         let topology = crate::cluster::load(file)?;
         let credentials = args.identity.credentials(file, &topology)?;
-        let mut cluster = Cluster::running(topology).with_credentials(credentials);
+        let mut cluster =
+            Cluster::running(topology).with_credentials(credentials).with_callers(args.callers);
         if let (Some(run), Some(part)) = (args.run, args.part) {
             cluster = cluster.shared(run, part);
         }
@@ -91,6 +94,7 @@ pub fn run(args: Args) -> Result<()> {
         let local = start_cluster(&binary, &shape, generator, args.dir.as_deref(), args.secure)?;
         Cluster::ours(&local, args.faults)
             .with_credentials(enrol(&local)?)
+            .with_callers(args.callers)
             .bench(title, workload, overrides)?
     };
     report.publish(args.json.as_deref(), args.html.as_deref())

@@ -1,7 +1,8 @@
 //! Operators' calls. They are rare, so each makes its own HTTP connection and is tried once.
 
+use bytes::Bytes;
 use futures_util::future::join_all;
-use http::{Method, Request, StatusCode};
+use http::{HeaderMap, Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use ledgerline_model::access::{Grant, TokenEntry};
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks};
@@ -11,6 +12,7 @@ use ledgerline_model::{
 };
 use serde::{Deserialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::sync::OnceCell;
+use tonic::transport::Channel;
 use tower::ServiceExt;
 
 use crate::dial::{self, Dialler};
@@ -108,15 +110,7 @@ impl Client {
     where
         T: DeserializeOwned,
     {
-        let request =
-            Request::builder().method(method).uri(path).body(tonic::body::Body::new(body));
-        let mut request = request.expect("the names in a topology are fit for a path");
-        let dialler = Dialler::node(self.topology(), node, &self.shared.credentials);
-        *request.headers_mut() = dialler.headers();
-        let channel = dialler.connect().await?;
-        let response = channel.oneshot(request).await.map_err(Error::unavailable)?;
-        let status = response.status();
-        let body = response.into_body().collect().await.map_err(Error::unavailable)?.to_bytes();
+        let (status, body) = self.node(node).connect().await?.send(method, path, body).await?;
         if status.is_success() {
             return serde_json::from_slice(&body).map_err(Error::unavailable);
         }
@@ -146,7 +140,42 @@ pub struct NodeClient {
     node: NodeId,
 }
 
+/// One HTTP/2 connection to a node, with the client's credentials.
+pub struct HttpConnection {
+    channel: Channel,
+    headers: HeaderMap,
+}
+
+impl HttpConnection {
+    /// Returns the response's status and body.
+    pub async fn post(&self, path: &str, body: String) -> Result<(StatusCode, Bytes), Error> {
+        self.send(Method::POST, path, body).await
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: String,
+    ) -> Result<(StatusCode, Bytes), Error> {
+        let request =
+            Request::builder().method(method).uri(path).body(tonic::body::Body::new(body));
+        let mut request = request.map_err(Error::unavailable)?;
+        *request.headers_mut() = self.headers.clone();
+        let response = self.channel.clone().oneshot(request).await.map_err(Error::unavailable)?;
+        let status = response.status();
+        Ok((status, response.into_body().collect().await.map_err(Error::unavailable)?.to_bytes()))
+    }
+}
+
 impl NodeClient {
+    /// For calls to the HTTP API that this crate has no method for.
+    pub async fn connect(&self) -> Result<HttpConnection, Error> {
+        let Self { client, node } = self;
+        let dialler = Dialler::node(client.topology(), *node, &client.shared.credentials);
+        Ok(HttpConnection { channel: dialler.connect().await?, headers: dialler.headers() })
+    }
+
     pub async fn status(&self) -> Result<NodeStatus, Error> {
         self.ask(Method::GET, "/v1/node").await
     }

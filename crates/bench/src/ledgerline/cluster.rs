@@ -11,13 +11,14 @@ use ledgerline_model::{StoreKind, Topology};
 
 use super::fault::{Fault, Saboteur, stopped};
 use super::watcher::{self, Watcher};
-use super::{Address, Connection, meeting, schema};
+use super::{Address, Callers, Connection, meeting, schema};
 use crate::crew::block_on;
 use crate::{Bench, Clock, Look, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
 
 pub struct Cluster<'a> {
     topology: Arc<Topology>,
     credentials: Credentials,
+    callers: Callers,
     local: Option<&'a LocalCluster>,
     faults: Vec<Fault>,
     /// Of the run, once it is claimed.
@@ -36,6 +37,7 @@ impl<'a> Cluster<'a> {
         Self {
             topology,
             credentials,
+            callers: Callers::default(),
             local: None,
             faults: Vec::new(),
             run: None,
@@ -46,6 +48,10 @@ impl<'a> Cluster<'a> {
     /// For a secure cluster. The token needs every permission on the three stores, and `monitor`.
     pub fn with_credentials(self, credentials: Credentials) -> Self {
         Self { credentials, ..self }
+    }
+
+    pub fn with_callers(self, callers: Callers) -> Self {
+        Self { callers, ..self }
     }
 
     /// Drives it as one part of the run of this name.
@@ -84,7 +90,11 @@ impl<'a> Cluster<'a> {
     }
 
     fn address(&self) -> Address {
-        Address { topology: self.topology.clone(), credentials: self.credentials.clone() }
+        Address {
+            topology: self.topology.clone(),
+            credentials: self.credentials.clone(),
+            callers: self.callers,
+        }
     }
 
     /// Unnamed runs are numbered, so that the first on every new cluster has the same names, and
@@ -119,7 +129,10 @@ impl Servers for Cluster<'_> {
         };
         let tls =
             if self.topology.file().security.is_some() { ", with TLS and tokens" } else { "" };
-        format!("Ledgerline with {coordinators} coordinators and {stores} store nodes{place}{tls}")
+        let callers = self.callers.describe();
+        format!(
+            "Ledgerline with {coordinators} coordinators and {stores} store nodes{place}{tls}{callers}"
+        )
     }
 
     /// On cores of its own, a lane also goes before other programs, if it has the privilege.

@@ -1,5 +1,6 @@
 //! Ledgerline as the system under test, through its public client.
 
+mod callers;
 mod cluster;
 mod fault;
 mod meeting;
@@ -7,6 +8,7 @@ mod schema;
 mod target;
 mod watcher;
 
+pub use callers::{Callers, Manners};
 pub use cluster::Cluster;
 pub use fault::Fault;
 pub use schema::Schema;

@@ -138,3 +138,13 @@ fn the_demo_kills_a_leader_passes_its_audit_and_leaves_nothing_behind() {
     assert!(!printed.contains("BY ITSELF"), "{printed}");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn many_small_clients_and_impolite_ones_pass_the_audit() {
+    for manners in ["window", "retry", "http"] {
+        let callers = ["--clients", "3", "--manners", manners];
+        let report = bench(&[&[SMOKE, "--shape", "small"], &callers[..]].concat());
+        assert!(number(&report["phases"][1]["bought_per_s"]) > 0.0);
+        assert!(number(&report["phases"][1]["p99_ms"]["refunds"]) > 0.0);
+    }
+}

@@ -1,0 +1,194 @@
+//! How the generator's checkouts reach the cluster: through a few large clients that keep to their
+//! windows, or as they would from a fleet of application servers that are less polite.
+
+use std::{cell::Cell, time::Duration};
+
+use anyhow::{Result, bail};
+use ledgerline_client::{Client, HttpConnection, Verdict};
+use ledgerline_model::{
+    Action, Condition, Op, Outcome, Reason, Rejection, Timestamp, Transaction, TxnId, doc, kv,
+    ledger,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Address;
+
+/// Longer than a visitor waits, so that nobody leaves the client's backlog only to come back as new.
+const CALL_TIMEOUT: Duration = Duration::from_secs(11);
+/// A client that just retries gives each call this long, and its buyer then asks again.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
+pub struct Callers {
+    /// Give each of the generator's threads this many clients, each with its own connections
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub clients: u16,
+    /// How those clients send checkouts
+    #[arg(long, value_enum, default_value_t = Manners::Window)]
+    pub manners: Manners,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Manners {
+    /// Keep to the window that each coordinator names
+    Window,
+    /// Ignore it, and send again whatever has no answer within a second
+    Retry,
+    /// The same in JSON over HTTP, to any coordinator. Reads and interactive buyers use gRPC
+    Http,
+}
+
+/// One thread's clients.
+pub struct Fleet {
+    manners: Manners,
+    clients: Vec<Client>,
+    /// Every client's, to every coordinator.
+    http: Vec<HttpConnection>,
+    turn: Cell<usize>,
+}
+
+/// The body of an HTTP response to a commit.
+#[derive(Deserialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+enum Told {
+    Committed { timestamp: Timestamp },
+    Aborted { reason: Reason, op: Option<u16> },
+    Unknown,
+}
+
+impl Default for Callers {
+    fn default() -> Self {
+        Self { clients: 1, manners: Manners::Window }
+    }
+}
+
+impl Callers {
+    /// For the report's heading. Empty for the default.
+    pub fn describe(self) -> String {
+        let manners = match self.manners {
+            Manners::Window if self.clients == 1 => return String::new(),
+            Manners::Window => "keep to their windows",
+            Manners::Retry => "just retry",
+            Manners::Http => "just retry, over HTTP",
+        };
+        format!(", called by clients that {manners} ({} for each thread)", self.clients)
+    }
+}
+
+impl Fleet {
+    pub async fn connect(address: &Address) -> Result<Self> {
+        let Callers { clients, manners } = address.callers;
+        let clients =
+            Vec::from_iter((0..clients).map(|_| address.client().with_timeout(CALL_TIMEOUT)));
+        // A client connects when first used. Better now than in the first buyer's wait.
+        let warm_up = async |it: &Client| it.with_timeout(CONNECT_TIMEOUT).read(Vec::new()).await;
+        futures_util::future::join_all(clients.iter().map(warm_up)).await;
+        let nodes = address.topology.coordinators().iter().filter(|_| manners == Manners::Http);
+        let nodes = nodes.flat_map(|&node| clients.iter().map(move |client| client.node(node)));
+        let http = futures_util::future::try_join_all(nodes.map(async |it| it.connect().await));
+        Ok(Self { manners, http: http.await?, clients, turn: Cell::new(0) })
+    }
+
+    pub fn repeats_by_itself(&self) -> bool {
+        self.manners == Manners::Window
+    }
+
+    /// The clients take turns.
+    pub fn any(&self) -> &Client {
+        &self.clients[self.next_turn() % self.clients.len()]
+    }
+
+    pub fn client_for(&self, id: TxnId) -> &Client {
+        let [.., high, low] = id.to_bytes();
+        &self.clients[usize::from(u16::from_be_bytes([high, low])) % self.clients.len()]
+    }
+
+    /// `None` is "unknown".
+    pub async fn commit(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+        let (id, client) = (transaction.id, self.client_for(transaction.id));
+        let verdict = match self.manners {
+            Manners::Window => client.commit(transaction).await,
+            // Boxed, like the other rare paths, to keep every waiting buyer small.
+            Manners::Http if transaction.basis.is_none() => {
+                return Box::pin(self.post(transaction)).await;
+            }
+            Manners::Retry | Manners::Http => Box::pin(ignore_window(client, transaction)).await,
+        };
+        match verdict {
+            // The buyer thought for longer than versions are kept. Close the id, and start over.
+            Err(Rejection::SnapshotExpired) => Ok(Box::pin(client.resolve(id)).await.ok()),
+            verdict => Ok(verdict?.outcome()),
+        }
+    }
+
+    async fn post(&self, Transaction { id, ops, .. }: Transaction) -> Result<Option<Outcome>> {
+        let ops = Vec::from_iter(ops.into_iter().map(json_of));
+        let body = json!({"id": id, "timeout_ms": RETRY_TIMEOUT.as_millis() as u32, "ops": ops});
+        let connection = &self.http[self.next_turn() % self.http.len()];
+        let post = connection.post("/v1/transactions", body.to_string());
+        drop(body);
+        let Ok(Ok((status, answer))) = tokio::time::timeout(RETRY_TIMEOUT, post).await else {
+            return Ok(None);
+        };
+        Ok(match serde_json::from_slice(&answer) {
+            Ok(Told::Committed { timestamp }) => Some(Outcome::Committed(timestamp)),
+            Ok(Told::Aborted { reason, op }) => Some(Outcome::Aborted { reason, op }),
+            Ok(Told::Unknown) => None,
+            Err(_) if status.is_server_error() || status.as_u16() == 429 => None,
+            Err(_) => bail!("{status}: {}", String::from_utf8_lossy(&answer)),
+        })
+    }
+
+    fn next_turn(&self) -> usize {
+        self.turn.replace(self.turn.get() + 1)
+    }
+}
+
+/// A client that is tied to one coordinator has no window.
+async fn ignore_window(client: &Client, transaction: Transaction) -> Result<Verdict, Rejection> {
+    let group = client.topology().decision_group_of(transaction.id);
+    let leader = client.leader_of(group).unwrap_or(client.topology().group(group).members[0]);
+    client.via(leader).with_timeout(RETRY_TIMEOUT).commit(transaction).await
+}
+
+/// Only for the operations of a checkout and a refund.
+fn json_of(Op { store, action }: Op) -> Value {
+    let parse = |body: ledgerline_model::Json| body.as_str().parse::<Value>().expect("we wrote it");
+    let mut op = match action {
+        Action::Ledger(ledger::Op::Transfer { from, to, amount, .. }) => {
+            json!({"op": "ledger.transfer", "from": from, "to": to, "amount": amount})
+        }
+        Action::Kv(kv::Op { partition, key, change, condition }) => {
+            let mut op = match (change, condition) {
+                (kv::Change::Put(value), Some(Condition::Absent)) => {
+                    json!({"op": "kv.put", "value": value, "if": "absent"})
+                }
+                (kv::Change::Delete, Some(Condition::Equals(kv::Value::Text(owner)))) => {
+                    json!({"op": "kv.delete", "if": {"equals": owner}})
+                }
+                (kv::Change::Add { delta, min, max }, None) => {
+                    json!({"op": "kv.add", "delta": delta, "min": min, "max": max})
+                }
+                other => unreachable!("the benchmark does not do that to a seat: {other:?}"),
+            };
+            (op["partition"], op["key"]) = (json!(partition), json!(key));
+            op
+        }
+        Action::Doc(doc::Op { partition, key, change, condition }) => {
+            let mut op = match (change, condition) {
+                (doc::Change::Put(body), None) => json!({"op": "doc.put", "body": parse(body)}),
+                (doc::Change::Patch(body), Some(Condition::Present)) => {
+                    json!({"op": "doc.patch", "body": parse(body), "if": "present"})
+                }
+                other => unreachable!("the benchmark does not do that to an order: {other:?}"),
+            };
+            (op["partition"], op["key"]) = (json!(partition), json!(key));
+            op
+        }
+        Action::Ledger(ledger::Op::Open { .. }) => unreachable!("accounts are opened in bulk"),
+    };
+    op["store"] = json!(store);
+    op
+}
