@@ -10,7 +10,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// New calls overtake once the oldest has waited this long. It is more than any one fault takes.
-const OVERTAKE_AFTER: Duration = Duration::from_millis(2_500);
+const OVERTAKE_AFTER: Duration = Duration::from_millis(2_000);
+/// The old ones then fill only this part of the window, which keeps the new ones' queue short.
+const CROWDS_PART: usize = 2;
 /// A call is new for this long.
 const NEW_FOR: Duration = Duration::from_millis(250);
 
@@ -35,11 +37,16 @@ impl<T> Backlog<T> {
         self.calls.insert((leave_by, self.serial), (made, call));
     }
 
-    pub fn pop(&mut self, now: Instant) -> Option<T> {
+    /// The next call that may go, given how full the window is.
+    pub fn pop(&mut self, (out, window): (usize, usize), now: Instant) -> Option<T> {
         let age = |(_, (made, _)): (_, &(Instant, T))| now - *made;
-        let overtakes = age(self.calls.first_key_value()?) >= OVERTAKE_AFTER
-            && age(self.calls.last_key_value()?) < NEW_FOR;
-        let next = if overtakes { self.calls.pop_last() } else { self.calls.pop_first() };
+        let is_crowd = age(self.calls.first_key_value()?) >= OVERTAKE_AFTER;
+        let next = match is_crowd {
+            _ if out >= window => None,
+            true if age(self.calls.last_key_value()?) < NEW_FOR => self.calls.pop_last(),
+            true if out >= window / CROWDS_PART => None,
+            _ => self.calls.pop_first(),
+        };
         next.map(|(_, (_, call))| call)
     }
 
@@ -70,13 +77,14 @@ mod tests {
     #[test]
     fn after_a_stall_the_oldest_goes_first() {
         let (mut backlog, now) = backlog_of(&[700, 0, 1_500, 10]);
-        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop(now))), [1_500, 700, 10, 0]);
+        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop((0, 8), now))), [1_500, 700, 10, 0]);
     }
 
     #[test]
     fn new_calls_overtake_a_crowd_which_then_leaves_oldest_first() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000, 700, 10, 0]);
-        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop(now))), [0, 10, 6_000, 4_000, 700]);
+        let mut leaving = |out| Vec::from_iter(from_fn(|| backlog.pop((out, 8), now)));
+        assert_eq!([8, 4, 3].map(&mut leaving), [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
     }
 
     #[test]

@@ -5,9 +5,8 @@
 //! the calls in flight, a few dozen times a second while there are any.
 //!
 //! Sending a call twice is always safe, because an id has one outcome. It is not free, so a call
-//! is sent again only if its stream broke or its route changed, or after a pause if it was turned away.
+//! is sent again only if its stream broke or its route changed, or in its turn if it was turned away.
 
-use std::collections::BTreeMap;
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
@@ -21,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::backlog::Backlog;
 use crate::dial::{Credentials, Dialler};
 use crate::link::Link;
+use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
 
 /// Once the calls hold this much memory, a new one ends at once as if the cluster were overloaded.
@@ -41,8 +41,6 @@ const MARGIN: Duration = Duration::from_millis(100);
 /// A call is not sent with less time left than this, or than a quarter of its timeout. Under
 /// overload that would be work wasted.
 const LEAST_LEFT: Duration = Duration::from_millis(750);
-/// However many calls are being turned away, about one window of them goes again in this time.
-const REPEAT_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Call {
     pub request: Encoded,
@@ -79,8 +77,8 @@ struct Driver {
     in_window: Vec<usize>,
     /// Indexed by the group whose leader they are for.
     backlogs: Vec<Backlog<Call>>,
-    /// The calls that were turned away, by when they may go again and by their last tags.
-    paused: BTreeMap<(Instant, u64), Call>,
+    /// Indexed by link.
+    repeats: Vec<Repeats<Call>>,
     /// Of all the calls.
     bytes: usize,
     serial: u64,
@@ -113,7 +111,7 @@ impl Driver {
             flights: Slab::new(),
             in_window: vec![0; topology.coordinators().len()],
             backlogs: topology.coordinator_groups().iter().map(|_| Backlog::new()).collect(),
-            paused: BTreeMap::new(),
+            repeats: topology.coordinators().iter().map(|_| Repeats::new()).collect(),
             routes: Routes::new(topology, guide),
             bytes: 0,
             serial: 0,
@@ -168,7 +166,8 @@ impl Driver {
     fn send_or_queue(&mut self, mut call: Call) {
         match (&call.request, call.route) {
             (Encoded::Commit(_) | Encoded::Read(_), Route::Leader(group))
-                if !self.has_room(group) || !self.backlogs[usize::from(group.0)].is_empty() =>
+                if let (out, window) = self.window_of(group)
+                    && (out >= window || !self.backlogs[usize::from(group.0)].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
                 let (made, leave_by) = (call.made, call.last_start());
@@ -178,9 +177,10 @@ impl Driver {
         }
     }
 
-    fn has_room(&self, group: GroupId) -> bool {
+    /// How many calls count against the window of the group's leader, and its size.
+    fn window_of(&self, group: GroupId) -> (usize, usize) {
         let link = self.routes.target(Route::Leader(group));
-        self.in_window[link] < self.links[link].window()
+        (self.in_window[link], self.links[link].window())
     }
 
     /// The groups take turns, because one coordinator may lead several.
@@ -188,9 +188,8 @@ impl Driver {
         let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
             for group in 0..self.backlogs.len() {
-                if self.has_room(GroupId(group as u16))
-                    && let Some(call) = self.backlogs[group].pop(self.now)
-                {
+                let window = self.window_of(GroupId(group as u16));
+                if let Some(call) = self.backlogs[group].pop(window, self.now) {
                     self.send(call);
                     has_sent = true;
                 }
@@ -232,25 +231,15 @@ impl Driver {
             Some(Response::Unavailable(_)) if flight.link != from => {}
             Some(Response::Unavailable(_)) => {
                 let call = self.land(place, response);
-                self.pause(call, tag, self.links[from].window());
+                self.repeats[from].push(call);
             }
             _ => {
+                if flight.call.ending.sends > 1 {
+                    self.repeats[from].note_served();
+                }
                 let call = self.land(place, response);
                 self.end(call);
             }
-        }
-    }
-
-    /// The first pause is 10 to 20 ms, and each is twice the last, up to about half a second. They
-    /// are random, so that calls that were turned away together do not come back together.
-    fn pause(&mut self, call: Call, tag: u64, window: usize) {
-        let own = Duration::from_millis(5 << call.ending.sends.min(6));
-        let least = own.max(REPEAT_PERIOD.mul_f64(self.paused.len() as f64 / window as f64));
-        let again_at = self.now + least.mul_f64(1.0 + fastrand::f64());
-        if again_at < call.last_start() {
-            self.paused.insert((again_at, tag), call);
-        } else {
-            self.end(call);
         }
     }
 
@@ -263,9 +252,12 @@ impl Driver {
         }
 
         self.sweep_flights();
-        while let Some(due) = self.paused.first_entry().filter(|it| it.key().0 <= self.now) {
-            let call = due.remove();
-            self.send_or_queue(call);
+        for link in 0..self.links.len() {
+            let has_expired = |call: &Call| call.last_start() <= self.now;
+            let [due, expired] =
+                self.repeats[link].next_round(self.links[link].window(), has_expired);
+            due.into_iter().for_each(|call| self.send_or_queue(call));
+            expired.into_iter().for_each(|call| self.end(call));
         }
         for group in 0..self.backlogs.len() {
             while let Some(call) = self.backlogs[group].pop_expired(self.now) {
@@ -410,11 +402,11 @@ mod tests {
         wait(&mut driver, STUCK);
         assert_eq!(driver.flights.len(), 2 * window());
         reply_to_all(&mut driver, &OVERLOADED);
-        assert_eq!((driver.paused.len(), driver.flights.len()), (2 * window(), window()));
+        assert!(driver.flights.iter().map(|(_, it)| it.call.ending.sends).eq(vec![1; window()]));
     }
 
     #[test]
-    fn a_crowd_that_is_turned_away_comes_back_a_window_at_a_time_until_its_time_is_up() {
+    fn a_crowd_that_is_turned_away_comes_back_in_turn_until_its_time_is_up() {
         let (mut driver, mut endings) = driver_with(4 * window());
         while driver.bytes > 0 {
             reply_to_all(&mut driver, &OVERLOADED);
@@ -422,9 +414,6 @@ mod tests {
         }
         let endings = Vec::from_iter(endings.iter_mut().map(|it| it.try_recv().unwrap()));
         assert!(endings.iter().all(|it| it.response == Some(OVERLOADED) && it.sends > 1));
-        let periods = TIMEOUT.div_duration_f64(REPEAT_PERIOD) as usize;
-        let repeats: usize = endings.iter().map(|it| it.sends as usize - 1).sum();
-        assert!(repeats < periods * window(), "{repeats}");
     }
 
     #[test]

@@ -131,7 +131,7 @@ impl Link {
             return Poll::Ready(None);
         };
         // A coordinator of an older build names none.
-        self.window = if window == 0 { usize::MAX } else { window as usize };
+        self.window = if window == 0 { QUEUED_CALLS } else { window as usize };
         // The API's threads can turn calls away even while the node's own thread is stuck.
         let is_from_the_node = |reply: &pb::Reply| {
             !matches!(reply.response, Some(Response::Unavailable(_) | Response::Rejected(_)))

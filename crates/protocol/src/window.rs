@@ -10,9 +10,8 @@
 use crate::Moment;
 use crate::timing::TIMELY;
 
-/// The windows together are never smaller. It takes a race for a block of seats in two or three
-/// round trips, and brings a coordinator back to its full rate within one period of an outage.
-const LEAST_TOTAL: usize = 2_048;
+/// The windows together are never smaller. From there they double with each round trip.
+const LEAST_TOTAL: usize = 512;
 /// Nor is one window, however many clients there are.
 const LEAST: usize = 4;
 /// The best of so many periods counts, so that the windows outlast an election.

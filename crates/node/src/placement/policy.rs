@@ -154,9 +154,11 @@ impl Policy {
         self.predecessor = Some(leader);
     }
 
-    /// It no longer leads, if it did.
+    /// It no longer leads, if it did. One that its followers deposed for being late rests too: behind
+    /// a narrow link it looks well as a follower, and would fail again under a leader's traffic.
     pub fn step_down(&mut self, now: Moment) {
-        if self.term.take().is_some_and(|term| term.was_outdone) {
+        let was_unwell = |it: Tenure| it.was_outdone || u64::from(it.mine.waiting_ms) > MARGIN_MS;
+        if self.term.take().is_some_and(was_unwell) {
             let is_relapse = now < self.rest.until + 2 * FIRST_REST;
             let length = if is_relapse { 2 * self.rest.length } else { Duration::ZERO };
             let length = length.clamp(FIRST_REST, LONGEST_REST);

@@ -5,9 +5,10 @@
 //! it waits, holding nothing, in the *lane* of one that is closed. So a shard that is overloaded or
 //! away delays only the transactions that use it, and the others pass by.
 //!
-//! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst, but once it
-//! has a standing queue it is kept short, because a longer one would add delay and no throughput.
-//! A crowd that is larger than that waits in the clients, where it costs the cluster nothing.
+//! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst or an election.
+//! A larger crowd waits in the clients, which keep to [their windows](ledgerline_protocol::ClientWindows).
+//! If some do not, a transaction runs out of time in the lane. That is then kept short until it has been
+//! empty, or each would be begun with no time left.
 //!
 //! The driver says what it has [`sent`](Admission::sent), and what has been
 //! [`answered`](Admission::answered). It need not keep the two in balance: a window that is left
@@ -15,7 +16,7 @@
 
 mod window;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
@@ -28,11 +29,8 @@ use self::window::Window;
 const SHARD_PART: usize = 4;
 /// A message counts once more for each of these, so that a window also bounds bytes.
 const WEIGHT_BYTES: usize = 4 << 10;
-/// A lane holds this many times the largest window in a burst...
+/// A lane holds this many times the largest window in a burst.
 const BURST_WINDOWS: usize = 4;
-/// ...which is over once somebody leaves it after this long. From then until the lane is empty, it
-/// holds half of its own window. A lane that is held up by an election is still in its burst.
-const STANDING_AFTER: Duration = Duration::from_millis(100);
 /// The part of that burst which a lane holds while the driver is short of room.
 const CROWDED_PART: usize = 32;
 
@@ -50,6 +48,7 @@ struct Lane {
     window: Window,
     waiting: VecDeque<Applicant>,
     weight: usize,
+    /// It then holds only half of its window.
     is_standing: bool,
     /// What those who are turned away here are told. Everybody needs the coordinators' groups, so
     /// clients slow down for those. They do not for a shard, which others may not need.
@@ -128,7 +127,9 @@ impl Admission {
         self.window(group).probe_answered(sequence, now);
     }
 
+    /// The group has a new leader, which has yet to show that it cannot keep up.
     pub fn reopen(&mut self, group: GroupId) {
+        self.lanes[usize::from(group.0)].is_standing = false;
         self.window(group).reopen();
     }
 
@@ -207,8 +208,7 @@ impl Admission {
         let lane = &mut self.lanes[usize::from(group.0)];
         let applicant = lane.waiting.pop_front()?;
         lane.weight -= applicant.weight();
-        let has_stood = applicant.has_waited_enough(now)
-            || lane.window.is_open() && now - applicant.arrived >= STANDING_AFTER;
+        let has_stood = applicant.has_waited_enough(now);
         lane.is_standing = !lane.waiting.is_empty() && (lane.is_standing || has_stood);
         if !lane.waiting.is_empty() {
             self.occupied.push_back(group);

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use ledgerline_model::{AppId, TxnId};
 use ledgerline_protocol::{Branch, TxnKey, codec};
 
