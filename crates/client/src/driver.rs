@@ -32,6 +32,8 @@ const PLACE_BITS: u32 = 24;
 const _: () = assert!(MOST_BYTES / size_of::<Flight>() < 1 << PLACE_BITS);
 
 const SWEEP: Duration = Duration::from_millis(20);
+/// New work goes to one group for this long, because a message costs several times as much as a call in it.
+const STEERING: Duration = Duration::from_millis(1);
 /// A call that has waited this long hints at a change of leader, and follows one.
 const SLOW: Duration = Duration::from_millis(100);
 /// A call that has waited this long no longer counts against the window, as the protocol asks.
@@ -79,13 +81,15 @@ struct Driver {
     backlogs: Vec<Backlog<Call>>,
     /// Indexed by link.
     repeats: Vec<Repeats<Call>>,
-    /// Of all the calls.
+    /// Of all the calls: how many each group has, and their size.
+    outstanding: Vec<usize>,
     bytes: usize,
     serial: u64,
     /// The last sweep found a slow call.
     worried: bool,
     now: Instant,
     next_sweep: Instant,
+    next_steering: Instant,
 }
 
 /// The driver runs until the sender is dropped.
@@ -111,6 +115,7 @@ impl Driver {
             flights: Slab::new(),
             in_window: vec![0; topology.coordinators().len()],
             backlogs: topology.coordinator_groups().iter().map(|_| Backlog::new()).collect(),
+            outstanding: vec![0; topology.coordinator_groups().len()],
             repeats: topology.coordinators().iter().map(|_| Repeats::new()).collect(),
             routes: Routes::new(topology, guide),
             bytes: 0,
@@ -118,6 +123,7 @@ impl Driver {
             worried: false,
             now: Instant::now(),
             next_sweep: Instant::now(),
+            next_steering: Instant::now(),
         }
     }
 
@@ -132,6 +138,10 @@ impl Driver {
                     return Poll::Ready(());
                 }
                 arrived.drain(..).for_each(|call| self.start(call));
+            }
+            if self.now >= self.next_steering {
+                self.routes.steer(&self.outstanding);
+                self.next_steering = self.now + STEERING;
             }
             if self.bytes == 0 {
                 // With no calls there are no sweeps.
@@ -154,6 +164,9 @@ impl Driver {
 
     fn start(&mut self, mut call: Call) {
         self.bytes += call.bytes();
+        if let Route::Leader(group) = call.route {
+            self.outstanding[usize::from(group.0)] += 1;
+        }
         if self.bytes > MOST_BYTES {
             call.ending.response = Some(OVERLOADED);
             return self.end(call);
@@ -306,6 +319,9 @@ impl Driver {
 
     fn end(&mut self, call: Call) {
         self.bytes -= call.bytes();
+        if let Route::Leader(group) = call.route {
+            self.outstanding[usize::from(group.0)] -= 1;
+        }
         let _ = call.caller.send(call.ending);
     }
 }

@@ -5,6 +5,8 @@
 //!
 //! An id that has been sent is tied to its decision group. A new one is not, and neither is a read.
 //! Those keep away from a group that has no leader, or whose leader is silent or slow for this client.
+//! Of the other groups, they go to the one with the fewest calls outstanding. So a leader on a slower
+//! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
 
 use std::sync::Arc;
 
@@ -20,15 +22,15 @@ const LAG_MARGIN: u32 = 3;
 pub struct Guide {
     /// Indexed by group.
     pub leaders: Vec<Option<NodeId>>,
-    /// The decision groups for new work. There is at least one.
-    pub open: Vec<GroupId>,
+    /// The decision group for new work.
+    pub next: GroupId,
 }
 
 impl Guide {
     /// Before any coordinator has spoken.
     pub fn new(topology: &Topology) -> Self {
-        let open = topology.decision_groups().iter().map(|group| group.id).collect();
-        Self { leaders: vec![None; topology.groups().len()], open }
+        let next = fastrand::choice(topology.decision_groups()).expect("there is one").id;
+        Self { leaders: vec![None; topology.groups().len()], next }
     }
 }
 
@@ -48,6 +50,8 @@ pub struct Routes {
     lags: Vec<u32>,
     /// For the catalog and each decision group.
     targets: Vec<usize>,
+    /// The decision groups that are fit for new work. There is at least one.
+    open: Vec<GroupId>,
     guide: watch::Sender<Guide>,
 }
 
@@ -55,8 +59,8 @@ impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
         let count = topology.coordinators().len();
         let (views, trusted) = (vec![Vec::new(); count], vec![true; count]);
-        let mut routes =
-            Self { topology, views, trusted, lags: vec![0; count], targets: Vec::new(), guide };
+        let (lags, targets, open) = (vec![0; count], Vec::new(), Vec::new());
+        let mut routes = Self { topology, views, trusted, lags, targets, open, guide };
         routes.choose();
         routes
     }
@@ -89,6 +93,14 @@ impl Routes {
         }
     }
 
+    /// Picks the group for new work. `outstanding` is indexed by group. Those that tie take turns.
+    pub fn steer(&self, outstanding: &[usize]) {
+        self.guide.send_modify(|guide| {
+            let rank = |&group: &GroupId| (outstanding[usize::from(group.0)], group <= guide.next);
+            guide.next = self.open.iter().copied().min_by_key(rank).expect("there is one");
+        });
+    }
+
     fn choose(&mut self) {
         let groups = self.topology.groups();
         let leaders: Vec<_> = groups.iter().map(|group| self.most_named(group)).collect();
@@ -100,7 +112,11 @@ impl Routes {
             trusted.unwrap_or_else(|| self.position(group.members[0]))
         });
         self.targets = targets.collect();
-        self.guide.send_replace(Guide { open: self.open_groups(&leaders), leaders });
+        self.open = self.open_groups(&leaders);
+        self.guide.send_modify(|guide| {
+            guide.leaders = leaders;
+            guide.next = *self.open.iter().find(|&&it| it == guide.next).unwrap_or(&self.open[0]);
+        });
     }
 
     /// Leaders are compared only with each other, so that none is avoided when all are busy.
@@ -113,7 +129,7 @@ impl Routes {
         let mut sorted = led.clone();
         sorted.sort_unstable();
         let Some(&(usual, _)) = sorted.get(sorted.len() / 2) else {
-            return Guide::new(&self.topology).open;
+            return self.topology.decision_groups().iter().map(|group| group.id).collect();
         };
         let quick = led.into_iter().filter(|&(lag, _)| lag < 2 * usual + LAG_MARGIN);
         quick.map(|(_, group)| group).collect()
@@ -164,20 +180,26 @@ pub mod tests {
         file.decision_groups = (0..4).map(group).collect();
         let guide = guide();
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
-        let open = || Vec::from_iter(guide.borrow().open.iter().map(|group| group.0));
-        assert_eq!(open(), [1, 2, 3, 4], "nothing is known yet");
+        let open = |routes: &Routes| {
+            let turns = (0..4).map(|_| (routes.steer(&[0; 5]), guide.borrow().next.0).1);
+            Vec::from_iter(std::collections::BTreeSet::from_iter(turns))
+        };
+        assert_eq!(open(&routes), [1, 2, 3, 4], "nothing is known yet");
 
         let mut view = [3, 0, 1, 2, 3].map(|node| Some(NodeId(node)));
         routes.set_view(0, view.into());
         routes.set_lag(1, LAG_MARGIN);
-        assert_eq!(open(), [1, 3, 4]);
+        assert_eq!(open(&routes), [1, 3, 4]);
         (0..4).for_each(|coordinator| routes.set_lag(coordinator, 20 + coordinator as u32));
-        assert_eq!(open(), [1, 2, 3, 4], "all are busy");
+        assert_eq!(open(&routes), [1, 2, 3, 4], "all are busy");
 
         view[3] = None;
         routes.set_view(0, view.into());
         routes.set_trusted(3, false);
-        assert_eq!(open(), [1, 2]);
+        assert_eq!(open(&routes), [1, 2]);
+        routes.steer(&[0, 9, 8, 0, 0]);
+        routes.steer(&[0, 9, 8, 0, 0]);
+        assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
     }
 
     #[test]
