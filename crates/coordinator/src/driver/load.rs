@@ -99,9 +99,8 @@ impl Driver {
         self.admission.shut().collect()
     }
 
-    /// A transaction is in its decision group's window from now until its outcome is replicated.
     fn note_admitted(&mut self, plan: &CommitPlan, cx: &Context) {
-        self.admission.sent(self.group, self.next_sequence, plan.bytes(), cx.now);
+        self.admission.admitted(self.next_sequence, plan.bytes(), cx.now);
         for branch in plan.branches.iter() {
             if cx.shared.directory.leader_of(branch.shard).is_none() {
                 // Nothing can be sent there yet, but its window must fill all the same.

@@ -168,7 +168,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
-        self.admission.answered(self.group, pending.first_sequence, cx.now);
+        self.admission.decided(pending.first_sequence, cx.now);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
             Some(Outcome::Committed(at)) => Some(at),

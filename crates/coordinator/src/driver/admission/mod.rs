@@ -10,6 +10,9 @@
 //! If some do not, a transaction runs out of time in the lane. That is then kept short until it has been
 //! empty, or each would be begun with no time left.
 //!
+//! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
+//! lane of their own, whose window takes one at a time, and small ones pass between them.
+//!
 //! The driver says what it has [`sent`](Admission::sent), and what has been
 //! [`answered`](Admission::answered). It need not keep the two in balance: a window that is left
 //! shut probes its group.
@@ -29,6 +32,8 @@ use self::window::Window;
 const SHARD_PART: usize = 4;
 /// A message counts once more for each of these, so that a window also bounds bytes.
 const WEIGHT_BYTES: usize = 4 << 10;
+/// A transaction is large from this size on, which takes about a millisecond at each step. Guessed.
+const LARGE_BYTES: usize = 512 << 10;
 /// A lane holds this many times the largest window in a burst.
 const BURST_WINDOWS: usize = 4;
 /// The part of that burst which a lane holds while the driver is short of room.
@@ -37,7 +42,7 @@ const CROWDED_PART: usize = 32;
 pub struct Admission {
     /// The decision group. Transactions whose windows are all open wait for the thread in its lane.
     own: GroupId,
-    /// Indexed by group.
+    /// Indexed by group. One more, at the end, is for large transactions.
     lanes: Vec<Lane>,
     /// The groups whose lanes are not empty, in the order in which they are served.
     occupied: VecDeque<GroupId>,
@@ -73,6 +78,12 @@ fn weight_of(bytes: usize) -> usize {
     1 + bytes / WEIGHT_BYTES
 }
 
+impl Lane {
+    fn new(window: Window, cause: Unavailable) -> Self {
+        Self { window, waiting: VecDeque::new(), weight: 0, is_standing: false, cause }
+    }
+}
+
 impl Applicant {
     fn has_waited_enough(&self, now: Moment) -> bool {
         now >= self.deadline.min(self.arrived + ADMISSION_WAIT)
@@ -93,12 +104,24 @@ impl Admission {
             };
             // From a refusal to its logged abort there are two round trips.
             let timely = if group == own.0 { 2 * TIMELY } else { TIMELY };
-            let (window, waiting) = (Window::new(size, timely), VecDeque::new());
-            Lane { window, waiting, weight: 0, is_standing: false, cause }
+            Lane::new(Window::new(size, timely), cause)
         };
-        let (lanes, burst_weight) =
-            ((0..).zip(is_shard).map(lane).collect(), BURST_WINDOWS * attempts);
-        Self { own, lanes, occupied: VecDeque::new(), burst_weight }
+        let mut lanes = Vec::from_iter((0..).zip(is_shard).map(lane));
+        lanes.push(Lane::new(Window::new(1, TIMELY), Unavailable::Stalled));
+        Self { own, lanes, occupied: VecDeque::new(), burst_weight: BURST_WINDOWS * attempts }
+    }
+
+    /// A transaction of this size has begun. It counts until its outcome is replicated.
+    pub fn admitted(&mut self, sequence: u64, bytes: usize, now: Moment) {
+        self.sent(self.own, sequence, bytes, now);
+        if bytes >= LARGE_BYTES {
+            self.sent(self.large(), sequence, 0, now);
+        }
+    }
+
+    pub fn decided(&mut self, sequence: u64, now: Moment) {
+        self.answered(self.own, sequence, now);
+        self.window(self.large()).withdraw(sequence);
     }
 
     /// The attempt of that sequence number has sent the group so many bytes.
@@ -115,11 +138,16 @@ impl Admission {
     /// are no load on the decision group.
     pub fn queued(&mut self, sequence: u64) {
         self.window(self.own).withdraw(sequence);
+        self.window(self.large()).withdraw(sequence);
     }
 
     /// The groups to probe now, each with the number to give to [`probe_answered`](Self::probe_answered).
     pub fn poll_probes(&mut self, now: Moment) -> impl Iterator<Item = (GroupId, u64)> {
-        let lanes = (0..).map(GroupId).zip(&mut self.lanes);
+        // A large transaction that is stuck keeps the next one out for no longer than a probe would.
+        if self.window(self.large()).poll_probe(now).is_some() {
+            self.window(self.large()).reopen();
+        }
+        let lanes = (0..self.large().0).map(GroupId).zip(&mut self.lanes);
         lanes.filter_map(move |(group, lane)| Some((group, lane.window.poll_probe(now)?)))
     }
 
@@ -139,7 +167,7 @@ impl Admission {
 
     /// The groups whose windows are shut.
     pub fn shut(&self) -> impl Iterator<Item = GroupId> {
-        (0..self.lanes.len() as u16).map(GroupId).filter(|&it| !self.lane(it).window.is_open())
+        (0..self.large().0).map(GroupId).filter(|&it| !self.lane(it).window.is_open())
     }
 
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the driver
@@ -168,6 +196,10 @@ impl Admission {
         Some(Verdict::Moved)
     }
 
+    fn large(&self) -> GroupId {
+        GroupId(self.lanes.len() as u16 - 1)
+    }
+
     fn window(&mut self, group: GroupId) -> &mut Window {
         &mut self.lanes[usize::from(group.0)].window
     }
@@ -176,8 +208,12 @@ impl Admission {
         &self.lanes[usize::from(group.0)]
     }
 
+    /// The shards come early, so that those who wait for one do not fill the lanes that all share.
     fn find_lane(&self, plan: &CommitPlan, picks: impl Fn(&Lane) -> bool) -> Option<GroupId> {
-        needs(self.own, plan).find(|&group| picks(self.lane(group)))
+        let large = (plan.bytes() >= LARGE_BYTES).then(|| self.large());
+        let shards = plan.branches.iter().map(|branch| branch.shard);
+        let mut needs = large.into_iter().chain(shards).chain([Topology::CATALOG, self.own]);
+        needs.find(|&group| picks(self.lane(group)))
     }
 
     fn check_room(&self, group: GroupId, is_crowded: bool) -> Result<(), Unavailable> {
@@ -215,11 +251,6 @@ impl Admission {
         }
         Some((group, applicant))
     }
-}
-
-/// The shards come first, so that those who wait for one do not fill the lanes that all share.
-fn needs(own: GroupId, plan: &CommitPlan) -> impl Iterator<Item = GroupId> {
-    plan.branches.iter().map(|branch| branch.shard).chain([Topology::CATALOG, own])
 }
 
 #[cfg(test)]
