@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use ledgerline_model::{AppId, TxnId};
 use ledgerline_protocol::{Branch, TxnKey, codec};
 
@@ -171,4 +169,46 @@ fn clients_are_told_to_slow_down_only_for_a_group_that_everybody_needs() {
         let mut offers = (0..).map(|_| admission.offer(applicant(SHARDS[0], now, ms(9)), true));
         assert_eq!(offers.find_map(Result::err), Some(cause));
     }
+}
+
+#[test]
+fn nobody_is_turned_away_while_the_queue_that_a_stall_has_left_is_shrinking() {
+    let mut model = Model::new([30, 30], ms(2));
+    model.run([20, 0], 100);
+    model.capacity[0] = 0;
+    model.run([20, 0], 600);
+    model.capacity[0] = 30;
+    let [after, _] = model.run([20, 0], 2_000);
+    assert!(after.turned_away == 0 && after.longest_wait < ms(650), "{after:?}");
+}
+
+#[test]
+fn large_transactions_begin_one_at_a_time_and_small_ones_pass_them() {
+    let Model { mut admission, now, .. } = Model::new([0, 0], ms(2));
+    let mut large = [(); 3].map(|()| applicant(SHARDS[0], now, ms(4_000)));
+    for Applicant { plan, .. } in &mut large {
+        let body = vec![0; LARGE_BYTES].into();
+        plan.branches = [Branch { body, ..plan.branches[0].clone() }].into();
+    }
+    let next_size = |admission: &mut Admission, now| loop {
+        if let Verdict::Admitted(it) = admission.poll(false, now)? {
+            return Some(it.plan.bytes());
+        }
+    };
+    admission.admitted(1, LARGE_BYTES, now);
+    admission.answered(OWN, 1, now);
+    large.into_iter().for_each(|it| admission.offer(it, false).unwrap());
+    admission.offer(applicant(SHARDS[0], now, ms(4_000)), false).unwrap();
+    assert!(next_size(&mut admission, now).is_some_and(|bytes| bytes < LARGE_BYTES));
+    assert_eq!(next_size(&mut admission, now), None);
+
+    admission.decided(1, now);
+    assert!(next_size(&mut admission, now) >= Some(LARGE_BYTES));
+    admission.admitted(2, LARGE_BYTES, now);
+    admission.answered(OWN, 2, now);
+    assert_eq!(next_size(&mut admission, now), None);
+
+    let later = now + ledgerline_protocol::timing::PROBE_AFTER;
+    assert_eq!(admission.poll_probes(later).count(), 0);
+    assert!(next_size(&mut admission, later).is_some(), "one that is stuck is passed over");
 }
