@@ -219,3 +219,14 @@ fn a_hollow_leader_gives_the_group_back_only_if_no_other_catches_up_within_a_rou
     });
     assert_eq!(heirs_by_round, [[None, Some(OTHER)], [Some(PREFERRED), Some(OTHER)]]);
 }
+
+#[test]
+fn a_leader_that_is_deposed_rests_only_if_it_was_late() {
+    let rests = [300, 1].map(|waiting_ms| {
+        let mut leader = Leader::of(SHARD);
+        assert_eq!(leader.moves_after(OTHER, 1, |_| (waiting(waiting_ms), waiting(1))), None);
+        leader.follows(1, waiting(1));
+        leader.policy.is_resting(leader.now)
+    });
+    assert_eq!(rests, [true, false]);
+}
