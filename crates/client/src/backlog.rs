@@ -1,7 +1,7 @@
 //! The calls that wait for room in a coordinator's window.
 //!
 //! They leave in the order of their deadlines, which keeps the longest wait short after a stall. But
-//! once the oldest has waited for seconds, that order would make everybody wait as long, for as long as
+//! once the oldest has waited for long, that order would make everybody wait as long, for as long as
 //! the crowd lasts. Then new calls go first, and the old ones get the capacity that those leave.
 
 use std::collections::BTreeMap;
@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// New calls overtake once the oldest has waited this long. It is more than any one fault takes.
-const OVERTAKE_AFTER: Duration = Duration::from_millis(2_000);
+/// New calls overtake once the oldest has waited this long. That is about what the slowest
+/// failover takes. This and the next are measured: `journal/a-window-for-each-client.md`.
+const OVERTAKE_AFTER: Duration = Duration::from_millis(1_500);
 /// The old ones then fill only this part of the window, which keeps the new ones' queue short.
-const CROWDS_PART: usize = 2;
-/// A call is new for this long.
+const CROWDS_PART: usize = 4;
+/// A call is new for this long. Guessed.
 const NEW_FOR: Duration = Duration::from_millis(250);
 
 pub struct Backlog<T> {
@@ -76,15 +77,15 @@ mod tests {
 
     #[test]
     fn after_a_stall_the_oldest_goes_first() {
-        let (mut backlog, now) = backlog_of(&[700, 0, 1_500, 10]);
-        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop((0, 8), now))), [1_500, 700, 10, 0]);
+        let (mut backlog, now) = backlog_of(&[700, 0, 1_400, 10]);
+        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop((0, 8), now))), [1_400, 700, 10, 0]);
     }
 
     #[test]
     fn new_calls_overtake_a_crowd_which_then_leaves_oldest_first() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000, 700, 10, 0]);
         let mut leaving = |out| Vec::from_iter(from_fn(|| backlog.pop((out, 8), now)));
-        assert_eq!([8, 4, 3].map(&mut leaving), [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
+        assert_eq!([8, 2, 1].map(&mut leaving), [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
     }
 
     #[test]
