@@ -561,3 +561,10 @@ Reviewed by somebody who had not written the change, by reading.
 | change | why | review |
 |---|---|---|
 | The simulator's check of idleness excuses a shard while its node has a fetch under way | It knew only of work for the thread and the log. In the new `cold` story, seeds 11, 41, 466, 500 and 527 failed it while [blocks were being fetched](cold-reads.md). | By an independent reader. As strict in every other story, since none has a fetch. It cannot see a request that fetches for ever: only the deadlines of the last reads can, and they caught seed 527. The reviewer asked for that to be planted, as `read-starts-again-after-a-miss`. |
+
+## The client's gate, and two changes that had missed their review
+
+| change | why | review |
+|---|---|---|
+| The unit tests of the client's gate are deleted, and three of its driver's and routes' tests are adapted | The gate [is gone](a-window-for-each-client.md). | At first rejected: the old tests had held three properties that the new code broke. Starved old calls and impatient callers were fixed, with new tests. **One is given up:** a round trip of 360 ms now holds calls back, and the new test stops at 200. Nor is it still tested that an outage leaves little to resend. |
+| The simulator has sick leaders (`be94be1`), and a script and six seeds for the queue of removals (`3b03cca`) | They landed unreviewed. | Approved afterwards, as pure additions. The script was seen to fail with its fix reverted. Random seeds end a sickness when they heal, so only scripts and the chaos run demand the five seconds during one. |

@@ -1,31 +1,52 @@
 //! The calls that wait for room in a coordinator's window.
 //!
-//! They leave in the order of their deadlines, which keeps the longest wait short after a stall. But
-//! once the oldest has waited for long, that order would make everybody wait as long, for as long as
-//! the crowd lasts. Then new calls go first, and the old ones get the capacity that those leave.
+//! They leave oldest first, which keeps the longest wait short after a stall. But once calls wait for
+//! long, that order makes everybody wait as long, and serves each just as its caller leaves. The backlog
+//! is then a *crowd* until it is empty: new calls go first, and old ones get the capacity that those leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// New calls overtake once the oldest has waited this long. That is about what the slowest
-/// failover takes. This and the next are measured: `journal/a-window-for-each-client.md`.
-const OVERTAKE_AFTER: Duration = Duration::from_millis(1_500);
-/// The old ones then fill only this part of the window, which keeps the new ones' queue short.
-const CROWDS_PART: usize = 4;
+/// It is a crowd once the oldest has waited this long, or a caller has left. That is about what the
+/// slowest failover takes. This and the next are measured: `journal/a-window-for-each-client.md`.
+const CROWD_AFTER: Duration = Duration::from_millis(1_500);
+/// While new calls come, old ones fill only this part of the window, which keeps the queue short.
+const OLD_PART: usize = 3;
 /// A call is new for this long. Guessed.
 const NEW_FOR: Duration = Duration::from_millis(250);
 
+/// When a call was made, and a serial number.
+type Place = (Instant, u64);
+
 pub struct Backlog<T> {
-    /// By when each must leave, and then by a serial number. Each has the time at which it was made.
-    calls: BTreeMap<(Instant, u64), (Instant, T)>,
+    /// Each with the time by which it must leave.
+    calls: BTreeMap<Place, (Instant, T)>,
+    expiries: BTreeSet<(Instant, Place)>,
     serial: u64,
+    is_crowd: bool,
+    /// When the newest call was made, whether or not it is still here.
+    latest: Option<Instant>,
+}
+
+/// A coordinator's window, and the calls that count against it.
+#[derive(Clone, Copy, Default)]
+pub struct Window {
+    pub size: usize,
+    pub out: usize,
+    /// Those of them that [were old](is_old) when they were sent.
+    pub old: usize,
+}
+
+pub fn is_old(made: Instant, now: Instant) -> bool {
+    now - made >= NEW_FOR
 }
 
 impl<T> Backlog<T> {
     pub fn new() -> Self {
-        Self { calls: BTreeMap::new(), serial: 0 }
+        let (calls, expiries, serial, is_crowd, latest) = Default::default();
+        Self { calls, expiries, serial, is_crowd, latest }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,26 +55,39 @@ impl<T> Backlog<T> {
 
     /// A call that comes back with the same times has the same place.
     pub fn push(&mut self, call: T, made: Instant, leave_by: Instant) {
-        self.serial += 1;
-        self.calls.insert((leave_by, self.serial), (made, call));
+        self.is_crowd &= !self.is_empty();
+        (self.serial, self.latest) = (self.serial + 1, self.latest.max(Some(made)));
+        self.calls.insert((made, self.serial), (leave_by, call));
+        self.expiries.insert((leave_by, (made, self.serial)));
     }
 
-    /// The next call that may go, given how full the window is.
-    pub fn pop(&mut self, (out, window): (usize, usize), now: Instant) -> Option<T> {
-        let age = |(_, (made, _)): (_, &(Instant, T))| now - *made;
-        let is_crowd = age(self.calls.first_key_value()?) >= OVERTAKE_AFTER;
-        let next = match is_crowd {
-            _ if out >= window => None,
-            true if age(self.calls.last_key_value()?) < NEW_FOR => self.calls.pop_last(),
-            true if out >= window / CROWDS_PART => None,
-            _ => self.calls.pop_first(),
-        };
-        next.map(|(_, (_, call))| call)
+    /// The next call that may go.
+    pub fn pop(&mut self, window: Window, now: Instant) -> Option<T> {
+        let (&oldest, &newest) = (self.calls.first_key_value()?.0, self.calls.last_key_value()?.0);
+        self.is_crowd |= now - oldest.0 >= CROWD_AFTER;
+        let has_newcomers = self.latest.is_some_and(|made| now - made < CROWD_AFTER);
+        match self.is_crowd {
+            _ if window.out >= window.size => None,
+            true if !is_old(newest.0, now) => self.remove(newest),
+            true if has_newcomers && window.old * OLD_PART >= window.size => None,
+            _ => self.remove(oldest),
+        }
     }
 
     pub fn pop_expired(&mut self, now: Instant) -> Option<T> {
-        let first = self.calls.first_entry().filter(|first| first.key().0 <= now)?;
-        Some(first.remove().1)
+        let &(_, place) = self.expiries.first().filter(|(leave_by, _)| *leave_by <= now)?;
+        self.note_caller_left();
+        self.remove(place)
+    }
+
+    pub fn note_caller_left(&mut self) {
+        self.is_crowd = true;
+    }
+
+    fn remove(&mut self, place: Place) -> Option<T> {
+        let (leave_by, call) = self.calls.remove(&place)?;
+        self.expiries.remove(&(leave_by, place));
+        Some(call)
     }
 }
 
@@ -75,23 +109,39 @@ mod tests {
         (backlog, now)
     }
 
+    /// Those that may go while so much of a window of nine is taken.
+    fn leaving(backlog: &mut Backlog<u64>, [out, old]: [usize; 2], now: Instant) -> Vec<u64> {
+        from_fn(|| backlog.pop(Window { size: 9, out, old }, now)).collect()
+    }
+
     #[test]
     fn after_a_stall_the_oldest_goes_first() {
         let (mut backlog, now) = backlog_of(&[700, 0, 1_400, 10]);
-        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop((0, 8), now))), [1_400, 700, 10, 0]);
+        assert_eq!(leaving(&mut backlog, [8, 8], now), [1_400, 700, 10, 0]);
     }
 
     #[test]
-    fn new_calls_overtake_a_crowd_which_then_leaves_oldest_first() {
+    fn new_calls_overtake_a_crowd_which_keeps_its_part_however_many_of_them_are_out() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000, 700, 10, 0]);
-        let mut leaving = |out| Vec::from_iter(from_fn(|| backlog.pop((out, 8), now)));
-        assert_eq!([8, 2, 1].map(&mut leaving), [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
+        let rounds = [[9, 0], [3, 3], [8, 2]].map(|taken| leaving(&mut backlog, taken, now));
+        assert_eq!(rounds, [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
     }
 
     #[test]
-    fn only_calls_whose_time_is_up_expire() {
-        let (mut backlog, now) = backlog_of(&[9_999, 11_000, 10_000]);
-        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop_expired(now))), [11_000, 10_000]);
-        assert!(!backlog.is_empty());
+    fn a_crowd_has_the_whole_window_while_no_new_calls_come() {
+        let (mut backlog, now) = backlog_of(&[6_000, 4_000]);
+        assert_eq!(leaving(&mut backlog, [8, 8], now), [6_000, 4_000]);
+    }
+
+    #[test]
+    fn impatient_callers_are_served_newest_first_once_one_has_run_out_of_time() {
+        let (mut backlog, now) = backlog_of(&[300, 10]);
+        backlog.push(200, now - Duration::from_millis(200), now);
+        assert_eq!(Vec::from_iter(from_fn(|| backlog.pop_expired(now))), [200]);
+        assert_eq!(leaving(&mut backlog, [0, 0], now), [10, 300]);
+
+        backlog.push(300, now - Duration::from_millis(300), now + PATIENCE);
+        backlog.push(0, now, now + PATIENCE);
+        assert_eq!(leaving(&mut backlog, [0, 0], now), [300, 0], "it has been empty since");
     }
 }

@@ -17,7 +17,7 @@ use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, Window, is_old};
 use crate::dial::{Credentials, Dialler};
 use crate::link::Link;
 use crate::repeats::Repeats;
@@ -68,19 +68,20 @@ struct Flight {
     /// `None` while the link has no stream with room for it.
     stream: Option<u32>,
     sent_at: Instant,
-    is_in_window: bool,
+    /// While it counts against the window: whether it was old when it was sent.
+    counted: Option<bool>,
 }
 
 struct Driver {
     links: Vec<Link>,
     routes: Routes,
     flights: Slab<Flight>,
-    /// For each link, how many of those count against its window.
-    in_window: Vec<usize>,
+    /// Indexed by link.
+    windows: Vec<Window>,
     /// Indexed by the group whose leader they are for.
     backlogs: Vec<Backlog<Call>>,
-    /// Indexed by link.
-    repeats: Vec<Repeats<Call>>,
+    /// Indexed by link. Questions about ids have their own, so that no crowd of commits delays them.
+    repeats: Vec<[Repeats<Call>; 2]>,
     /// Of all the calls: how many each group has, and their size.
     outstanding: Vec<usize>,
     bytes: usize,
@@ -113,10 +114,14 @@ impl Driver {
         Self {
             links: topology.coordinators().iter().map(link).collect(),
             flights: Slab::new(),
-            in_window: vec![0; topology.coordinators().len()],
+            windows: vec![Window::default(); topology.coordinators().len()],
             backlogs: topology.coordinator_groups().iter().map(|_| Backlog::new()).collect(),
             outstanding: vec![0; topology.coordinator_groups().len()],
-            repeats: topology.coordinators().iter().map(|_| Repeats::new()).collect(),
+            repeats: topology
+                .coordinators()
+                .iter()
+                .map(|_| [Repeats::new(), Repeats::new()])
+                .collect(),
             routes: Routes::new(topology, guide),
             bytes: 0,
             serial: 0,
@@ -177,10 +182,11 @@ impl Driver {
     /// Somebody who is in doubt about an id must not wait behind new work, and a client that is
     /// tied to one coordinator is left to pace itself.
     fn send_or_queue(&mut self, mut call: Call) {
-        match (&call.request, call.route) {
-            (Encoded::Commit(_) | Encoded::Read(_), Route::Leader(group))
-                if let (out, window) = self.window_of(group)
-                    && (out >= window || !self.backlogs[usize::from(group.0)].is_empty()) =>
+        match call.route {
+            Route::Leader(group)
+                if !call.is_question()
+                    && let Window { size, out, .. } = self.window_of(group)
+                    && (out >= size || !self.backlogs[usize::from(group.0)].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
                 let (made, leave_by) = (call.made, call.last_start());
@@ -190,10 +196,9 @@ impl Driver {
         }
     }
 
-    /// How many calls count against the window of the group's leader, and its size.
-    fn window_of(&self, group: GroupId) -> (usize, usize) {
+    fn window_of(&self, group: GroupId) -> Window {
         let link = self.routes.target(Route::Leader(group));
-        (self.in_window[link], self.links[link].window())
+        Window { size: self.links[link].window(), ..self.windows[link] }
     }
 
     /// The groups take turns, because one coordinator may lead several.
@@ -203,6 +208,9 @@ impl Driver {
             for group in 0..self.backlogs.len() {
                 let window = self.window_of(GroupId(group as u16));
                 if let Some(call) = self.backlogs[group].pop(window, self.now) {
+                    if call.caller.is_closed() {
+                        self.backlogs[group].note_caller_left();
+                    }
                     self.send(call);
                     has_sent = true;
                 }
@@ -217,8 +225,8 @@ impl Driver {
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
         let mut flight =
-            Flight { call, tag, link: 0, stream: None, sent_at: self.now, is_in_window: false };
-        flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
+            Flight { call, tag, link: 0, stream: None, sent_at: self.now, counted: None };
+        flight.send(&self.links, &self.routes, &mut self.windows, self.now);
         self.flights.insert(flight);
     }
 
@@ -244,11 +252,11 @@ impl Driver {
             Some(Response::Unavailable(_)) if flight.link != from => {}
             Some(Response::Unavailable(_)) => {
                 let call = self.land(place, response);
-                self.repeats[from].push(call);
+                self.repeats[from][usize::from(call.is_question())].push(call);
             }
             _ => {
                 if flight.call.ending.sends > 1 {
-                    self.repeats[from].note_served();
+                    self.repeats[from][usize::from(flight.call.is_question())].note_served();
                 }
                 let call = self.land(place, response);
                 self.end(call);
@@ -265,10 +273,10 @@ impl Driver {
         }
 
         self.sweep_flights();
-        for link in 0..self.links.len() {
+        for (link, kind) in (0..self.links.len()).flat_map(|link| [(link, 0), (link, 1)]) {
             let has_expired = |call: &Call| call.last_start() <= self.now;
             let [due, expired] =
-                self.repeats[link].next_round(self.links[link].window(), has_expired);
+                self.repeats[link][kind].next_round(self.links[link].window(), has_expired);
             due.into_iter().for_each(|call| self.send_or_queue(call));
             expired.into_iter().for_each(|call| self.end(call));
         }
@@ -295,9 +303,9 @@ impl Driver {
             if flight.call.deadline <= self.now || is_due && flight.call.caller.is_closed() {
                 over.push((place, None));
             } else if is_due {
-                flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
+                flight.send(&self.links, &self.routes, &mut self.windows, self.now);
             } else if waited >= STUCK {
-                flight.leave_window(&mut self.in_window);
+                flight.leave_window(&mut self.windows);
             }
         }
         for (place, response) in over {
@@ -312,7 +320,7 @@ impl Driver {
 
     fn land(&mut self, place: usize, response: Option<Response>) -> Call {
         let mut flight = self.flights.remove(place);
-        flight.leave_window(&mut self.in_window);
+        flight.leave_window(&mut self.windows);
         flight.call.ending.response = response;
         flight.call
     }
@@ -331,13 +339,18 @@ impl Call {
         size_of::<Flight>() + self.request.encoded_len()
     }
 
+    fn is_question(&self) -> bool {
+        !matches!(self.request, Encoded::Commit(_) | Encoded::Read(_))
+    }
+
     fn last_start(&self) -> Instant {
-        self.deadline - LEAST_LEFT.min((self.deadline - self.made) / 4)
+        let least_left = if self.is_question() { MARGIN } else { LEAST_LEFT };
+        self.deadline - least_left.min((self.deadline - self.made) / 4)
     }
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, in_window: &mut [usize], now: Instant) {
+    fn send(&mut self, links: &[Link], routes: &Routes, windows: &mut [Window], now: Instant) {
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -345,15 +358,21 @@ impl Flight {
             timeout_ms: (timeout.as_millis() as u32).max(1),
             request: Some(self.call.request.clone()),
         };
-        self.leave_window(in_window);
-        (self.link, self.sent_at, self.is_in_window) = (routes.target(self.call.route), now, true);
-        in_window[self.link] += 1;
+        self.leave_window(windows);
+        let is_old = is_old(self.call.made, now);
+        (self.link, self.sent_at, self.counted) =
+            (routes.target(self.call.route), now, Some(is_old));
+        windows[self.link].out += 1;
+        windows[self.link].old += usize::from(is_old);
         self.stream = links[self.link].send(call);
         self.call.ending.sends += u32::from(self.stream.is_some());
     }
 
-    fn leave_window(&mut self, in_window: &mut [usize]) {
-        in_window[self.link] -= usize::from(std::mem::take(&mut self.is_in_window));
+    fn leave_window(&mut self, windows: &mut [Window]) {
+        if let Some(was_old) = self.counted.take() {
+            windows[self.link].out -= 1;
+            windows[self.link].old -= usize::from(was_old);
+        }
     }
 }
 
@@ -409,7 +428,7 @@ mod tests {
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
         assert_eq!(driver.flights.len(), 10);
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
-        assert_eq!((driver.bytes, driver.in_window[0]), (0, 0));
+        assert_eq!((driver.bytes, driver.windows[0].out), (0, 0));
     }
 
     #[test]
@@ -433,13 +452,32 @@ mod tests {
     }
 
     #[test]
+    fn a_resolve_that_is_turned_away_does_not_wait_for_a_crowd_of_commits() {
+        let (mut driver, _endings) = driver_with(window());
+        let _resolve = start(&mut driver, Encoded::Resolve("".into()));
+        reply_to_all(&mut driver, &OVERLOADED);
+        wait(&mut driver, SWEEP);
+        assert!(driver.flights.iter().any(|(_, it)| it.call.is_question()));
+    }
+
+    #[test]
+    fn new_calls_go_first_once_callers_leave_the_backlog() {
+        let (mut driver, mut endings) = driver_with(3 * window());
+        driver.now += SLOW;
+        let mut newest = start(&mut driver, COMMIT);
+        drop(endings.remove(window()));
+        (0..2).for_each(|_| reply_to_all(&mut driver, &Response::Outcome(Default::default())));
+        assert!(newest.try_recv().is_ok());
+    }
+
+    #[test]
     fn a_backlog_follows_its_group_to_a_new_leader() {
         let (mut driver, _endings) = driver_with(2 * window());
         driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
         wait(&mut driver, SLOW);
-        assert_eq!(driver.in_window[..2], [0, window()]);
+        assert_eq!([0, 1].map(|link| driver.windows[link].out), [0, window()]);
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
-        assert_eq!(driver.in_window[..2], [0, window()]);
+        assert_eq!([0, 1].map(|link| driver.windows[link].out), [0, window()]);
     }
 
     #[test]

@@ -1,0 +1,65 @@
+# The coordinator names each client's window
+
+**Problem.** Only the Rust client behaved well in an overload, through a *gate* with 14 tuned constants that no other language had. And the gate
+was itself the reason for the longest waits. After a stall it let its backlog out 16 calls at a time, so a leader that left within 1.5 s
+[cost buyers up to 6.2 s](a-late-leader.md#what-still-fails-the-clients-backlog).
+
+**Decision.** Each coordinator tells each stream how many calls to have out (`crates/protocol/src/window.rs`). The windows together hold what it has lately
+answered in 250 ms. A client needs a semaphore. The gate is gone, and the Rust client keeps three small things, each with its own tests:
+
+- a *backlog*, oldest first. Once the oldest has waited for 1.5 s or a caller has left, new calls overtake, and the old ones fill only a third of the window;
+- *repeats*: calls that were turned away take turns, and each that is served lets two more go;
+- new ids go to the decision group that has fewest of the client's calls outstanding.
+
+The window is not a target for latency in disguise, or at least not a tight one: [that lost before](admission.md#the-surge-again-and-a-design-that-lost).
+Nothing is held back until calls take 250 ms on average. **The price** is that a cluster whose calls always take longer, as with 80 ms between
+its machines, gets only 512 calls at a time for each coordinator, and one more for each that has waited half a second.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Derive the window from admission's own windows | Argued, not built. Those grow until answers take 250 to 500 ms at each step, and know nothing of reads or of the node's own thread. |
+| Stop reading the stream, and let HTTP/2 hold the client back | Argued. A `resolve` would wait behind a crowd, and the bytes would be stale by the time they were read. |
+| Twice the shortest recent wait, as in BBR | Argued. It needs a phase that drains the queue to measure it, and more constants than it saves. |
+| **What was answered in a fixed time** | Kept. |
+
+## Measurements
+
+Each line is one build. *Narrow* is `cargo xtask chaos --shape medium --sick narrow`, and *search* is [the search](searching-for-collapses.md), each on virtual
+machines of 8 cores. The variants were environment switches in throwaway builds, so they have no commits, apart from the first.
+
+| variant | narrow: tries over 3 s | search, seeds 1 to 10: no recovery in 5 s |
+|---|--:|--:|
+| The gate (`80d7315`) | 9 of 63, earlier | 1 |
+| A window of at least 2,048, overtaking after 2.5 s, and a pause for each call that is turned away, stretched by the crowd's size | 9 of 18, and in two buyers gave up | 5 |
+| At least 512, overtaking after 2 s, half the window for old calls, repeats in turn | 0 of 18, worst 2.5 s | 4 |
+| The same, with 125 ms in place of 250 | | 2 |
+| 125 ms, overtaking after 1.5 s | | 2 of 9 |
+| 250 ms, overtaking after 1.5 s, old calls only while a quarter is taken | 0 of 20, worst 2.2 s | 2 of 9 |
+
+An independent review then showed that the last rule starves old calls wherever a call takes over 62 ms, since new ones alone fill a quarter. Old calls now have
+a third of their own. The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
+[The test records](../docs/test-records.md) have the final build's results. Two smaller losses remain. With few new calls and answers slower than 83 ms, a crowd drains
+slowly. And a coordinator that is silent but trusted collects one more window of calls every half second.
+
+**Wrong guesses.**
+
+- *That plain oldest-first would do.* It gives the shortest longest wait, and after a burst it makes everybody wait until the last of the crowd is through.
+- *That a longer pause is the way to keep a crowd quiet.* The pauses were fixed when a call was turned away, so the crowd slept on for seconds after its shard had come back.
+- *That the client alone was at fault.* Admission took the queue that an election leaves for a standing one, and shed newcomers while it drained. It now sheds only
+  once the wait *grows*. And a leader that its followers had deposed for lateness got its group back 4 s later, because behind a narrow link it looks well as a follower. It now rests.
+
+## Large transactions
+
+Beside 16 clients that sent commits of 3.9 MB, all sixteen were in the log or in a shard's window at once. Admission now has one more lane, whose window takes one
+transaction of 512 KiB or more at a time. On `small`, on one machine of 8 cores, one run each:
+
+| import | build | imports a second | a small commit's median | its p99 |
+|---|---|--:|--:|--:|
+| 15 documents | `80d7315` | 50 | 12 ms | 118 ms |
+| | one at a time | 46 | 13 | 42 |
+| 4,096 keys | `80d7315` | 34 | 7 | 479 |
+| | one at a time | 32 | 10 | 32 |
+
+The limit is for each decision group, so with eleven groups one shard can still be sent eleven at once. That was not measured.
