@@ -123,3 +123,43 @@ async fn disks_fill_writes_are_refused_and_all_recovers_without_an_exit() {
     assert!(nodes.iter().all(|node| cluster.running().contains(node)));
     assert_eq!(nodes.map(|node| cluster.pid(node)), pids);
 }
+
+#[tokio::test]
+async fn a_flipped_bit_is_repaired_on_a_disk_that_is_four_fifths_full() {
+    if !has_own_mounts("full_disks::a_flipped_bit_is_repaired_on_a_disk_that_is_four_fifths_full") {
+        return;
+    }
+    let cluster = Cluster::small().await;
+    let shard = cluster.group("orders-0");
+    let node = shard.members.three()[2];
+    let disk = SmallDisk::under(&cluster, node);
+    cluster.wait_ready().unwrap();
+    cluster.open_accounts([]).await;
+    let storage = async || cluster.replica(shard, node).await.map(|it| it.storage);
+    let mut key = 0;
+    // A second table would not fit in the fifth that stays free.
+    while storage().await.is_none_or(|it| it.table_disk_bytes < (DISK_MIB << 20) / 4) {
+        cluster.commit(order(key, 500_000)).await;
+        key += 1;
+    }
+
+    cluster.kill(node);
+    disk.fill_to(80);
+    let files = fs::read_dir(disk.0.join(&shard.name)).unwrap().map(|it| it.unwrap().path());
+    for path in files.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("run-")) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.start_node(node).unwrap();
+    let pid = cluster.pid(node);
+
+    // The damage is in a block that nobody asks for, so it takes a digest or a scrub to meet it.
+    until("a repair", async || {
+        let _ = cluster.client.node(node).digest(shard.id).await;
+        storage().await.is_some_and(|it| it.snapshots_installed > 0 && it.set_aside_bytes == 0)
+    })
+    .await;
+    cluster.assert_replicas_equal().await;
+    assert_eq!(cluster.pid(node), pid);
+}
