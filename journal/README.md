@@ -51,6 +51,7 @@ Read in this order, they explain the system.
 - [One small table for everything](storage.md)
 - [A table without stalls](a-table-without-stalls.md), and [disks that fill](disks-that-fill.md)
 - [Copies that starve, and disks that stay full](giving-room-back.md)
+- [A memory budget](a-memory-budget.md), and [outcomes that expire on time after an outage](outcomes-after-an-outage.md)
 - [Never delete the last copy](the-last-copy.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md), and [for the price of what was missed](catching-up-from-the-log.md)
@@ -64,7 +65,7 @@ Read in this order, they explain the system.
 **Speed**
 
 - [Waves](waves.md), and [the disk's bandwidth](disk-bandwidth.md)
-- [Where a checkout's CPU goes](where-the-cpu-goes.md)
+- [Where a checkout's CPU goes](where-the-cpu-goes.md), and [its bytes](where-the-bytes-go.md)
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
 - [Admission](admission.md), [a window for each client](a-window-for-each-client.md), and [a coordinator's turns](a-coordinators-turns.md)

@@ -38,8 +38,8 @@ Both numbers are multiples of the 48 layers that a follower lets pile up, and we
 
 **What is left.**
 
-- Nothing here has been measured on a table of many gigabytes, or at peak for long.
+- Nothing here had been measured on a table of many gigabytes. [It has been since](a-memory-budget.md).
 - A block or page that is not in the page cache is still read on the core thread.
-- A replica that misses more than 64 MiB of log still copies the whole table.
+- A replica that missed more than 64 MiB of log still copied the whole table. [That is fixed](catching-up-from-the-log.md).
 - A leader that is short of disk while its followers are not leads on until its disk is quite full.
 - Scrubbing reads through the page cache, so it can miss damage under a page that is cached.

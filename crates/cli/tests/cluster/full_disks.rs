@@ -139,14 +139,15 @@ async fn a_flipped_bit_is_repaired_on_a_disk_that_is_four_fifths_full() {
     let mut key = 0;
     // A second table would not fit in the fifth that stays free.
     while storage().await.is_none_or(|it| it.table_disk_bytes < (DISK_MIB << 20) / 4) {
-        cluster.commit(order(key, 500_000)).await;
+        cluster.commit(order(key, 200_000)).await;
         key += 1;
     }
 
     cluster.kill(node);
     disk.fill_to(80);
     let files = fs::read_dir(disk.0.join(&shard.name)).unwrap().map(|it| it.unwrap().path());
-    for path in files.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("run-")) {
+    for path in files.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("run-"))
+    {
         let mut bytes = fs::read(&path).unwrap();
         bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1);
         fs::write(path, bytes).unwrap();

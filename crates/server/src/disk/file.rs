@@ -168,7 +168,8 @@ mod tests {
     #[test]
     fn a_read_error_counts_as_damage_which_the_others_repair() {
         // Nothing is mapped at address zero, so this read fails as one of a bad sector does.
-        let file = RealFile { file: fs::File::open("/proc/self/mem").unwrap(), access: Access::Bulk };
+        let file =
+            RealFile { file: fs::File::open("/proc/self/mem").unwrap(), access: Access::Bulk };
         let fault = Fault::from(file.read_at(0, &mut [0; 8]).unwrap_err());
         assert!(matches!(fault, Fault::Damaged(_)), "{fault}");
     }

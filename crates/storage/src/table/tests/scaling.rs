@@ -69,6 +69,19 @@ fn the_newest_value_costs_the_same_however_many_are_older() {
 }
 
 #[test]
+fn a_digest_leaves_the_reading_of_runs_to_its_job() {
+    let costs = [1_000, 100_000].map(|values| {
+        let mut table = counter(values);
+        flush(&mut table);
+        let mut job = None;
+        let own = cost(|| job = Some(table.digest(|_, value| Some(value.to_vec()))));
+        assert!(cost(|| job.unwrap().run().unwrap()) > own);
+        own
+    });
+    assert_eq!(costs, [0, 0]);
+}
+
+#[test]
 fn no_push_is_slow_in_a_large_family_or_among_many_families() {
     let scattered = |n: u64| n.wrapping_mul(0xd134_2543_de82_ef95).rotate_left(29);
     for is_one_family in [true, false] {

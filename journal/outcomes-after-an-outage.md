@@ -1,0 +1,17 @@
+# Outcomes that expire on time after an outage
+
+**Problem.** The horizon, before which ids have expired, trusts no clock: it advances only by the time that a leader has counted. So every outage and every
+election left it further behind for good, outcomes took ever more disk, and lowering `retention.outcomes_s` did nothing.
+
+**Options** (the first three were argued, not built).
+
+1. *Follow the leader's clock.* One clock that is a year ahead would expire every outcome, and reject every new id for a year.
+2. *Advance at twice the speed while behind the clock.* A wrong clock would then do the same, slowly.
+3. *Let followers count too.* That covers elections, but neither an outage of the whole group nor a shorter retention.
+4. *Once in each period of the retention's length, move to the oldest id that was decided in that period.*
+
+**Chosen: 4.** Whatever expires then was decided before the period began, so it has been kept for its full time as counted by monotonic clocks. The leader's
+clock can still only hold the horizon back. It takes two numbers of state, and makes up any lag within two periods.
+
+**What is left.** An idle group makes up nothing, but stores nothing either. If the leader's clock and the id of every transaction are ahead for
+a whole period, which is a day by default, the horizon follows them. Ids from correct clocks are then rejected as expired until time has caught up.
