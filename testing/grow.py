@@ -162,4 +162,5 @@ if __name__ == "__main__":
     running.add_argument("--gb", type=int, default=30, help="or until the disk is nearly full")
     running.add_argument("--two-replicas", action="store_true", help="saves a third of the disk")
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     arguments.command(arguments)

@@ -49,6 +49,11 @@ impl Layer {
         }
     }
 
+    /// See [`Reader::filter_line`].
+    pub fn filter_line(&self, key: &[u8], hash: u64) -> Option<&u8> {
+        self.reaching(key).first()?.filter_line(hash)
+    }
+
     /// The rows from `from` on, if the layer may have more of that family, whose hash is given.
     pub fn scan(&self, from: &[u8], hash: u64) -> Result<Option<Rows<'_>>, Fault> {
         let start = self.start(from);

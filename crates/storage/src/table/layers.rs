@@ -14,13 +14,16 @@
 //! So a merge needs little room however large it is, and survives a restart. And between two steps
 //! of a long merge there is time for a short one, of the layers that have been flushed meanwhile.
 
-use std::{ops::Range, sync::Arc};
+use std::{hint, ops::Range, sync::Arc};
 
 use ledgerline_protocol::{probe, work::Allowance};
 
 use super::layer::{Layer, LayerInfo};
 use super::merging::{self, LayerSize, Policy};
 use super::run::{CacheSize, Reader, Run};
+
+/// About as many loads as a core can have under way (guessed).
+const PREFETCHED_LAYERS: usize = 16;
 
 pub struct Layers {
     /// Oldest first. One may have no runs, while a merge is under way.
@@ -69,6 +72,18 @@ impl Layers {
     /// Oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Layer> {
         self.layers.iter().filter(|layer| !layer.runs.is_empty())
+    }
+
+    /// Newest first, for a lookup of this key. Each layer's filter costs a miss in the CPU's caches, and one
+    /// after another those were most of a lookup's time. So a group's lines are loaded together beforehand.
+    pub fn prefetching(&self, key: &[u8], hash: u64) -> impl Iterator<Item = &Layer> {
+        self.layers.rchunks(PREFETCHED_LAYERS).flat_map(move |group| {
+            let mut lines = [&0; PREFETCHED_LAYERS];
+            let found = group.iter().filter_map(|layer| layer.filter_line(key, hash));
+            lines.iter_mut().zip(found).for_each(|(slot, line)| *slot = line);
+            hint::black_box(hint::black_box(lines).into_iter().fold(0, |sum, byte| sum ^ byte));
+            group.iter().rev()
+        })
     }
 
     pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {

@@ -208,7 +208,7 @@ impl Table {
         }
         self.lookups.update(|count| count + 1);
         let hash = run::hash(key);
-        for layer in self.layers.iter().rev() {
+        for layer in self.layers.prefetching(key, hash) {
             let Some(mut rows) = layer.find(key, hash)? else { continue };
             rows.skip_values(key, |value| !has_begun && skip(value))?;
             while let Some((_, value)) = rows.row().filter(|(found, _)| *found == key) {

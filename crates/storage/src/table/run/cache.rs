@@ -98,6 +98,13 @@ impl Reader {
         Ok(filter::may_hold(&page[line % filter_page_bytes..], hash))
     }
 
+    /// The first byte of the line that [`may_hold`](Self::may_hold) would look at, if that is in memory.
+    pub fn filter_line(&self, hash: u64) -> Option<&u8> {
+        let Cache { filter, filter_bytes, filter_page_bytes, .. } = self.cache.as_ref()?;
+        let line = filter::line_of(hash, *filter_bytes);
+        filter[line / filter_page_bytes].page.get()?.get(line % filter_page_bytes)
+    }
+
     pub(super) fn index_page(&self, page: usize) -> Result<Cow<'_, Index>, Fault> {
         let Some(cache) = &self.cache else {
             return self.read_index_page(page).map(Cow::Owned);

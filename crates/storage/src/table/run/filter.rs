@@ -2,16 +2,24 @@
 //!
 //! A name's bits all lie in one *line* of the filter, so a lookup needs only the page with that line.
 
-/// About one false hit in two hundred.
-const BITS_PER_NAME: usize = 12;
+use std::ops::RangeInclusive;
+
+/// From about one false hit in two hundred, to one in five thousand. Each costs the read of a block, and a
+/// table of large rows has many layers to ask, but can afford more bits.
+const BITS_PER_NAME: RangeInclusive<usize> = 12..=24;
+/// Within that range, a filter is this many times smaller than its run's blocks (guessed).
+const BLOCK_BYTES_PER_BYTE: usize = 64;
 pub const LINE_BYTES: usize = 32;
 
 pub fn hash(name: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(name)
 }
 
-pub fn build(hashes: &[u64]) -> Vec<u8> {
-    let mut filter = vec![0; (hashes.len() * BITS_PER_NAME / 8 + 1).next_multiple_of(LINE_BYTES)];
+pub fn build(hashes: &[u64], blocks_bytes: usize) -> Vec<u8> {
+    let [least, most] =
+        [BITS_PER_NAME.start(), BITS_PER_NAME.end()].map(|bits| hashes.len() * bits / 8);
+    let bytes = (blocks_bytes / BLOCK_BYTES_PER_BYTE).clamp(least, most);
+    let mut filter = vec![0; (bytes + 1).next_multiple_of(LINE_BYTES)];
     for &hash in hashes {
         let at = line_of(hash, filter.len());
         std::iter::zip(&mut filter[at..], mask(hash)).for_each(|(byte, bits)| *byte |= bits);
@@ -36,4 +44,22 @@ fn mask(hash: u64) -> [u8; LINE_BYTES] {
     let words: [_; 8] =
         std::array::from_fn(|word| (1u32 << ((choices >> (word * 5)) % 32)).to_le_bytes());
     words.as_flattened().try_into().expect("eight words")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_of_large_rows_has_far_fewer_false_hits() {
+        let hashes = Vec::from_iter((0..110_000u64).map(|name| hash(&name.to_be_bytes())));
+        let (held, others) = hashes.split_at(10_000);
+        let [small, large] = [20, 250].map(|row_bytes| {
+            let filter = build(held, held.len() * row_bytes);
+            let is_hit = |hash: &&u64| may_hold(&filter[line_of(**hash, filter.len())..], **hash);
+            assert!(held.iter().all(|hash| is_hit(&hash)));
+            others.iter().filter(is_hit).count()
+        });
+        assert!(small < 700 && large < 40, "{small} and {large} of 100,000");
+    }
 }

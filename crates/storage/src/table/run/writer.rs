@@ -93,6 +93,7 @@ impl Writer {
     /// Syncs the file. A run is never empty, so there must have been a row.
     pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
         self.close_block()?;
+        let blocks_bytes = self.output.end() as usize;
         let mut summary = Summary {
             first_family: self.first_family,
             blocks: self.index_pages.iter().map(Index::len).sum(),
@@ -105,7 +106,7 @@ impl Writer {
             self.output.append(|bytes| codec::encode_into(page, bytes))?;
             summary.index_pages.push(page.last_key(page.len() - 1), self.output.end());
         }
-        let filter = filter::build(&self.hashes);
+        let filter = filter::build(&self.hashes, blocks_bytes);
         summary.filter_bytes = filter.len();
         for page in filter.chunks(summary.filter_page_bytes) {
             self.output.append(|bytes| bytes.extend_from_slice(page))?;
