@@ -6,9 +6,9 @@
 //!  other nodes ── peer sockets ──────┘     owns the Node  └── merge lane ──────┘
 //! ```
 //!
-//! System calls and waking other threads cost more than the protocol does. So the core thread
-//! reads and writes the peer sockets itself, and whatever crosses to another thread crosses once
-//! a turn.
+//! System calls and waking other threads cost more than the protocol does. So whatever crosses to
+//! another thread crosses once a turn, and a store's core thread serves the peer sockets itself. A
+//! coordinator has a thread for them, since they would take half of a decision leader's time.
 
 mod core_thread;
 mod disk;
@@ -35,9 +35,7 @@ use tracing::info;
 pub use disk::witness_directory;
 pub use ledgerline_storage::Fault;
 
-use crate::{
-    core_thread::CoreThread, disk::DataDir, lanes::Lanes, network::Network, sleep::Sleeper,
-};
+use crate::{core_thread::CoreThread, disk::DataDir, lanes::Lanes, network::Links, sleep::Sleeper};
 
 pub struct Config {
     pub topology: Arc<Topology>,
@@ -88,8 +86,8 @@ pub fn run(config: Config) -> Result<()> {
     let sleeper = Sleeper::new()?;
     let api_tls = tls.as_ref().map(|tls| tls.api.clone());
     let edge = edge::start(clients, api_tls, topology.clone(), me, sleeper.bell())?;
-    let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?;
-    CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
+    let links = Links::new(peers, tls, topology, me, &sleeper)?;
+    CoreThread::new(node, links, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())
 }
