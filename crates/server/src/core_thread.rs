@@ -4,15 +4,15 @@
 //! turn follows without a sleep.
 
 use anyhow::Result;
-use ledgerline_node::{Done, Node, Output};
+use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
 
-use crate::network::{Arrival, Links};
+use crate::network::{Arrival, Network, Urgency, is_bulk};
 use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper, stopwatch::Stopwatch};
 
 pub struct CoreThread {
     /// Dropped first, so that peers hear at once that this node is gone.
-    links: Links,
+    network: Network<Message>,
     edge: Edge,
     node: Node,
     lanes: Lanes<Done>,
@@ -22,9 +22,15 @@ pub struct CoreThread {
 }
 
 impl CoreThread {
-    pub fn new(node: Node, links: Links, lanes: Lanes<Done>, edge: Edge, sleeper: Sleeper) -> Self {
+    pub fn new(
+        node: Node,
+        network: Network<Message>,
+        lanes: Lanes<Done>,
+        edge: Edge,
+        sleeper: Sleeper,
+    ) -> Self {
         let stopwatch = Stopwatch::new(os::monotonic(), os::cpu_time());
-        Self { node, links, lanes, edge, sleeper, stopwatch, output: Output::default() }
+        Self { node, network, lanes, edge, sleeper, stopwatch, output: Output::default() }
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -37,15 +43,14 @@ impl CoreThread {
 
     /// Returns when the next turn is due.
     fn turn(&mut self, due: Moment) -> Result<Moment> {
-        let Self { node, links, lanes, edge, sleeper, stopwatch, output } = self;
-        let clock = sleeper.sleep_until(due, |event| links.handle_event(event))?;
-        let (arrivals, apart) = links.receive(clock.now);
-        node.set_clock(apart.added_to(clock));
+        let Self { node, network, lanes, edge, sleeper, stopwatch, output } = self;
+        let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
+        node.set_clock(clock);
 
         for (group, done, took) in lanes.finished() {
             node.handle_done(group, done.after(took))?;
         }
-        for arrival in arrivals {
+        for arrival in network.receive(clock.now) {
             match arrival {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
@@ -63,14 +68,17 @@ impl CoreThread {
         for (group, job) in output.jobs.drain(..) {
             lanes.submit(group, job)?;
         }
-        links.send(&mut output.messages);
+        for (to, message) in output.messages.drain(..) {
+            let send = if is_bulk(&message) { Network::send_bulk } else { Network::send };
+            send(network, to, &message, Urgency::of(&message));
+        }
         edge.count(taken, output.responses.len());
         edge.inbox.respond(output.responses.drain(..));
-        let due = links.flush(clock.now).map_or(due, |network| network.min(due));
+        let network_due = network.flush(clock.now);
 
         let (wall, cpu) = stopwatch.lap(clock.now, os::monotonic(), os::cpu_time);
-        let has_backlog = due <= clock.now || apart.has_backlog;
-        node.record_turn(wall + apart.longest_wall, cpu + apart.longest_cpu, has_backlog);
+        let due = due.min(network_due);
+        node.record_turn(wall, cpu, due <= clock.now);
         Ok(due)
     }
 }

@@ -6,9 +6,9 @@
 //!  other nodes ── peer sockets ──────┘     owns the Node  └── merge lane ──────┘
 //! ```
 //!
-//! System calls and waking other threads cost more than the protocol does. So whatever crosses to
-//! another thread crosses once a turn, and a store's core thread serves the peer sockets itself. A
-//! coordinator has a thread for them, since they would take half of a decision leader's time.
+//! System calls and waking other threads cost more than the protocol does. So the core thread
+//! reads and writes the peer sockets itself, and whatever crosses to another thread crosses once
+//! a turn.
 
 mod core_thread;
 mod disk;
@@ -35,7 +35,9 @@ use tracing::info;
 pub use disk::witness_directory;
 pub use ledgerline_storage::Fault;
 
-use crate::{core_thread::CoreThread, disk::DataDir, lanes::Lanes, network::Links, sleep::Sleeper};
+use crate::{
+    core_thread::CoreThread, disk::DataDir, lanes::Lanes, network::Network, sleep::Sleeper,
+};
 
 pub struct Config {
     pub topology: Arc<Topology>,
@@ -86,8 +88,8 @@ pub fn run(config: Config) -> Result<()> {
     let sleeper = Sleeper::new()?;
     let api_tls = tls.as_ref().map(|tls| tls.api.clone());
     let edge = edge::start(clients, api_tls, topology.clone(), me, sleeper.bell())?;
-    let links = Links::new(peers, tls, topology, me, &sleeper)?;
-    CoreThread::new(node, links, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
+    let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?;
+    CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())
 }

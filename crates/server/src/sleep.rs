@@ -1,8 +1,8 @@
-//! How the core thread, or the network's, sleeps: until a socket is ready, another thread rings, or a deadline.
+//! How the core thread sleeps: until a socket is ready, another thread rings, or a deadline.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
-use std::{cell::LazyCell, io, time::Duration};
+use std::{io, time::Duration};
 
 use ledgerline_protocol::{Clock, Every, Moment};
 use mio::{Events, Poll, Registry, Token, Waker, event::Event};
@@ -28,12 +28,11 @@ pub struct Sleeper {
     bell: Arc<Bell>,
     metered: Clock,
     metering: Every,
-    /// Opened by the thread that sleeps, which may not be the one that made this.
-    scheduler: LazyCell<Scheduler>,
+    scheduler: Scheduler,
     asking_the_scheduler: Every,
 }
 
-/// Makes a sleeper's thread take another turn. It costs a system call only if that thread sleeps.
+/// Makes the core thread take another turn. It costs a system call only if that thread sleeps.
 pub struct Bell {
     state: AtomicU8,
     waker: Waker,
@@ -48,6 +47,7 @@ impl Bell {
 }
 
 impl Sleeper {
+    /// Call it on the thread that will sleep.
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKE)?;
@@ -56,7 +56,7 @@ impl Sleeper {
             alarm: Alarm::new(poll.registry(), WAKE)?,
             bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
             metered: Clock::default(),
-            scheduler: LazyCell::new(Scheduler::of_this_thread),
+            scheduler: Scheduler::of_this_thread(),
             asking_the_scheduler: Every::new(SCHEDULER_PERIOD),
             metering: Every::new(METERING_PERIOD),
             poll,

@@ -9,7 +9,7 @@ use super::{Network, connection::State, stream::Stream};
 
 /// Beyond this, the stranger that has had longest gives way, so that idlers keep no peer out.
 pub const STRANGERS: usize = 512;
-/// A handshake takes time from the peers, so a flood waits in the kernel's queue instead.
+/// A handshake takes the core thread's time, so a flood waits in the kernel's queue instead.
 const CALLERS_AT_ONCE: usize = 16;
 /// Callers that were accepted over seconds can all begin their handshakes in the same instant.
 /// A turn serves this many, which is an estimated millisecond of key exchanges and signatures.

@@ -30,14 +30,9 @@ impl Intake {
         };
         let mut left = given;
         let taken = take(&mut left);
-        self.count_use(given, left);
-        taken
-    }
-
-    /// Counts what was taken out of another intake, which went from `given` to `left`.
-    pub fn count_use(&mut self, given: Self, left: Self) {
         self.messages = self.messages.saturating_sub(given.messages - left.messages);
         self.count_bytes(given.bytes - left.bytes);
+        taken
     }
 
     pub fn has_room_for_a_message(&self) -> bool {

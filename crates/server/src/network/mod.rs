@@ -1,4 +1,4 @@
-//! Messages between nodes, on non-blocking sockets that one thread serves: see `links` for which.
+//! Messages between nodes, on non-blocking sockets that the core thread serves itself.
 //!
 //! In a turn, each ready socket is read up to its share of the `intake`. Each peer's messages are
 //! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn or in
@@ -13,18 +13,15 @@ mod dial;
 mod frame;
 mod hello;
 mod intake;
-mod links;
 mod peer;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod thread;
 mod waves;
 
-use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration, vec::Drain};
+use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use ledgerline_model::{NodeId, Topology};
-use ledgerline_node::Message;
 use ledgerline_protocol::{Moment, codec};
 use ledgerline_security::tls::{self, NodeTls};
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
@@ -33,8 +30,8 @@ use slab::Slab;
 use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, State};
-pub use self::links::Links;
-use self::{bulk::PIECE_BYTES, intake::Intake, waves::Urgency};
+use self::{bulk::PIECE_BYTES, intake::Intake};
+pub use self::{bulk::is_bulk, waves::Urgency};
 use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
 
 const LISTENER: Token = Token(usize::MAX - 1);
@@ -133,18 +130,13 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Reads from every ready connection, as much as one turn may take in.
-    pub fn receive(&mut self, now: Moment) -> Drain<'_, Arrival<M>> {
-        self.read(now, Intake::TURN);
-        self.arrivals.drain(..)
-    }
-
-    /// Adds to the `arrivals`, and returns what is left of the intake.
-    fn read(&mut self, now: Moment, mut intake: Intake) -> Intake {
+    pub fn receive(&mut self, now: Moment) -> impl Iterator<Item = Arrival<M>> {
         self.now = now;
         let mut ready = mem::take(&mut self.ready);
         ready.sort_unstable();
         ready.dedup();
         let deferred = self.defer_handshakes(&mut ready);
+        let mut intake = Intake::TURN;
         // The second round gives what the quiet connections left to those that have more.
         for _ in 0..2 {
             let mut claimants = ready.len();
@@ -162,7 +154,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         }
         ready.extend(deferred);
         self.ready = ready;
-        intake
+        if self.has_callers && self.next_accept <= now {
+            self.accept();
+        }
+        self.arrivals.drain(..)
     }
 
     /// Nothing is written before [`Self::flush`].
@@ -204,34 +199,18 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// Writes what was sent, and returns when the network needs another turn.
     pub fn flush(&mut self, now: Moment) -> Moment {
-        self.write(now);
-        if self.has_more() { now } else { self.due() }
-    }
-
-    fn write(&mut self, now: Moment) {
         self.now = now;
         // A wave takes a while, so it goes last.
         self.write_queues();
         self.waves.take(now, &mut self.to_flush);
         self.write_queues();
-        if self.has_callers && self.next_accept <= now {
-            self.accept();
-        }
         if self.timers_due <= now {
             self.run_timers();
         }
-    }
-
-    /// Whether there is something to receive, for which no event will come.
-    fn has_more(&self) -> bool {
-        !self.ready.is_empty() || !self.arrivals.is_empty()
-    }
-
-    /// When the next timer or wave is.
-    fn due(&self) -> Moment {
         let due =
             if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
-        self.waves.due().map_or(due, |wave| wave.min(due))
+        let due = self.waves.due().map_or(due, |wave| wave.min(due));
+        if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 
     fn write_queues(&mut self) {
@@ -370,16 +349,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
-    }
-}
-
-impl Network<Message> {
-    /// Takes all of `messages`, each to the queue that it belongs in.
-    fn send_all(&mut self, messages: &mut Vec<(NodeId, Message)>) {
-        for (to, message) in messages.drain(..) {
-            let send = if bulk::is_bulk(&message) { Self::send_bulk } else { Self::send };
-            send(self, to, &message, Urgency::of(&message));
-        }
     }
 }
 

@@ -73,11 +73,6 @@ impl Waves {
         false
     }
 
-    /// No wave goes before this.
-    pub fn rested_at(&self) -> Moment {
-        self.rested_at
-    }
-
     pub fn due(&self) -> Option<Moment> {
         (!self.waiting.is_empty()).then_some(self.rested_at)
     }

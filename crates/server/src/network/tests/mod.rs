@@ -1,7 +1,6 @@
 //! Networks on real loopback sockets, all turned by the test's thread.
 
 mod secure;
-mod thread;
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
