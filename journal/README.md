@@ -75,7 +75,8 @@ Read in this order, they explain the system.
 - [Work that can be paused](resumable-work.md), and [a counter that everyone watches](hot-counters.md)
 - [Leaving by way of a hollow follower](leaving-by-a-hollow-follower.md)
 - [What a real network changed](real-networks.md)
-- [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
+- [One thread owns the node and its sockets](one-thread-owns-the-sockets.md), though we tried [a thread for the network](a-thread-for-the-network.md)
+- [What a write costs, and why one machine stops short of 200,000 a second](what-a-write-costs.md)
 - [A bounded edge](a-bounded-edge.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
 - [How much is left in decoding and planning?](what-decoding-costs.md)

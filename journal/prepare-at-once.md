@@ -44,3 +44,20 @@ taken 10 ms. A shard that has been silent for 250 ms now goes first, whichever s
 
 **A surprise.** With `conditions_first`, a stale read in one store could now be reported before the taken seat in another, and a scripted test
 said so. The coordinator now waits for the other shards after a `conflict` too, just as by default it waits after a failed condition.
+
+## Where the undone branches come from
+
+We took the 1.53 to mean that a race is noticed too late. **That was wrong.** In short, unaudited runs of `hot-section.toml` on `brambleway`:
+
+| | branches undone for each refusal |
+|---|--:|
+| Ordinary sales alone | 2.81 |
+| With the races | 1.52 |
+| The races, among ordinary buyers who never collide or lack funds | 0.02 |
+
+So a racer who loses costs the other stores nothing already, and no quicker rule could help. The rest are the workload's scattered refusals, as many as the racers': one buyer in twenty
+has an empty account that was never seen before, and one in twenty picks a seat that has just gone. The first kind would explain nearly all of `b30e4a1`'s 0.81. To reach 1.0, two thirds of the second kind would have to be foreseen (calculated), and a
+leader has seen only its own group's quarter of the sales. Otherwise the seats must go first for everyone, which is the round trip that this design removed. We kept the round trip off, and **the goal stays missed**.
+
+**So does that of an undo within 5 ms.** An abort that frees a seat goes ahead of the next wave. The others free a payer's reserved funds and a new order's key, and wait for it, which takes most of its 5.5 ms. Sending them all
+early took the p99 of an undo from 10.2 to 5.1 ms in one run, and from 11.3 to 7.7 in another, for 16 to 19% more TCP segments and about 3% more CPU. On a network it had [made every commit slower](waves.md#one-kind-of-wave). We did not keep it.
