@@ -4,22 +4,18 @@
 //! No step costs more than a logarithm of the keys in the family or of the rows of the key. The
 //! usual family has a key or two with one row each, and takes one cache miss and no allocation.
 
-use std::ops::{Bound, Range};
-use std::{collections::BTreeMap, collections::btree_map, num::NonZeroU32, slice};
+use std::{num::NonZeroU32, ops::Range, slice};
 
-use itertools::Either;
 use ledgerline_protocol::{HashMap, work};
 use smallvec::{SmallVec, smallvec};
 
 use super::super::{cost, family_of};
 use super::buffer::{self, LOOK_AHEAD, Offset, Row};
+use super::keys::{Keys, Slot, Slots};
 
 /// A hash table moves all of its entries when it grows, which for a whole memtable would take tens
 /// of milliseconds. The index is this many tables, which grow at different moments.
 const STRIPES: usize = 64;
-/// Up to this many keys are kept in an array, where an insertion moves 4 KiB at most. Tests use a
-/// small number so that they reach the B-tree.
-const FEW_KEYS: usize = if cfg!(test) { 4 } else { 512 };
 
 #[derive(Default)]
 pub struct Index {
@@ -32,25 +28,9 @@ pub struct Index {
 #[derive(Default)]
 struct Stripe {
     families: HashMap<u64, Keys>,
-    /// All the rows, oldest first, of each key that has more than one.
+    /// All the rows, oldest first, of each key that has more than one. A slot counts them from 1.
     histories: Vec<SmallVec<[Offset; 4]>>,
 }
-
-/// One family's keys, in order.
-enum Keys {
-    /// The keys themselves are read from the buffer.
-    Few(SmallVec<[Slot; 2]>),
-    Many(BTreeMap<Box<[u8]>, Slot>),
-}
-
-#[derive(Clone, Copy)]
-struct Slot {
-    newest: Offset,
-    /// One more than the key's position in `histories`, if it is there.
-    history: Option<NonZeroU32>,
-}
-
-type Slots<'a> = Either<slice::Iter<'a, Slot>, btree_map::Range<'a, Box<[u8]>, Slot>>;
 
 impl Index {
     /// One that leaves out the beginning of the buffer.
@@ -90,7 +70,7 @@ impl Stripe {
         let moved = if is_full { self.families.len() as u64 } else { 0 };
         let keys = self.families.entry(family_of(key)).or_insert_with(|| {
             work::charge(moved * cost::ROW);
-            Keys::Few(SmallVec::new())
+            Keys::default()
         });
         work::charge(cost::FAMILY);
         let Some(slot) = keys.find_or_insert(buffer, key, at) else { return };
@@ -112,75 +92,6 @@ impl Stripe {
         };
         let is_before = |at: &Offset| (*at as usize) < end;
         if is_before(&slot.newest) { all } else { &all[..all.partition_point(is_before)] }
-    }
-}
-
-impl Keys {
-    /// The key's slot, if it had one already. Otherwise it gets one with the row at `at`.
-    fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
-        if let Self::Few(slots) = self
-            && slots.len() == FEW_KEYS
-        {
-            work::charge(FEW_KEYS as u64 * cost::FAMILY);
-            let with_key = |slot: &Slot| (buffer::row(buffer, slot.newest).0.into(), *slot);
-            *self = Self::Many(slots.iter().map(with_key).collect());
-        }
-        let new = Slot { newest: at, history: None };
-        match self {
-            Self::Few(slots) => match search(buffer, slots, key) {
-                Ok(found) => return Some(&mut slots[found]),
-                Err(place) => slots.insert(place, new),
-            },
-            Self::Many(slots) => {
-                cost::search(slots.len());
-                match slots.entry(key.into()) {
-                    btree_map::Entry::Occupied(found) => return Some(found.into_mut()),
-                    btree_map::Entry::Vacant(place) => drop(place.insert(new)),
-                }
-            }
-        }
-        None
-    }
-
-    fn get(&self, buffer: &[u8], key: &[u8]) -> Option<&Slot> {
-        match self {
-            Self::Few(slots) => search(buffer, slots, key).ok().map(|found| &slots[found]),
-            Self::Many(slots) => {
-                cost::search(slots.len());
-                slots.get(key)
-            }
-        }
-    }
-
-    /// From the first key that is not below `from`.
-    fn onwards(&self, buffer: &[u8], from: &[u8]) -> Slots<'_> {
-        match self {
-            Self::Few(slots) => {
-                let (Ok(first) | Err(first)) = search(buffer, slots, from);
-                Either::Left(slots[first..].iter())
-            }
-            Self::Many(slots) => {
-                cost::search(slots.len());
-                Either::Right(slots.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)))
-            }
-        }
-    }
-}
-
-/// Each probe is likely a cache miss, so the two ends come first: in a large family, the key is
-/// mostly a new one after all the others, or a summary before them.
-fn search(buffer: &[u8], slots: &[Slot], key: &[u8]) -> Result<usize, usize> {
-    let compare = |slot: &Slot| {
-        work::charge(cost::PROBE);
-        buffer::row(buffer, slot.newest).0.cmp(key)
-    };
-    if slots.last().is_none_or(|last| compare(last).is_lt()) {
-        return Err(slots.len());
-    }
-    match compare(&slots[0]) {
-        std::cmp::Ordering::Less => slots.binary_search_by(compare),
-        std::cmp::Ordering::Equal => Ok(0),
-        std::cmp::Ordering::Greater => Err(0),
     }
 }
 
@@ -275,14 +186,10 @@ impl<'a> Rows<'a> {
     fn settle(&mut self) {
         while self.values.rows.is_empty() {
             if self.keys_seen.is_multiple_of(LOOK_AHEAD) {
-                let next = self.slots.clone().map_right(|many| many.map(|(_, slot)| slot));
-                buffer::touch(self.values.buffer, next.take(LOOK_AHEAD).map(|slot| slot.newest));
+                let next = self.slots.clone().take(LOOK_AHEAD);
+                buffer::touch(self.values.buffer, next.map(|slot| slot.newest));
             }
-            let next = match &mut self.slots {
-                Either::Left(few) => few.next(),
-                Either::Right(many) => many.next().map(|(_, slot)| slot),
-            };
-            let Some(slot) = next else { return };
+            let Some(slot) = self.slots.next() else { return };
             work::charge(cost::PROBE);
             self.keys_seen += 1;
             self.values.rows = self.stripe.rows(slot, self.end);

@@ -13,6 +13,7 @@
 
 mod buffer;
 mod index;
+mod keys;
 
 use std::cell::{Cell, OnceCell};
 use std::mem;

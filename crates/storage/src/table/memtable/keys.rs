@@ -1,0 +1,220 @@
+//! One family's keys in a memtable, in order.
+//!
+//! The keys themselves lie in the buffer, each with a cache miss of its own. So a *leaf* of keys notes
+//! how long a prefix they all share, and keeps the next four bytes of each: an *abbreviated key*, as
+//! in PostgreSQL's sorts. A search reads the buffer only to check the prefix, and to break a tie.
+
+use std::{iter::FlatMap, mem, num::NonZeroU32, slice};
+
+use ledgerline_protocol::work;
+use smallvec::SmallVec;
+
+use super::super::cost;
+use super::buffer::{self, Offset};
+
+/// A leaf with more is split, so an insertion moves 3 KiB at most. Tests use a small number so that
+/// they have many leaves.
+const LEAF_KEYS: usize = if cfg!(test) { 4 } else { 256 };
+
+pub enum Keys {
+    Few(Leaf),
+    /// None is empty.
+    Many(Vec<Leaf>),
+}
+
+#[derive(Default)]
+pub struct Leaf {
+    shared_bytes: u32,
+    slots: SmallVec<[Slot; 2]>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub newest: Offset,
+    /// Names the list of all the key's rows, if it has more than one.
+    pub history: Option<NonZeroU32>,
+    abbreviated: u32,
+}
+
+type SlotsOf<'a> = fn(&'a Leaf) -> slice::Iter<'a, Slot>;
+pub type Slots<'a> = std::iter::Chain<
+    slice::Iter<'a, Slot>,
+    FlatMap<slice::Iter<'a, Leaf>, slice::Iter<'a, Slot>, SlotsOf<'a>>,
+>;
+
+impl Default for Keys {
+    fn default() -> Self {
+        Self::Few(Leaf::default())
+    }
+}
+
+impl Keys {
+    /// The key's slot, if it had one already. Otherwise it gets one with the row at `at`.
+    pub fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
+        let mut number = self.leaf_for(buffer, key);
+        if self.leaves()[number].slots.len() == LEAF_KEYS {
+            self.split(buffer, number);
+            number = self.leaf_for(buffer, key);
+        }
+        match self {
+            Self::Few(leaf) => leaf.find_or_insert(buffer, key, at),
+            Self::Many(leaves) => leaves[number].find_or_insert(buffer, key, at),
+        }
+    }
+
+    pub fn get(&self, buffer: &[u8], key: &[u8]) -> Option<&Slot> {
+        let leaf = &self.leaves()[self.leaf_for(buffer, key)];
+        leaf.search(buffer, key).ok().map(|found| &leaf.slots[found])
+    }
+
+    /// From the first key that is not below `from`.
+    pub fn onwards<'a>(&'a self, buffer: &[u8], from: &[u8]) -> Slots<'a> {
+        let leaves = &self.leaves()[self.leaf_for(buffer, from)..];
+        let (leaf, later) = leaves.split_first().expect("a family has a leaf");
+        let slots_of: SlotsOf = |leaf| leaf.slots.iter();
+        leaf.slots[leaf.count_below(buffer, from)..].iter().chain(later.iter().flat_map(slots_of))
+    }
+
+    fn leaves(&self) -> &[Leaf] {
+        match self {
+            Self::Few(leaf) => slice::from_ref(leaf),
+            Self::Many(leaves) => leaves,
+        }
+    }
+
+    /// The last leaf that does not begin after the key, or else the first. The two ends are tried
+    /// first: in a large family, the key is mostly a new one after the others, or a summary before them.
+    fn leaf_for(&self, buffer: &[u8], key: &[u8]) -> usize {
+        let has_begun = |leaf: &Leaf| leaf.slots[0].key(buffer) <= key;
+        match self.leaves() {
+            [_, rest @ ..] if rest.last().is_some_and(has_begun) => rest.len(),
+            [_, rest @ ..] if rest.first().is_some_and(has_begun) => {
+                rest.partition_point(has_begun)
+            }
+            _ => 0,
+        }
+    }
+
+    fn split(&mut self, buffer: &[u8], number: usize) {
+        let mut leaves = match mem::take(self) {
+            Self::Few(leaf) => vec![leaf],
+            Self::Many(leaves) => leaves,
+        };
+        let slots = mem::take(&mut leaves[number].slots);
+        let (lower, upper) = slots.split_at(LEAF_KEYS / 2);
+        cost::copy(size_of_val(&leaves[number..]));
+        leaves.splice(number..=number, [lower, upper].map(|half| Leaf::of(buffer, half)));
+        *self = Self::Many(leaves);
+    }
+}
+
+impl Leaf {
+    fn of(buffer: &[u8], slots: &[Slot]) -> Self {
+        let shared = common_bytes(slots[0].key(buffer), slots[slots.len() - 1].key(buffer));
+        let renewed =
+            |slot: &Slot| Slot { abbreviated: abbreviate(slot.key(buffer), shared), ..*slot };
+        Self { shared_bytes: shared as u32, slots: slots.iter().map(renewed).collect() }
+    }
+
+    fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
+        match self.slots.last() {
+            Some(last) => self.share_with(last.key(buffer), key),
+            None => self.shared_bytes = key.len() as u32,
+        }
+        match self.search(buffer, key) {
+            Ok(found) => Some(&mut self.slots[found]),
+            Err(place) => {
+                let abbreviated = abbreviate(key, self.shared_bytes as usize);
+                self.slots.insert(place, Slot { newest: at, history: None, abbreviated });
+                None
+            }
+        }
+    }
+
+    /// Shortens the prefix until `key` has it too. `member` is one of the leaf's keys.
+    fn share_with(&mut self, member: &[u8], key: &[u8]) {
+        let prefix = &member[..self.shared_bytes as usize];
+        if key.starts_with(prefix) {
+            return;
+        }
+        let shared = common_bytes(prefix, key);
+        // What leaves the prefix goes to the front of each abbreviated key.
+        let (front, bits) = (abbreviate(prefix, shared), 8 * (prefix.len() - shared) as u32);
+        for slot in &mut self.slots {
+            slot.abbreviated = front | slot.abbreviated.unbounded_shr(bits);
+        }
+        self.shared_bytes = shared as u32;
+    }
+
+    /// As a binary search. If the key lacks the prefix it is not found, and the place means nothing.
+    fn search(&self, buffer: &[u8], key: &[u8]) -> Result<usize, usize> {
+        let abbreviated = abbreviate(key, self.shared_bytes as usize);
+        work::charge(cost::PROBE);
+        let first = self.slots.partition_point(|slot| slot.abbreviated < abbreviated);
+        let ties = self.slots[first..].partition_point(|slot| slot.abbreviated == abbreviated);
+        let place = self.slots[first..first + ties].binary_search_by(|it| it.key(buffer).cmp(key));
+        place.map(|at| first + at).map_err(|at| first + at)
+    }
+
+    fn count_below(&self, buffer: &[u8], key: &[u8]) -> usize {
+        let prefix = &self.slots[0].key(buffer)[..self.shared_bytes as usize];
+        if key.starts_with(prefix) {
+            self.search(buffer, key).unwrap_or_else(|place| place)
+        } else if key < prefix {
+            0
+        } else {
+            self.slots.len()
+        }
+    }
+}
+
+impl Slot {
+    fn key<'a>(&self, buffer: &'a [u8]) -> &'a [u8] {
+        work::charge(cost::PROBE);
+        buffer::row(buffer, self.newest).0
+    }
+}
+
+/// The four bytes after the prefix, padded with zeros. A lower key never has a higher one.
+fn abbreviate(key: &[u8], shared_bytes: usize) -> u32 {
+    let byte = |n: usize| key.get(shared_bytes + n).copied().unwrap_or(0);
+    u32::from_be_bytes(std::array::from_fn(byte))
+}
+
+fn common_bytes(a: &[u8], b: &[u8]) -> usize {
+    std::iter::zip(a, b).take_while(|(a, b)| a == b).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// So few letters give long shared prefixes, ties, and keys that differ only by trailing zeros.
+    fn key() -> impl Strategy<Value = Vec<u8>> {
+        let letters = |most| prop::collection::vec(prop::sample::select(vec![0, 1, 255]), 0..most);
+        (0..12usize, letters(8)).prop_map(|(same, rest)| [vec![1; same], rest].concat())
+    }
+
+    proptest! {
+        #[test]
+        fn it_agrees_with_a_b_tree(steps in prop::collection::vec((key(), key()), 1..80)) {
+            let (mut buffer, mut keys, mut model) = (Vec::new(), Keys::default(), BTreeMap::new());
+            for (key, probe) in steps {
+                let at = buffer.len() as Offset;
+                buffer::push(&mut buffer, &key, |_| ());
+                let earlier = keys.find_or_insert(&buffer, &key, at).map(|slot| slot.newest);
+                prop_assert_eq!(earlier, model.get(&key).copied());
+                model.entry(key).or_insert(at);
+
+                let found = keys.get(&buffer, &probe).map(|slot| slot.newest);
+                prop_assert_eq!(found, model.get(&probe).copied());
+                let rest = keys.onwards(&buffer, &probe).map(|slot| slot.newest);
+                prop_assert!(rest.eq(model.range(probe..).map(|(_, at)| *at)));
+            }
+        }
+    }
+}
