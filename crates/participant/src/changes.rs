@@ -187,7 +187,7 @@ impl Changes {
     /// The [effects](Effect), encoded end to end. Their claims are the ones that `claim` makes.
     pub fn take_effects(&mut self) -> Vec<u8> {
         let mut effects = std::mem::take(&mut self.appends);
-        effects.reserve(self.bytes());
+        effects.reserve_exact(self.bytes());
         for start in self.ranges.keys() {
             push(&mut effects, start, Kind::CheckFrom);
         }

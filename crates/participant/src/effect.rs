@@ -54,6 +54,7 @@ pub enum Kind<'a> {
 
 /// A change to a counter, which is valid if the counter is within `least..=most` just before it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "[i128; 3]", into = "[i128; 3]")]
 pub struct Reservation {
     pub delta: i128,
     pub least: i128,
@@ -62,6 +63,19 @@ pub struct Reservation {
 
 impl Reservation {
     pub const NONE: Self = Self { delta: 0, least: i64::MIN as i128, most: i64::MAX as i128 };
+}
+
+/// Bounds are encoded as distances from having none, which takes one byte in place of ten.
+impl From<Reservation> for [i128; 3] {
+    fn from(Reservation { delta, least, most }: Reservation) -> Self {
+        [delta, least - Reservation::NONE.least, most - Reservation::NONE.most]
+    }
+}
+
+impl From<[i128; 3]> for Reservation {
+    fn from([delta, least, most]: [i128; 3]) -> Self {
+        Self { delta, least: least + Self::NONE.least, most: most + Self::NONE.most }
+    }
 }
 
 impl Kind<'_> {
@@ -117,8 +131,7 @@ impl Intent {
         WritesHash(hash.to_le_bytes())
     }
 
-    /// Gives `store` the versions that a commit `at` that time makes. The claims stay until they
-    /// are [released](Self::release).
+    /// Gives `store` the versions that a commit `at` that time makes, and frees its keys.
     pub fn commit(
         &self,
         at: Timestamp,
@@ -129,13 +142,15 @@ impl Intent {
         for Effect { key, kind } in self.effects() {
             work::charge(VERSION_WORK);
             match kind {
-                Kind::Check | Kind::CheckFrom => {}
+                Kind::Check => locks.release(self.owner, key, Claim::Check),
+                Kind::CheckFrom => locks.release(self.owner, key, Claim::CheckFrom),
                 Kind::Write(value) => {
+                    locks.release(self.owner, key, Claim::Write);
                     totals.note_write(key);
                     store(key, Version::written(at, value));
                 }
-                Kind::Add(Reservation { delta, .. }) => {
-                    let after = locks.commit_addition(key, delta, at);
+                Kind::Add(reservation @ Reservation { delta, .. }) => {
+                    let after = locks.commit_addition(self.owner, key, reservation, at);
                     totals.note_addition(key, at, delta, after);
                     store(key, Version::added(at, delta, after));
                 }

@@ -93,6 +93,10 @@ impl<V> Default for FewKeys<V> {
 
 impl<V: Default> FewKeys<V> {
     pub fn entry(&mut self, key: &Key) -> &mut V {
+        // An operation comes back to its key several times.
+        if self.entries.last().is_some_and(|(last, _)| last == key) {
+            return &mut self.entries.last_mut().expect("it was just seen").1;
+        }
         let rank = self.search(key).unwrap_or_else(|rank| {
             self.order.insert(rank, self.entries.len() as u32);
             self.entries.push((key.clone(), V::default()));

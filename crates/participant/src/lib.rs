@@ -27,6 +27,7 @@ mod locks;
 mod query;
 mod read;
 mod small_map;
+mod sorted_queue;
 mod state;
 mod store;
 mod totals;

@@ -51,6 +51,8 @@ impl<K: Ord, V> SmallMap<K, V> {
         match self {
             Self::Few(entries) => {
                 let at = search(entries, &key).unwrap_or_else(|at| {
+                    // A second entry is seldom the last, as with a party's seats.
+                    entries.reserve(if entries.len() == 1 { 3 } else { 0 });
                     entries.insert(at, (key, value()));
                     at
                 });

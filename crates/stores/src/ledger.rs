@@ -45,7 +45,7 @@ impl Store for Ledger {
             Op::Transfer { from, to, amount, memo } => {
                 let (account, counterparty, amount) =
                     if step.leg == 0 { (from, to, -amount) } else { (to, from, *amount) };
-                draft.add(&Key::new(account, BALANCE), amount, bounds)?;
+                draft.add(&Key::new(account, BALANCE), amount, |it| bounds(it, amount))?;
                 let record = Record { transaction, amount, counterparty, memo: memo.as_deref() };
                 draft.append(&Key::new(account, ENTRIES), step.op, &codec::encode(&record));
                 Ok(())
@@ -90,9 +90,11 @@ impl Store for Ledger {
     }
 }
 
-fn bounds(balance: Option<&Value>) -> Result<Bounds, Reason> {
+fn bounds(balance: Option<&Value>, amount: i64) -> Result<Bounds, Reason> {
     let (min, below) = match balance {
         Some(Value::Counter { tag: MAY_OVERDRAW, .. }) => (i64::MIN, Reason::OutOfBounds),
+        // A credit cannot overdraw. Without a bound that depends on its amount, all credits share one.
+        Some(_) if amount > 0 => (i64::MIN, Reason::OutOfBounds),
         Some(_) => (0, Reason::InsufficientFunds),
         None => return Err(Reason::UnknownAccount),
     };

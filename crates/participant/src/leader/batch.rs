@@ -39,7 +39,7 @@ impl Batches {
         (bytes, self.progress.work - logged.work)
     }
 
-    /// Puts a commit's versions in the table, where they are read from now on.
+    /// Puts a commit's versions in the table, where they are read from now on, and frees its keys.
     pub fn commit(
         &mut self,
         intent: &Intent,

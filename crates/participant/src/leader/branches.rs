@@ -1,14 +1,13 @@
 //! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
-use std::collections::BTreeMap;
-
-use ledgerline_model::{GroupId, NodeId, Term, TxnId};
+use ledgerline_model::{GroupId, NodeId, TxnId};
 use ledgerline_protocol::{AttemptId, BranchBody, Moment, Place};
 
 use super::fairness::{Flow, Share};
 use super::room::Weight;
 use crate::evaluation::Evaluation;
 use crate::locks::{Obstacle, Ticket};
+use crate::sorted_queue::{ByAttempt, SortedQueue};
 
 pub struct Branch {
     pub ticket: Ticket,
@@ -51,44 +50,42 @@ pub fn first_partition(body: &BranchBody) -> &str {
 
 #[derive(Default)]
 pub struct Branches {
-    by_ticket: BTreeMap<Ticket, Box<Branch>>,
-    by_attempt: BTreeMap<AttemptId, Ticket>,
+    by_ticket: SortedQueue<Ticket, Box<Branch>>,
+    by_attempt: ByAttempt<Ticket>,
 }
 
 impl Branches {
-    pub fn insert(&mut self, branch: Branch) {
+    pub fn insert(&mut self, branch: Box<Branch>) {
         self.by_attempt.insert(branch.attempt, branch.ticket);
-        self.by_ticket.insert(branch.ticket, Box::new(branch));
+        self.by_ticket.insert(branch.ticket, branch);
     }
 
-    pub fn remove(&mut self, ticket: Ticket) -> Option<Branch> {
-        let branch = self.by_ticket.remove(&ticket)?;
-        self.by_attempt.remove(&branch.attempt);
-        Some(*branch)
+    pub fn remove(&mut self, ticket: Ticket) -> Option<Box<Branch>> {
+        let branch = self.by_ticket.remove(ticket)?;
+        self.by_attempt.remove(branch.attempt);
+        Some(branch)
     }
 
     pub fn contains(&self, ticket: Ticket) -> bool {
-        self.by_ticket.contains_key(&ticket)
+        self.by_ticket.get(ticket).is_some()
     }
 
     pub fn flow_of(&self, ticket: Ticket) -> Option<Flow> {
-        self.by_ticket.get(&ticket).map(|branch| branch.share.flow())
+        self.by_ticket.get(ticket).map(|branch| branch.share.flow())
     }
 
     pub fn ticket_of(&self, attempt: AttemptId) -> Option<Ticket> {
-        self.by_attempt.get(&attempt).copied()
+        self.by_attempt.get(attempt).copied()
     }
 
     /// The group's attempt of the lowest term and sequence number.
     pub fn first_of(&self, group: GroupId) -> Option<(AttemptId, Ticket)> {
-        let lowest = AttemptId { group, term: Term::default(), sequence: 0 };
-        let (&attempt, &ticket) = self.by_attempt.range(lowest..).next()?;
-        (attempt.group == group).then_some((attempt, ticket))
+        self.by_attempt.first_of(group).copied()
     }
 
     /// Oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &Branch> {
-        self.by_ticket.values().map(|branch| &**branch)
+        self.by_ticket.iter().map(|(_, branch)| &**branch)
     }
 
     pub fn flows(&self) -> impl Iterator<Item = (Flow, Ticket)> {

@@ -64,10 +64,10 @@ impl Leader {
                     let now = self.take_ticket();
                     holder.intent.observe_reads(now, &mut self.keys.locks.observers);
                 }
+                holder.intent.release(&mut self.keys.locks);
                 cx.stats.undone += 1;
             }
         }
-        holder.intent.release(&mut self.keys.locks);
         self.unblock_reads(holder.intent.owner.ticket, cx.now);
     }
 }

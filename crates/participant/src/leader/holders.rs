@@ -11,6 +11,7 @@ use ledgerline_protocol::work::Work;
 use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
 
 use crate::effect::Intent;
+use crate::sorted_queue::ByAttempt;
 
 pub struct Holder {
     pub intent: Intent,
@@ -23,7 +24,7 @@ pub struct Holder {
 
 #[derive(Default)]
 pub struct Holders {
-    holders: BTreeMap<AttemptId, Holder>,
+    holders: ByAttempt<Box<Holder>>,
     /// The sum of each group's intents' work.
     work: BTreeMap<GroupId, Work>,
     decided: VecDeque<(AttemptId, Decision)>,
@@ -35,17 +36,17 @@ impl Holders {
     pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
         *self.work.entry(attempt.group).or_default() += intent.work;
         let holder = Holder { intent, since: now, ask_at: now + IN_DOUBT_AFTER, decision: None };
-        assert!(self.holders.insert(attempt, holder).is_none(), "an attempt is voted for once");
+        assert!(self.holders.insert(attempt, Box::new(holder)), "an attempt is voted for once");
     }
 
-    pub fn remove(&mut self, attempt: AttemptId) -> Option<Holder> {
-        let holder = self.holders.remove(&attempt)?;
+    pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Holder>> {
+        let holder = self.holders.remove(attempt)?;
         *self.work.entry(attempt.group).or_default() -= holder.intent.work;
         Some(holder)
     }
 
     pub fn get(&self, attempt: AttemptId) -> Option<&Holder> {
-        self.holders.get(&attempt)
+        self.holders.get(attempt).map(|holder| &**holder)
     }
 
     /// What a replay would cost if all the group's holders committed.
@@ -55,7 +56,7 @@ impl Holders {
 
     /// Queues a decision. Returns false if the attempt holds nothing.
     pub fn decide(&mut self, attempt: AttemptId, decision: Decision) -> bool {
-        let Some(holder) = self.holders.get_mut(&attempt) else { return false };
+        let Some(holder) = self.holders.get_mut(attempt) else { return false };
         if holder.decision.replace(decision) != Some(decision) {
             self.decided.push_back((attempt, decision));
         }
@@ -84,8 +85,8 @@ impl Holders {
         }
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Holder> {
-        self.holders.values()
+    pub fn iter(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.values().map(|holder| &**holder)
     }
 
     /// In order of group, term and sequence number.
@@ -93,7 +94,7 @@ impl Holders {
         &mut self,
         first: AttemptId,
     ) -> impl Iterator<Item = (AttemptId, &mut Holder)> {
-        self.holders.range_mut(first..).map(|(attempt, holder)| (*attempt, holder))
+        self.holders.iter_mut_from(first).map(|(attempt, holder)| (attempt, &mut **holder))
     }
 }
 

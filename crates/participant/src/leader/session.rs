@@ -5,10 +5,12 @@
 //! every message, below which all are over. This memory need not be replicated, because a stage
 //! request is valid in only one term of the shard.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledgerline_model::{GroupId, Term};
 use ledgerline_protocol::{AttemptId, Place};
+
+use crate::sorted_queue::SortedQueue;
 
 #[derive(Default)]
 pub struct Sessions(BTreeMap<GroupId, Session>);
@@ -18,7 +20,7 @@ pub struct Sessions(BTreeMap<GroupId, Session>);
 struct Session {
     term: Term,
     floor: u64,
-    closed: BTreeSet<u64>,
+    closed: SortedQueue<u64, ()>,
     /// Of its commits that have been taken here.
     furthest: Place,
     /// Its feed has been seen to go as far as this shard's log.
@@ -67,15 +69,13 @@ impl Sessions {
     pub fn note_floor(&mut self, attempt: AttemptId, floor: u64) {
         let Some(session) = self.session_of(attempt) else { return };
         session.floor = session.floor.max(floor);
-        while session.closed.first().is_some_and(|&first| first < session.floor) {
-            session.closed.pop_first();
-        }
+        session.closed.remove_below(session.floor);
     }
 
     pub fn state_of(&mut self, attempt: AttemptId) -> AttemptState {
         match self.session_of(attempt) {
             Some(session) if attempt.sequence < session.floor => AttemptState::Over,
-            Some(session) if session.closed.contains(&attempt.sequence) => AttemptState::Closed,
+            Some(session) if session.closed.get(attempt.sequence).is_some() => AttemptState::Closed,
             Some(_) => AttemptState::Open,
             None => AttemptState::Over,
         }
@@ -83,7 +83,7 @@ impl Sessions {
 
     pub fn close(&mut self, attempt: AttemptId) {
         if let Some(session) = self.session_of(attempt) {
-            session.closed.insert(attempt.sequence);
+            session.closed.insert(attempt.sequence, ());
         }
     }
 

@@ -35,7 +35,7 @@ impl Leader {
         let partition = branches::first_partition(&body);
         self.heat.sample(partition, cx.now);
         let flow = Flow::of_branches(partition);
-        let branch = Branch {
+        let branch = Box::new(Branch {
             ticket: self.take_ticket(),
             attempt,
             coordinator: from,
@@ -51,7 +51,7 @@ impl Leader {
             evaluation: None,
             obstacle: None,
             is_reported: false,
-        };
+        });
         if self.can_run_at_once(flow, cx) {
             return self.run_branch(branch, cx);
         }
@@ -82,7 +82,11 @@ impl Leader {
     }
 
     /// Gives the branch a slice of the thread, and acts on what comes of it.
-    pub(super) fn run_branch(&mut self, mut branch: Branch, cx: &mut Context) -> Result<(), Fault> {
+    pub(super) fn run_branch(
+        &mut self,
+        mut branch: Box<Branch>,
+        cx: &mut Context,
+    ) -> Result<(), Fault> {
         work::charge(BRANCH_WORK);
         branch.is_scheduled = false;
         if !self.trusts(&branch, cx) {
@@ -173,11 +177,11 @@ impl Leader {
         false
     }
 
-    pub(super) fn refuse_as_busy(&mut self, branch: Branch, cx: &mut Context) {
+    pub(super) fn refuse_as_busy(&mut self, branch: Box<Branch>, cx: &mut Context) {
         self.answer(branch, Reply::Refused { reason: Reason::Busy, op: None }, cx);
     }
 
-    fn answer(&mut self, mut branch: Branch, answer: Reply, cx: &mut Context) {
+    fn answer(&mut self, mut branch: Box<Branch>, answer: Reply, cx: &mut Context) {
         if branch.obstacle.is_some() {
             cx.stats.waited.record(cx.now - branch.since);
         }

@@ -292,7 +292,6 @@ impl Takeover {
             tracing::error!(%transaction, "going on with other writes than were voted for");
         }
         batches.commit(&intent, (*group, commit.place), commit.at, keys, cx);
-        intent.release(&mut keys.locks);
         cx.stats.replayed += 1;
         Ok(Stage::Replaying(None))
     }

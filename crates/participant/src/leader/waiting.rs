@@ -15,7 +15,7 @@ const QUEUE_SHARE: usize = 4;
 
 impl Leader {
     /// Has a branch that is new, or has just been paused, wait for the thread.
-    pub(super) fn set_aside(&mut self, mut branch: Branch, cx: &mut Context) {
+    pub(super) fn set_aside(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
         let (flow, ticket) = (branch.share.flow(), branch.ticket);
         match &mut branch.evaluation {
             None => self.make_ready(flow, ticket),
@@ -52,7 +52,7 @@ impl Leader {
     /// Has the branch wait for a key. It holds nothing meanwhile.
     pub(super) fn make_wait(
         &mut self,
-        mut branch: Branch,
+        mut branch: Box<Branch>,
         mut obstacle: Obstacle,
         cx: &mut Context,
     ) {
@@ -92,7 +92,7 @@ impl Leader {
 
     /// Has the branch wait for the disk. It holds nothing meanwhile, not even a place in a queue:
     /// those behind it would otherwise have their data read one after another.
-    pub(super) fn await_fetch(&mut self, mut branch: Branch, miss: Miss, cx: &mut Context) {
+    pub(super) fn await_fetch(&mut self, mut branch: Box<Branch>, miss: Miss, cx: &mut Context) {
         probe!("a branch waits for the disk");
         self.long_branches.release(branch.ticket);
         if let Some(obstacle) = branch.obstacle.take() {

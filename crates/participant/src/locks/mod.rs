@@ -113,10 +113,24 @@ impl Locks {
         }
     }
 
-    /// Counts a pending addition as committed, and returns the counter after it.
-    pub fn commit_addition(&mut self, key: &[u8], delta: i128, at: Timestamp) -> Counter {
-        let changer = self.changers.get_or_insert_with(key, || unreachable!("it was claimed"));
-        escrow_of(changer).commit(delta, at)
+    /// Counts a pending addition as committed, releases it, and returns the counter after it.
+    pub fn commit_addition(
+        &mut self,
+        owner: Owner,
+        key: &[u8],
+        reservation: Reservation,
+        at: Timestamp,
+    ) -> Counter {
+        work::charge(LOCK_WORK);
+        let mut after = Counter::default();
+        self.changers.update(key, |changer| {
+            let escrow = escrow_of(changer);
+            after = escrow.commit(reservation.delta, at);
+            escrow.release(owner, reservation);
+            !escrow.is_empty()
+        });
+        self.queues.wake(key, Urgency::Now);
+        after
     }
 
     /// The undo of [`claim`](Self::claim). It touches only what belongs to this owner.
