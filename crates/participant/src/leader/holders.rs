@@ -4,14 +4,19 @@
 //! which of them the table has. One that comes early waits for those before it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
 
 use ledgerline_model::{GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
 use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
+use smallvec::SmallVec;
 
-use crate::effect::Intent;
+use crate::effect::{Effect, Intent};
 use crate::sorted_queue::ByAttempt;
+
+/// About as many cache misses as a core can have under way.
+const PRELOADED: usize = 16;
 
 pub struct Holder {
     pub intent: Intent,
@@ -20,6 +25,7 @@ pub struct Holder {
     pub ask_at: Moment,
     /// The last that was heard, so that repeats are not queued.
     decision: Option<Decision>,
+    is_preloaded: bool,
 }
 
 #[derive(Default)]
@@ -35,7 +41,8 @@ pub struct Holders {
 impl Holders {
     pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
         *self.work.entry(attempt.group).or_default() += intent.work;
-        let holder = Holder { intent, since: now, ask_at: now + IN_DOUBT_AFTER, decision: None };
+        let ask_at = now + IN_DOUBT_AFTER;
+        let holder = Holder { intent, since: now, ask_at, decision: None, is_preloaded: false };
         assert!(self.holders.insert(attempt, Box::new(holder)), "an attempt is voted for once");
     }
 
@@ -52,6 +59,26 @@ impl Holders {
     /// What a replay would cost if all the group's holders committed.
     pub fn work_of(&self, group: GroupId) -> Work {
         self.work.get(&group).copied().unwrap_or(0)
+    }
+
+    /// Attempts that were voted for together are mostly finished together, when their memory has gone
+    /// cold. So the first finish loads the next few holders too, and their cache misses overlap. Returns
+    /// the family of each one's first key, for the caller to do likewise.
+    pub fn preload(&mut self, attempt: AttemptId) -> SmallVec<[u64; PRELOADED]> {
+        if self.holders.get(attempt).is_none_or(|holder| holder.is_preloaded) {
+            return SmallVec::new();
+        }
+        let next =
+            self.holders.iter_mut_from(attempt).take_while(|(it, _)| it.group == attempt.group);
+        let mut effects = SmallVec::<[&[u8]; PRELOADED]>::new();
+        for (_, holder) in next.take(PRELOADED) {
+            holder.is_preloaded = true;
+            black_box(holder.intent.owner.ticket);
+            effects.push(&holder.intent.effects);
+        }
+        let lines = effects.iter().flat_map(|bytes| bytes.iter().step_by(64).take(3));
+        black_box(lines.fold(0, |sum, byte| sum ^ byte));
+        effects.into_iter().filter_map(Effect::first_family).collect()
     }
 
     /// Queues a decision. Returns false if the attempt holds nothing.
