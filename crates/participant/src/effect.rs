@@ -6,7 +6,6 @@
 use ledgerline_model::{Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Vote, WritesHash, codec};
-use ledgerline_storage::table::family_of;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -76,13 +75,6 @@ impl From<Reservation> for [i128; 3] {
 impl From<[i128; 3]> for Reservation {
     fn from([delta, least, most]: [i128; 3]) -> Self {
         Self { delta, least: least + Self::NONE.least, most: most + Self::NONE.most }
-    }
-}
-
-impl Effect<'_> {
-    /// Of the first of some encoded effects. A key is the first field, so the rest is not decoded.
-    pub fn first_family(effects: &[u8]) -> Option<u64> {
-        codec::decode(effects).ok().map(family_of)
     }
 }
 

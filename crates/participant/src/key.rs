@@ -140,12 +140,6 @@ impl<V> KeyMap<V> {
         self.0.get(&family_of(key))?.get(key)
     }
 
-    pub fn preload(&self, families: &[u64]) {
-        let found = SmallVec::<[_; 16]>::from_iter(families.iter().filter_map(|it| self.0.get(it)));
-        let lengths = found.iter().flat_map(|keys| [keys.first_key(), keys.last_key()]).flatten();
-        std::hint::black_box(lengths.map(|key| key.len()).sum::<usize>());
-    }
-
     pub fn get_or_insert_with(&mut self, key: &[u8], value: impl FnOnce() -> V) -> &mut V {
         self.0.entry(family_of(key)).or_default().get_or_insert_with(Key::from_bytes(key), value)
     }

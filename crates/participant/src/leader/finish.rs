@@ -19,11 +19,6 @@ impl Leader {
         if timed {
             reply(cx.out, from, attempt, Reply::Freed);
         }
-        let families = self.holders.preload(attempt);
-        if !families.is_empty() {
-            self.keys.locks.preload(&families);
-            cx.replica.table().preload_families(&families);
-        }
         if self.holders.decide(attempt, decision) {
             // A finish frees keys, so unlike a branch it may use up the whole turn.
             if !cx.turn.is_spent() {

@@ -12,10 +12,10 @@ use ledgerline_protocol::work::Work;
 use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
 use smallvec::SmallVec;
 
-use crate::effect::{Effect, Intent};
+use crate::effect::Intent;
 use crate::sorted_queue::ByAttempt;
 
-/// About as many cache misses as a core can have under way.
+/// Guessed: about as many cache misses as a core can have under way.
 const PRELOADED: usize = 16;
 
 pub struct Holder {
@@ -61,33 +61,29 @@ impl Holders {
         self.work.get(&group).copied().unwrap_or(0)
     }
 
-    /// Attempts that were voted for together are mostly finished together, when their memory has gone
-    /// cold. So the first finish loads the next few holders too, and their cache misses overlap. Returns
-    /// the family of each one's first key, for the caller to do likewise.
-    pub fn preload(&mut self, attempt: AttemptId) -> SmallVec<[u64; PRELOADED]> {
-        if self.holders.get(attempt).is_none_or(|holder| holder.is_preloaded) {
-            return SmallVec::new();
-        }
-        let next =
-            self.holders.iter_mut_from(attempt).take_while(|(it, _)| it.group == attempt.group);
-        let mut effects = SmallVec::<[&[u8]; PRELOADED]>::new();
-        for (_, holder) in next.take(PRELOADED) {
-            holder.is_preloaded = true;
-            black_box(holder.intent.owner.ticket);
-            effects.push(&holder.intent.effects);
-        }
-        let lines = effects.iter().flat_map(|bytes| bytes.iter().step_by(64).take(3));
-        black_box(lines.fold(0, |sum, byte| sum ^ byte));
-        effects.into_iter().filter_map(Effect::first_family).collect()
-    }
-
     /// Queues a decision. Returns false if the attempt holds nothing.
     pub fn decide(&mut self, attempt: AttemptId, decision: Decision) -> bool {
         let Some(holder) = self.holders.get_mut(attempt) else { return false };
         if holder.decision.replace(decision) != Some(decision) {
             self.decided.push_back((attempt, decision));
         }
+        if !holder.is_preloaded {
+            self.preload(attempt);
+        }
         true
+    }
+
+    /// Attempts that were voted for together are mostly finished together, when their memory has gone
+    /// cold. So the first finish touches the next few holders too, and their cache misses overlap.
+    fn preload(&mut self, first: AttemptId) {
+        let next = self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == first.group);
+        let mut effects = SmallVec::<[&[u8]; PRELOADED]>::new();
+        for (_, holder) in next.take(PRELOADED) {
+            holder.is_preloaded = true;
+            effects.push(&holder.intent.effects);
+        }
+        let lines = effects.iter().flat_map(|bytes| bytes.iter().step_by(64).take(3));
+        black_box(lines.fold(0, |sum, byte| sum ^ byte));
     }
 
     pub fn next_decision(&mut self) -> Option<(AttemptId, Decision)> {

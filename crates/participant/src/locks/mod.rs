@@ -81,11 +81,6 @@ impl Locks {
         self.changers.get(key)
     }
 
-    /// Has the CPU cache the locks of these families.
-    pub fn preload(&self, families: &[u64]) {
-        self.changers.preload(families);
-    }
-
     /// From `start` to the end of its partition.
     pub fn changers_from<'a>(
         &'a self,

@@ -177,11 +177,6 @@ impl Table {
         self.drop_later(indexes);
     }
 
-    /// Has the CPU cache what a push to each of these families will touch. Their misses then overlap.
-    pub fn preload_families(&self, families: &[u64]) {
-        self.active.preload(families);
-    }
-
     /// Shows the key's values to `visit`, newest first, until it breaks.
     pub fn values<T>(
         &self,

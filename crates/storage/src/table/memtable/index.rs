@@ -48,28 +48,20 @@ impl Index {
         self.covered.end = next;
         self.stripes.resize_with(STRIPES, Stripe::default);
         let (key, _) = buffer::row(buffer, at);
-        self.stripes[stripe_of(family_of(key))].add(buffer, key, at);
+        self.stripes[stripe_of(key)].add(buffer, key, at);
         true
-    }
-
-    /// Each pass follows one pointer for every family, so that no load of a pass waits for another.
-    pub fn preload(&self, buffer: &[u8], families: &[u64]) {
-        let find = |family: &u64| self.stripes.get(stripe_of(*family))?.families.get(family);
-        let keys = SmallVec::<[_; 16]>::from_iter(families.iter().filter_map(find));
-        let rows = SmallVec::<[_; 32]>::from_iter(keys.iter().flat_map(|keys| keys.ends()));
-        buffer::touch(buffer, rows.into_iter());
     }
 
     fn family(&self, key: &[u8]) -> Option<(&Stripe, &Keys)> {
         work::charge(cost::FAMILY);
-        let stripe = self.stripes.get(stripe_of(family_of(key)))?;
+        let stripe = self.stripes.get(stripe_of(key))?;
         Some((stripe, stripe.families.get(&family_of(key))?))
     }
 }
 
 /// Families are hashes in one table and milliseconds in another, so their bits are mixed first.
-fn stripe_of(family: u64) -> usize {
-    (family.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - STRIPES.ilog2())) as usize
+fn stripe_of(key: &[u8]) -> usize {
+    (family_of(key).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - STRIPES.ilog2())) as usize
 }
 
 impl Stripe {

@@ -75,13 +75,6 @@ impl Keys {
         leaf.slots[leaf.count_below(buffer, from)..].iter().chain(later.iter().flat_map(slots_of))
     }
 
-    /// The newest rows of the first key and of the last.
-    pub fn ends(&self) -> [Offset; 2] {
-        let (first, last) =
-            (&self.leaves()[0].slots, &self.leaves()[self.leaves().len() - 1].slots);
-        [first[0].newest, last[last.len() - 1].newest]
-    }
-
     fn leaves(&self) -> &[Leaf] {
         match self {
             Self::Few(leaf) => slice::from_ref(leaf),

@@ -184,10 +184,6 @@ impl Memtable {
         self.index.build(&self.buffer, allowance)
     }
 
-    pub fn preload(&self, families: &[u64]) {
-        self.index.complete.get().inspect(|index| index.preload(&self.buffer, families));
-    }
-
     pub fn indexed(&self) -> Indexed<'_> {
         self.index.of(&self.buffer, self.buffer.len())
     }
