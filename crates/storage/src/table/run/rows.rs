@@ -8,6 +8,9 @@ use super::super::{cost, family_of};
 use super::{Reader, block, index::Index};
 use crate::Fault;
 
+/// Guessed: about the rest of a full page of a statement.
+const BLOCKS_AHEAD: usize = 16;
+
 /// A position in a run. A row is two bytes of key length, four of value length, key and value.
 pub struct Rows<'a> {
     reader: &'a Reader,
@@ -43,14 +46,28 @@ impl<'a> Rows<'a> {
             self.parse(self.value.end);
             return Ok(());
         }
-        self.load(self.block + 1)
+        self.load(self.block + 1).map_err(|fault| self.read_ahead(fault))
+    }
+
+    /// A walk has missed the cache at this block, so it will probably miss the next ones too.
+    fn read_ahead(&self, fault: Fault) -> Fault {
+        let Fault::Miss(mut miss) = fault else { return fault };
+        if let Some((_, page)) = &self.page {
+            let next = self.block % self.reader.run.summary.blocks_per_page + 1;
+            for slot in (next..page.len()).take(BLOCKS_AHEAD) {
+                if let Err(fault) = miss.absorb(self.reader.run.read_if_cached(page.extent(slot))) {
+                    return fault;
+                }
+            }
+        }
+        Fault::Miss(miss)
     }
 
     /// Moves past what is left of `key`. Its values can fill many blocks, which are not read.
     pub fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
         let block = self.block_after(key)?;
         if block != self.block {
-            self.load(block)?;
+            self.load(block).map_err(|fault| self.read_ahead(fault))?;
         }
         self.skip_in_order(key, |_| true)
     }
