@@ -4,7 +4,9 @@
 //! how long a prefix they all share, and keeps the next four bytes of each: an *abbreviated key*, as
 //! in PostgreSQL's sorts. A search reads the buffer only to check the prefix, and to break a tie.
 
-use std::{iter::FlatMap, mem, num::NonZeroU32, slice};
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::{mem, num::NonZeroU32, slice};
 
 use ledgerline_protocol::work;
 use smallvec::SmallVec;
@@ -18,8 +20,8 @@ const LEAF_KEYS: usize = if cfg!(test) { 4 } else { 256 };
 
 pub enum Keys {
     Few(Leaf),
-    /// None is empty.
-    Many(Vec<Leaf>),
+    /// Each leaf has the keys from its name up to the next one's. The first is named by no bytes.
+    Many(BTreeMap<Box<[u8]>, Leaf>),
 }
 
 #[derive(Default)]
@@ -36,11 +38,23 @@ pub struct Slot {
     abbreviated: u32,
 }
 
-type SlotsOf<'a> = fn(&'a Leaf) -> slice::Iter<'a, Slot>;
-pub type Slots<'a> = std::iter::Chain<
-    slice::Iter<'a, Slot>,
-    FlatMap<slice::Iter<'a, Leaf>, slice::Iter<'a, Slot>, SlotsOf<'a>>,
->;
+/// The slots of one leaf from some place on, and those of the later leaves.
+#[derive(Clone)]
+pub struct Slots<'a> {
+    current: slice::Iter<'a, Slot>,
+    later: btree_map::Range<'a, Box<[u8]>, Leaf>,
+}
+
+impl<'a> Iterator for Slots<'a> {
+    type Item = &'a Slot;
+
+    fn next(&mut self) -> Option<&'a Slot> {
+        if self.current.as_slice().is_empty() {
+            self.current = self.later.next()?.1.slots.iter();
+        }
+        self.current.next()
+    }
+}
 
 impl Default for Keys {
     fn default() -> Self {
@@ -51,62 +65,67 @@ impl Default for Keys {
 impl Keys {
     /// The key's slot, if it had one already. Otherwise it gets one with the row at `at`.
     pub fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
-        let mut number = self.leaf_for(buffer, key);
-        if self.leaves()[number].slots.len() == LEAF_KEYS {
-            self.split(buffer, number);
-            number = self.leaf_for(buffer, key);
+        if self.leaf(key).slots.len() == LEAF_KEYS {
+            self.split(buffer, key);
         }
-        match self {
-            Self::Few(leaf) => leaf.find_or_insert(buffer, key, at),
-            Self::Many(leaves) => leaves[number].find_or_insert(buffer, key, at),
-        }
+        self.leaf_mut(key).find_or_insert(buffer, key, at)
     }
 
     pub fn get(&self, buffer: &[u8], key: &[u8]) -> Option<&Slot> {
-        let leaf = &self.leaves()[self.leaf_for(buffer, key)];
+        let leaf = self.leaf(key);
         leaf.search(buffer, key).ok().map(|found| &leaf.slots[found])
     }
 
     /// From the first key that is not below `from`.
-    pub fn onwards<'a>(&'a self, buffer: &[u8], from: &[u8]) -> Slots<'a> {
-        let leaves = &self.leaves()[self.leaf_for(buffer, from)..];
-        let (leaf, later) = leaves.split_first().expect("a family has a leaf");
-        let slots_of: SlotsOf = |leaf| leaf.slots.iter();
-        leaf.slots[leaf.count_below(buffer, from)..].iter().chain(later.iter().flat_map(slots_of))
+    pub fn onwards(&self, buffer: &[u8], from: &[u8]) -> Slots<'_> {
+        let later = match self {
+            Self::Few(_) => btree_map::Range::default(),
+            Self::Many(leaves) => leaves.range::<[u8], _>((Excluded(from), Unbounded)),
+        };
+        let leaf = self.leaf(from);
+        Slots { current: leaf.slots[leaf.count_below(buffer, from)..].iter(), later }
     }
 
-    fn leaves(&self) -> &[Leaf] {
-        match self {
-            Self::Few(leaf) => slice::from_ref(leaf),
-            Self::Many(leaves) => leaves,
-        }
-    }
-
-    /// The last leaf that does not begin after the key, or else the first. The two ends are tried
-    /// first: in a large family, the key is mostly a new one after the others, or a summary before them.
-    fn leaf_for(&self, buffer: &[u8], key: &[u8]) -> usize {
-        let has_begun = |leaf: &Leaf| leaf.slots[0].key(buffer) <= key;
-        match self.leaves() {
-            [_, rest @ ..] if rest.last().is_some_and(has_begun) => rest.len(),
-            [_, rest @ ..] if rest.first().is_some_and(has_begun) => {
-                rest.partition_point(has_begun)
-            }
-            _ => 0,
-        }
-    }
-
-    fn split(&mut self, buffer: &[u8], number: usize) {
-        let mut leaves = match mem::take(self) {
-            Self::Few(leaf) => vec![leaf],
+    /// The last leaf is tried first, because a large family mostly grows at its end.
+    fn leaf(&self, key: &[u8]) -> &Leaf {
+        let leaves = match self {
+            Self::Few(leaf) => return leaf,
             Self::Many(leaves) => leaves,
         };
-        let slots = mem::take(&mut leaves[number].slots);
-        let (lower, upper) = slots.split_at(LEAF_KEYS / 2);
-        cost::copy(size_of_val(&leaves[number..]));
-        leaves.splice(number..=number, [lower, upper].map(|half| Leaf::of(buffer, half)));
+        let last = leaves.last_key_value().filter(|(name, _)| name[..] <= *key);
+        last.or_else(|| leaves.range::<[u8], _>((Unbounded, Included(key))).next_back())
+            .expect(FIRST)
+            .1
+    }
+
+    fn leaf_mut(&mut self, key: &[u8]) -> &mut Leaf {
+        let leaves = match self {
+            Self::Few(leaf) => return leaf,
+            Self::Many(leaves) => leaves,
+        };
+        cost::search(leaves.len());
+        if leaves.last_key_value().is_some_and(|(name, _)| name[..] <= *key) {
+            return leaves.values_mut().next_back().expect(FIRST);
+        }
+        leaves.range_mut::<[u8], _>((Unbounded, Included(key))).next_back().expect(FIRST).1
+    }
+
+    /// Halves the key's leaf.
+    fn split(&mut self, buffer: &[u8], key: &[u8]) {
+        let leaf = self.leaf_mut(key);
+        let (lower, upper) = leaf.slots.split_at(LEAF_KEYS / 2);
+        let (name, upper) = (upper[0].key(buffer).into(), Leaf::of(buffer, upper));
+        *leaf = Leaf::of(buffer, lower);
+        let mut leaves = match mem::take(self) {
+            Self::Few(first) => BTreeMap::from([(Box::default(), first)]),
+            Self::Many(leaves) => leaves,
+        };
+        leaves.insert(name, upper);
         *self = Self::Many(leaves);
     }
 }
+
+const FIRST: &str = "no key is below the first leaf's name";
 
 impl Leaf {
     fn of(buffer: &[u8], slots: &[Slot]) -> Self {
