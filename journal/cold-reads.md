@@ -13,6 +13,7 @@ reads under way, and we need no pool of threads: one lane waits for them, 128 at
   The first version looked each up once, which fetched only its filter. The simulator's seed 527 then had a read that never met its deadline.
   That fix was half of the cause, and the seed soon failed again: a long scan took one block at a time. It now asks for the next 16 too.
 - **A replay** must keep its order. While one commit waits, the leader evaluates the later ones and throws the results away.
+- **A request about an old id** is set aside at its decision leader before anything is done for it. A new id reads nothing. This was not timed.
 - **Applying a commit** reads nothing: a pending addition's counter is in the lock table.
 
 ## Measured
@@ -45,7 +46,6 @@ read the evicted blocks one at a time, which made it longer still. A fetch is no
 
 ## What still blocks
 
-- **A decision leader's lookup of an old id.** A new id reads nothing, but a repeat of one that has left the page cache waits for its block.
 - **Beginning a read** can wait in the kernel, if the device's queue is full or the file's extents are not cached.
 - **Other systems, and file systems that refuse the flag,** read as before. Before Linux 5.9 a miss may not begin the read, and the
   lane then reads one block at a time.

@@ -144,7 +144,11 @@ impl Decider {
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
         self.answer_questions(shared);
+        let is_held_up = self.is_held_up(shared.clock.now);
         if let Some((driver, mut cx)) = self.driver(shared) {
+            if !is_held_up {
+                driver.resume_cold_requests(&mut cx)?;
+            }
             driver.turn(&mut cx)?;
         }
         self.follow_log(shared);

@@ -104,7 +104,7 @@ impl State {
             Record::Decide { txn, decided, sequence, branches } => {
                 work::charge(cost::STEP);
                 debug_assert!(
-                    !matches!(work::unmetered(|| find(table, txn)), Ok(Some(_))),
+                    !matches!(work::unmetered(|| Miss::wait_out(|| find(table, txn))), Ok(Some(_))),
                     "one outcome for each id"
                 );
                 table.push(&key(txn), |row| codec::encode_into(&decided, row));
@@ -147,10 +147,9 @@ impl State {
     }
 }
 
-/// This waits for the disk if the id is old enough to have left the page cache.
 pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
     let decode = |row: &[u8]| ControlFlow::Break(codec::decode(row).expect("checksummed"));
-    Miss::wait_out(|| table.values(&key(txn), decode))
+    table.values(&key(txn), decode)
 }
 
 /// An id begins with six bytes of milliseconds, so two zeros before it make those its family.

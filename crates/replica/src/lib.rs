@@ -9,6 +9,7 @@
 //! - `archiving` and `gap`: it does that with the entries that it missed, if a peer has kept them;
 //! - `transfer`: and otherwise by copying a table;
 //! - `room`: what to do as the disk fills;
+//! - `fetches`: reading what a leader's lookups have missed, while it goes on;
 //! - `scrub`: finding damage in data that nobody reads;
 //! - `set_aside`: when files that a start could not use may be deleted;
 //! - `rejoin`, `link` and `hearsay`: coming back safely with an old or empty disk, which Raft
@@ -23,6 +24,7 @@ mod checkpoint;
 mod effort;
 mod election;
 mod entries;
+mod fetches;
 mod gap;
 mod hearsay;
 mod hollow;
@@ -46,12 +48,12 @@ use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Clock, Moment, Tuning, codec, probe};
 use ledgerline_storage::table::{Run, Verification, Written};
 use ledgerline_storage::{
-    Archive, Disk, Excerpt, Fault, Job, Log, Miss, Provenance, Segment, SegmentSpec, Table,
-    directory,
+    Archive, Disk, Excerpt, Fault, Job, Log, Provenance, Segment, SegmentSpec, Table, directory,
 };
 use raft::{RawNode, StateRole};
 use serde::{Deserialize, Serialize};
 
+pub use self::fetches::Fetches;
 pub use self::leadership::{Fitness, Round};
 pub use self::message::Envelope;
 use self::{entries::Entries, link::Link, message::Message, rejoin::Standing};
@@ -412,16 +414,6 @@ impl Replica {
     /// For applying entries, and for a leader's rows that are ahead of the log.
     pub fn table_mut(&mut self) -> &mut Table {
         &mut self.table
-    }
-
-    /// Runs a job that reads what lookups have missed. There is one at a time.
-    pub fn begin_fetch(&mut self, miss: Miss) {
-        assert!(!std::mem::replace(&mut self.is_fetching, true));
-        self.spawn(miss.fetch(), |()| Finished::Fetched);
-    }
-
-    pub fn is_fetching(&self) -> bool {
-        self.is_fetching
     }
 
     /// Runs a job that hashes the table and the owner's state as they are now.

@@ -2,13 +2,15 @@
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
 //! `admission` and `load` say when it may, `contention` in what order, and `stamping` gives it its
-//! timestamp. `proposals` has what waits for the log, and `collect` lets old records go.
+//! timestamp. `proposals` has what waits for the log, `cold` what waits for the disk, and `collect` lets old
+//! records go.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
 
 mod admission;
 mod attempt;
+mod cold;
 mod collect;
 mod contention;
 mod load;
@@ -20,6 +22,7 @@ use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Rejection, Term};
+use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
     Moment, Request, Response, TxnKey, Unavailable, probe, work,
@@ -29,6 +32,7 @@ use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
 use self::admission::{Admission, Applicant};
+use self::cold::{ColdRequest, ColdRequests};
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
 use crate::budget::cost;
 use crate::feeds::{self, Room};
@@ -58,6 +62,7 @@ pub struct Driver {
     proposals: Proposals,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, TxnKey)>,
+    cold: ColdRequests,
     /// The abort that is being timed, and since when.
     timed_undo: Option<(u64, Moment)>,
     admission: Admission,
@@ -114,6 +119,7 @@ impl Driver {
             room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
             proposals: Proposals::new(shared.tuning.turn_work),
             lookups: VecDeque::new(),
+            cold: ColdRequests::default(),
             timed_undo: None,
             admission: Admission::new(group, is_shard, shared.tuning.attempts),
             contention: Contention::default(),
@@ -147,7 +153,17 @@ impl Driver {
         // A leader that is behind is asked about the same ids again and again. The table cannot have
         // an outcome that is still pending, and a search of all its layers would put the leader further behind.
         let is_pending = self.pending.contains_key(&txn) && !cx.state.has_expired(txn);
-        let known = if is_pending { None } else { known(txn, digest, cx)? };
+        let known = match if is_pending { Ok(None) } else { known(txn, digest, cx) } {
+            Err(Fault::Miss(miss)) => {
+                probe!("a request waits for an outcome from the disk");
+                let cold = ColdRequest { caller, request, deadline: cx.now + timeout };
+                if !self.cold.push(cold, miss, &cx.shared.tuning) {
+                    cx.shared.respond(caller, OVERLOADED);
+                }
+                return Ok(());
+            }
+            known => known?,
+        };
         let response = match (known, request) {
             (Some(response), _) => Some(response),
             (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
@@ -262,8 +278,30 @@ impl Driver {
         while cx.shared.budget.allows(slice)
             && let Some((_, caller, txn)) = self.lookups.pop_front_if(|next| next.0 <= confirmed)
         {
-            let response = known(txn, None, cx)?.unwrap_or(Response::Undecided);
-            cx.shared.respond(caller, response);
+            match known(txn, None, cx) {
+                // The block has been evicted since the lookup arrived, so that begins again.
+                Err(Fault::Miss(_)) => {
+                    self.handle_request(caller, Request::Lookup(txn), RESEND_AFTER, cx)?
+                }
+                known => cx.shared.respond(caller, known?.unwrap_or(Response::Undecided)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the requests whose outcomes have come from the disk, and fetches for the others.
+    pub fn resume_cold_requests(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        let slice = cx.shared.budget.slice();
+        while let Some(ColdRequest { caller, request, deadline }) =
+            self.cold.pop_fetched(cx.replica)
+        {
+            work::charge(cost::STEP);
+            if cx.now < deadline {
+                self.handle_request(caller, request, deadline - cx.now, cx)?;
+            }
+            if !cx.shared.budget.allows(slice) {
+                break;
+            }
         }
         Ok(())
     }

@@ -8,7 +8,6 @@
 mod batch;
 mod branches;
 mod fairness;
-mod fetches;
 mod finish;
 mod holders;
 mod inquiry;
@@ -29,7 +28,7 @@ use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
     AttemptId, BranchBody, Every, Inquiry, Moment, Outbox, Page, Reply, ToCoordinator, ToShard,
 };
-use ledgerline_replica::Replica;
+use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
 
 use self::fairness::{Flow, Memory, RunQueue};
@@ -61,7 +60,7 @@ pub struct Leader {
     deferred_wakes: Every,
     run_queue: RunQueue,
     long_branches: long_branches::LongBranches,
-    fetches: fetches::Fetches,
+    fetches: Fetches,
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,

@@ -24,10 +24,10 @@ use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
     ToShard, codec, probe,
 };
+use ledgerline_replica::Fetches;
 use ledgerline_storage::Fault;
 
 use super::batch::Batches;
-use super::fetches::Fetches;
 use super::{Context, Keys};
 use crate::evaluation::{Evaluation, Verdict};
 use crate::state::{Progress, State};

@@ -9,7 +9,7 @@ use ledgerline_sim::cluster::page_cache::PageCache;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, SEATS, Script};
+use crate::{C0, C2, SEATS, Script};
 
 /// Ann has seat 1, which is in a run on every replica, and in no page cache.
 fn with_a_cold_seat() -> Result<Script> {
@@ -83,5 +83,28 @@ fn a_long_read_ends_though_its_first_blocks_are_evicted_before_its_last_are_read
     let request = ReadRequest { reads: vec![ops::read(Query::Kv(scan))], snapshot: None };
     let response = script.call(C0, Ask::Read(request), ms(1_000));
     ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
+    script.finish()
+}
+
+#[test]
+fn a_repeat_of_an_old_id_waits_for_its_outcome_while_new_ids_commit() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    let sale = script.transaction(vec![ops::add("gala", "sold", 1, None, None)]);
+    script.decide(C0, sale.clone())?;
+    script.run_for(ms(2_000));
+    let cache = PageCache::new(ms(60_000), Dice::new(0));
+    script.cluster.host(C2).drive.state().page_cache = Some(cache);
+    script.cluster.stall(C2, &[Lane::Fetch]);
+
+    let repeat = script.send(C0, sale, ms(5_000));
+    script.commit_unlogged(C0, vec![ops::put("block", "1", "ann")])?;
+    script.run_for(ms(50));
+    ensure!(script.response(repeat).is_none(), "it has been answered without its outcome");
+
+    script.cluster.stall(C2, &[]);
+    script.run_for(ms(50));
+    ensure!(matches!(script.response(repeat), Some(Response::Decided(Outcome::Committed(_)))));
     script.finish()
 }

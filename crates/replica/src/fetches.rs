@@ -1,14 +1,15 @@
-//! The requests that wait for the disk, because a lookup of theirs has missed the page cache.
+//! A leader's requests that wait for the disk, because a lookup of theirs has missed the page cache.
 //!
-//! One fetch is under way at a time, for the oldest of them. When it ends, those go back to the run
-//! queue. A branch holds nothing meanwhile, and is evaluated afresh. A read goes on from where it was.
+//! One fetch is under way at a time, for the oldest of them. When it ends, those can try again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_replica::Replica;
 use ledgerline_storage::Miss;
 
-use crate::locks::Ticket;
+use crate::{Finished, Replica};
+
+/// The owner's name for a request. An older one has a lower number.
+type Ticket = u64;
 
 /// A fetch takes no more requests once it has so many pieces. If it were long, its first pieces could
 /// be evicted before its end. Guessed: about what a device queues. See `journal/cold-reads.md`.
@@ -36,7 +37,7 @@ impl Fetches {
 
     /// Notices the end of a fetch, and begins the next.
     pub fn advance(&mut self, replica: &mut Replica) {
-        if replica.is_fetching() {
+        if replica.is_fetching {
             return;
         }
         self.fetched.append(&mut self.fetching);
@@ -48,7 +49,8 @@ impl Fetches {
             self.fetching.insert(ticket);
         }
         if !all.is_empty() {
-            replica.begin_fetch(all);
+            replica.is_fetching = true;
+            replica.spawn(all.fetch(), |()| Finished::Fetched);
         }
     }
 

@@ -1,0 +1,55 @@
+//! Requests about ids so old that their outcomes have left the page cache.
+//!
+//! Such a request is set aside before anything has been done for it, and is handled afresh when the
+//! block has been read. To everyone else, it has only been slow to arrive.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{Moment, Request, Tuning};
+use ledgerline_replica::{Fetches, Replica};
+use ledgerline_storage::Miss;
+
+use crate::Caller;
+
+#[derive(Default)]
+pub struct ColdRequests {
+    fetches: Fetches,
+    /// By their order of arrival.
+    requests: BTreeMap<u64, ColdRequest>,
+    arrivals: u64,
+    bytes: usize,
+}
+
+pub struct ColdRequest {
+    pub caller: Caller,
+    pub request: Request,
+    pub deadline: Moment,
+}
+
+impl ColdRequest {
+    fn bytes(&self) -> usize {
+        if let Request::Commit(plan) = &self.request { plan.bytes() } else { 0 }
+    }
+}
+
+impl ColdRequests {
+    /// Returns false if there is no room.
+    #[must_use]
+    pub fn push(&mut self, request: ColdRequest, miss: Miss, tuning: &Tuning) -> bool {
+        if self.requests.len() >= tuning.transactions || self.bytes >= tuning.transaction_bytes {
+            return false;
+        }
+        (self.arrivals, self.bytes) = (self.arrivals + 1, self.bytes + request.bytes());
+        self.fetches.wait(self.arrivals, miss);
+        self.requests.insert(self.arrivals, request);
+        true
+    }
+
+    /// Keeps the fetches going, and returns the oldest request whose block has been read.
+    pub fn pop_fetched(&mut self, replica: &mut Replica) -> Option<ColdRequest> {
+        self.fetches.advance(replica);
+        let request = self.requests.remove(&self.fetches.pop_fetched()?).expect("it was pushed");
+        self.bytes -= request.bytes();
+        Some(request)
+    }
+}
