@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::{mem, num::NonZeroU32, slice};
+use std::{num::NonZeroU32, slice};
 
 use ledgerline_protocol::work;
 use smallvec::SmallVec;
@@ -18,14 +18,17 @@ use super::buffer::{self, Offset};
 /// they have many leaves.
 const LEAF_KEYS: usize = if cfg!(test) { 4 } else { 256 };
 
-pub enum Keys {
-    Few(Leaf),
-    /// Each leaf has the keys from its name up to the next one's. The first is named by no bytes.
-    Many(BTreeMap<Box<[u8]>, Leaf>),
+#[derive(Default)]
+pub struct Keys {
+    first: Leaf,
+    /// Each has the keys from its name up to the next one's. Boxed, since few families have any.
+    later: Option<Box<Leaves>>,
 }
 
+type Leaves = BTreeMap<Box<[u8]>, Leaf>;
+
 #[derive(Default)]
-pub struct Leaf {
+struct Leaf {
     shared_bytes: u32,
     slots: SmallVec<[Slot; 2]>,
 }
@@ -56,12 +59,6 @@ impl<'a> Iterator for Slots<'a> {
     }
 }
 
-impl Default for Keys {
-    fn default() -> Self {
-        Self::Few(Leaf::default())
-    }
-}
-
 impl Keys {
     /// The key's slot, if it had one already. Otherwise it gets one with the row at `at`.
     pub fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
@@ -77,37 +74,37 @@ impl Keys {
     }
 
     /// From the first key that is not below `from`.
-    pub fn onwards(&self, buffer: &[u8], from: &[u8]) -> Slots<'_> {
-        let later = match self {
-            Self::Few(_) => btree_map::Range::default(),
-            Self::Many(leaves) => leaves.range::<[u8], _>((Excluded(from), Unbounded)),
-        };
+    pub fn onwards<'a>(&'a self, buffer: &[u8], from: &[u8]) -> Slots<'a> {
+        let after = |later: &'a Leaves| later.range::<[u8], _>((Excluded(from), Unbounded));
+        let later = self.later.as_deref().map(after).unwrap_or_default();
         let leaf = self.leaf(from);
         Slots { current: leaf.slots[leaf.count_below(buffer, from)..].iter(), later }
     }
 
-    /// The last leaf is tried first, because a large family mostly grows at its end.
+    /// The two ends are tried first: in a large family, the key is mostly a new one after all the
+    /// others, or a summary before them.
     fn leaf(&self, key: &[u8]) -> &Leaf {
-        let leaves = match self {
-            Self::Few(leaf) => return leaf,
-            Self::Many(leaves) => leaves,
-        };
-        let last = leaves.last_key_value().filter(|(name, _)| name[..] <= *key);
-        last.or_else(|| leaves.range::<[u8], _>((Unbounded, Included(key))).next_back())
-            .expect(FIRST)
-            .1
+        match &self.later {
+            Some(later) if has_begun(later.last_key_value(), key) => later.values().next_back(),
+            Some(later) if has_begun(later.first_key_value(), key) => {
+                cost::search(later.len());
+                later.range::<[u8], _>((Unbounded, Included(key))).next_back().map(|it| it.1)
+            }
+            _ => None,
+        }
+        .unwrap_or(&self.first)
     }
 
     fn leaf_mut(&mut self, key: &[u8]) -> &mut Leaf {
-        let leaves = match self {
-            Self::Few(leaf) => return leaf,
-            Self::Many(leaves) => leaves,
-        };
-        cost::search(leaves.len());
-        if leaves.last_key_value().is_some_and(|(name, _)| name[..] <= *key) {
-            return leaves.values_mut().next_back().expect(FIRST);
+        let Some(later) = &mut self.later else { return &mut self.first };
+        if has_begun(later.last_key_value(), key) {
+            later.values_mut().next_back()
+        } else if has_begun(later.first_key_value(), key) {
+            later.range_mut::<[u8], _>((Unbounded, Included(key))).next_back().map(|it| it.1)
+        } else {
+            None
         }
-        leaves.range_mut::<[u8], _>((Unbounded, Included(key))).next_back().expect(FIRST).1
+        .unwrap_or(&mut self.first)
     }
 
     /// Halves the key's leaf.
@@ -116,16 +113,13 @@ impl Keys {
         let (lower, upper) = leaf.slots.split_at(LEAF_KEYS / 2);
         let (name, upper) = (upper[0].key(buffer).into(), Leaf::of(buffer, upper));
         *leaf = Leaf::of(buffer, lower);
-        let mut leaves = match mem::take(self) {
-            Self::Few(first) => BTreeMap::from([(Box::default(), first)]),
-            Self::Many(leaves) => leaves,
-        };
-        leaves.insert(name, upper);
-        *self = Self::Many(leaves);
+        self.later.get_or_insert_default().insert(name, upper);
     }
 }
 
-const FIRST: &str = "no key is below the first leaf's name";
+fn has_begun(leaf: Option<(&impl AsRef<[u8]>, &Leaf)>, key: &[u8]) -> bool {
+    leaf.is_some_and(|(name, _)| name.as_ref() <= key)
+}
 
 impl Leaf {
     fn of(buffer: &[u8], slots: &[Slot]) -> Self {
