@@ -49,15 +49,15 @@ impl<'a> Rows<'a> {
         self.load(self.block + 1).map_err(|fault| self.read_ahead(fault))
     }
 
-    /// A walk has missed the cache at this block, so it will probably miss the next ones too.
-    fn read_ahead(&self, fault: Fault) -> Fault {
+    /// A walk has missed the cache, so it will probably miss at the next blocks too, or at their index.
+    fn read_ahead(&mut self, fault: Fault) -> Fault {
         let Fault::Miss(mut miss) = fault else { return fault };
-        if let Some((_, page)) = &self.page {
-            let next = self.block % self.reader.run.summary.blocks_per_page + 1;
-            for slot in (next..page.len()).take(BLOCKS_AHEAD) {
-                if let Err(fault) = miss.absorb(self.reader.run.read_if_cached(page.extent(slot))) {
-                    return fault;
-                }
+        let run = &self.reader.run;
+        for block in (self.block + 1..run.summary.blocks).take(BLOCKS_AHEAD) {
+            let entry = self.entry_of(block);
+            let read = entry.and_then(|(page, slot)| run.read_if_cached(page.extent(slot)));
+            if let Err(fault) = miss.absorb(read) {
+                return fault;
             }
         }
         Fault::Miss(miss)
@@ -65,7 +65,7 @@ impl<'a> Rows<'a> {
 
     /// Moves past what is left of `key`. Its values can fill many blocks, which are not read.
     pub fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
-        let block = self.block_after(key)?;
+        let block = self.block_after(key).map_err(|fault| self.read_ahead(fault))?;
         if block != self.block {
             self.load(block).map_err(|fault| self.read_ahead(fault))?;
         }
