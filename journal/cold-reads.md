@@ -29,8 +29,8 @@ and these are single runs on a table that grew from one to the next, so only lar
 | transfers a second, p99 in ms | warm | dropped every 500 ms | dropped every 50 ms |
 |---|--:|--:|--:|
 | waiting (`80d7315`) | 23,500 to 27,300 | 2,140, 3,261, **two elections** | 1,900 to 3,400, 1,163 to 3,372, **two elections** in one run of two |
-| one fetch for all that was missed | 20,000 to 25,200 | 7,130, 890 | 1,680, 1,814, and 15% failed |
-| **128 pieces in a fetch** | 24,000 to 26,300 | 9,980, 232 | 4,130, 853 |
+| one fetch for all that was missed (`0b3e063`) | 20,000 to 25,200 | 7,130, 890 | 1,680, 1,814, and 15% failed |
+| **128 pieces in a fetch** (`51470fe`) | 24,000 to 26,300 | 9,980, 232 | 4,130, 853 |
 
 **Wrong guess.** We expected a block to stay cached from its miss until its use. With a long fetch it did not. The fetch then
 read the evicted blocks one at a time, which made it longer still. A fetch is now short, and first asks again for all of its pieces.

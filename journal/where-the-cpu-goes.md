@@ -33,6 +33,6 @@ A cluster that was nearly idle used 22 µs' worth for ticks, heartbeats and prob
 - *A cache of balances.* With 30 million accounts, most payers of a run are seen once.
 - *Keeping an order's body in the log only.* It is the one change that would cut bytes much, by about a fifth. Snapshots, scrubbing and cutting the log would all have to keep the segments that runs point to.
 - *One payee at 300,000 credits a second.* A payments leader took about 7 µs for each leg on a crowded machine, which allows about 140,000, and that profile is flat too. Each credit is its own branch with two rows. It needs either one branch for a wave's credits, or
-  an account that is striped over the shards. Until then an application must use several accounts.
+  an account that is striped over the shards. Until then an application must use several accounts. It has since [reached about 235,000](a-leaders-memory.md).
 - *Decisions ahead of the shards' bulk writes.* Bulk writers already stand back when the disk queues, and a decision's sync had a p99 of 3 to 4 ms at the peak. At twice the peak on one machine, both `00268e9` and this design stalled at about 105,000 to 135,000 commits a second
   with cores to spare, and shards refused work as busy. We suspect the one disk, and did not confirm it.
