@@ -39,7 +39,7 @@ pub struct ReplicasArg {
     pub coordinator_replicas: usize,
 }
 
-fn three_or_five(text: &str) -> Result<usize> {
+pub fn three_or_five(text: &str) -> Result<usize> {
     text.parse().ok().filter(|count| matches!(count, 3 | 5)).context("it must be 3 or 5")
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use ledgerline_local::{Host, Layout, StoreLayout};
 use ledgerline_model::TxnId;
 
-use crate::{cluster::ReplicasArg, rekey::AuthorityArg};
+use crate::{cluster::three_or_five, rekey::AuthorityArg};
 
 /// Write a cluster file and keys, spreading replicas and leaders evenly over hosts and zones
 #[derive(clap::Args)]
@@ -24,9 +24,12 @@ pub struct Args {
     /// [default: as many as one group has replicas]
     #[arg(long)]
     coordinators: Option<usize>,
-    #[command(flatten)]
-    replicas: ReplicasArg,
-    /// Groups that decide transactions [default: one for every three coordinators]
+    /// Replicas of the catalog and of each decision group. With five, any two coordinators may fail.
+    /// Shards always have three [default: 5 if there are five coordinators on five hosts, else 3]
+    #[arg(long, value_name = "3|5", value_parser = three_or_five)]
+    coordinator_replicas: Option<usize>,
+    /// Groups that decide transactions [default: enough that each of the coordinators' hosts leads
+    /// one, or the catalog]
     #[arg(long)]
     decision_groups: Option<usize>,
     /// Each node takes its host's next two ports from here
@@ -44,9 +47,14 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { hosts, coordinator_hosts, stores, out, authority, insecure, .. } = args;
-    let coordinator_replicas = args.replicas.coordinator_replicas;
-    let coordinators = args.coordinators.unwrap_or(coordinator_replicas);
-    let decision_groups = args.decision_groups.unwrap_or(coordinators / 3);
+    let coordinators = args.coordinators.or(args.coordinator_replicas).unwrap_or(3);
+    let machines = if coordinator_hosts.is_empty() { hosts.len() } else { coordinator_hosts.len() };
+    let leaders = coordinators.min(machines);
+    let coordinator_replicas =
+        args.coordinator_replicas.unwrap_or(if leaders >= 5 { 5 } else { 3 });
+    // See `journal/decision-groups.md`. With fewer, some coordinators would be in no group.
+    let usual_groups = leaders.saturating_sub(1).max(coordinators / 3);
+    let decision_groups = args.decision_groups.unwrap_or(usual_groups);
     let layout = Layout { coordinators, coordinator_replicas, decision_groups, stores };
     let (id, mut ports) = (TxnId::generate().to_string(), BTreeMap::new());
     let mut file = layout.cluster_file(id, &hosts, &coordinator_hosts, |host| {

@@ -58,6 +58,10 @@ impl Lanes {
         Self { streams, per_stream, fraction, has_racers, peak_rate }
     }
 
+    pub fn times(self, factor: u32) -> Self {
+        Self { per_stream: (self.per_stream * factor).min(MAX_LANES / self.streams), ..self }
+    }
+
     pub fn count(self) -> u32 {
         self.streams * self.per_stream
     }

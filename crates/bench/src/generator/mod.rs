@@ -92,7 +92,7 @@ impl Generator {
         address: &T::Address,
         servers: &dyn Servers,
     ) -> Result<Vec<LaneLog>> {
-        let lanes = Lanes::new(&self.workload, &self.draws);
+        let lanes = Lanes::new(&self.workload, &self.draws).times(T::threads_factor(address));
         on_threads(lanes.count() as usize, async |index| {
             servers.place_lane()?;
             self.lane::<T>(address, index as u32, lanes).await
