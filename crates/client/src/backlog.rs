@@ -56,7 +56,8 @@ impl<T> Backlog<T> {
     /// A call that comes back with the same times has the same place.
     pub fn push(&mut self, call: T, made: Instant, leave_by: Instant) {
         self.is_crowd &= !self.is_empty();
-        (self.serial, self.latest) = (self.serial + 1, self.latest.max(Some(made)));
+        self.serial += 1;
+        self.note_call(made);
         self.calls.insert((made, self.serial), (leave_by, call));
         self.expiries.insert((leave_by, (made, self.serial)));
     }
@@ -78,6 +79,11 @@ impl<T> Backlog<T> {
         let &(_, place) = self.expiries.first().filter(|(leave_by, _)| *leave_by <= now)?;
         self.note_caller_left();
         self.remove(place)
+    }
+
+    /// Also for the calls that need not wait.
+    pub fn note_call(&mut self, made: Instant) {
+        self.latest = self.latest.max(Some(made));
     }
 
     pub fn note_caller_left(&mut self) {

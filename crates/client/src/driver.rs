@@ -180,19 +180,25 @@ impl Driver {
     }
 
     /// Somebody who is in doubt about an id must not wait behind new work, and a client that is
-    /// tied to one coordinator is left to pace itself.
+    /// tied to one coordinator is left to pace itself. The backlog says when a repeat may go.
     fn send_or_queue(&mut self, mut call: Call) {
         match call.route {
             Route::Leader(group)
                 if !call.is_question()
                     && let Window { size, out, .. } = self.window_of(group)
-                    && (out >= size || !self.backlogs[usize::from(group.0)].is_empty()) =>
+                    && (out >= size
+                        || call.ending.sends > 0
+                        || !self.backlogs[usize::from(group.0)].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
                 let (made, leave_by) = (call.made, call.last_start());
                 self.backlogs[usize::from(group.0)].push(call, made, leave_by);
             }
-            _ => self.send(call),
+            Route::Leader(group) => {
+                self.backlogs[usize::from(group.0)].note_call(call.made);
+                self.send(call);
+            }
+            Route::Via(_) => self.send(call),
         }
     }
 
