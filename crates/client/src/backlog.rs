@@ -12,8 +12,9 @@ use tokio::time::Instant;
 /// It is a crowd once the oldest has waited this long, or a caller has left. That is about what the
 /// slowest failover takes. This and the next are measured: `journal/a-window-for-each-client.md`.
 const CROWD_AFTER: Duration = Duration::from_millis(1_500);
-/// While new calls come, old ones fill only this part of the window, which keeps the queue short.
-const OLD_PART: usize = 3;
+/// While new calls come, old ones go only if less than this part of the window is taken. That keeps
+/// room for the new ones, and their queue short.
+const OLD_PART: usize = 2;
 /// A call is new for this long. Guessed.
 const NEW_FOR: Duration = Duration::from_millis(250);
 
@@ -30,17 +31,11 @@ pub struct Backlog<T> {
     latest: Option<Instant>,
 }
 
-/// A coordinator's window, and the calls that count against it.
-#[derive(Clone, Copy, Default)]
+/// A coordinator's window, and how many calls count against it.
+#[derive(Clone, Copy)]
 pub struct Window {
     pub size: usize,
     pub out: usize,
-    /// Those of them that [were old](is_old) when they were sent.
-    pub old: usize,
-}
-
-pub fn is_old(made: Instant, now: Instant) -> bool {
-    now - made >= NEW_FOR
 }
 
 impl<T> Backlog<T> {
@@ -69,8 +64,8 @@ impl<T> Backlog<T> {
         let has_newcomers = self.latest.is_some_and(|made| now - made < CROWD_AFTER);
         match self.is_crowd {
             _ if window.out >= window.size => None,
-            true if !is_old(newest.0, now) => self.remove(newest),
-            true if has_newcomers && window.old * OLD_PART >= window.size => None,
+            true if now - newest.0 < NEW_FOR => self.remove(newest),
+            true if has_newcomers && window.out * OLD_PART >= window.size => None,
             _ => self.remove(oldest),
         }
     }
@@ -116,27 +111,27 @@ mod tests {
     }
 
     /// Those that may go while so much of a window of nine is taken.
-    fn leaving(backlog: &mut Backlog<u64>, [out, old]: [usize; 2], now: Instant) -> Vec<u64> {
-        from_fn(|| backlog.pop(Window { size: 9, out, old }, now)).collect()
+    fn leaving(backlog: &mut Backlog<u64>, out: usize, now: Instant) -> Vec<u64> {
+        from_fn(|| backlog.pop(Window { size: 9, out }, now)).collect()
     }
 
     #[test]
     fn after_a_stall_the_oldest_goes_first() {
         let (mut backlog, now) = backlog_of(&[700, 0, 1_400, 10]);
-        assert_eq!(leaving(&mut backlog, [8, 8], now), [1_400, 700, 10, 0]);
+        assert_eq!(leaving(&mut backlog, 8, now), [1_400, 700, 10, 0]);
     }
 
     #[test]
-    fn new_calls_overtake_a_crowd_which_keeps_its_part_however_many_of_them_are_out() {
+    fn new_calls_overtake_a_crowd_which_leaves_half_of_the_window_to_them() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000, 700, 10, 0]);
-        let rounds = [[9, 0], [3, 3], [8, 2]].map(|taken| leaving(&mut backlog, taken, now));
+        let rounds = [9, 5, 4].map(|taken| leaving(&mut backlog, taken, now));
         assert_eq!(rounds, [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
     }
 
     #[test]
     fn a_crowd_has_the_whole_window_while_no_new_calls_come() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000]);
-        assert_eq!(leaving(&mut backlog, [8, 8], now), [6_000, 4_000]);
+        assert_eq!(leaving(&mut backlog, 8, now), [6_000, 4_000]);
     }
 
     #[test]
@@ -144,10 +139,10 @@ mod tests {
         let (mut backlog, now) = backlog_of(&[300, 10]);
         backlog.push(200, now - Duration::from_millis(200), now);
         assert_eq!(Vec::from_iter(from_fn(|| backlog.pop_expired(now))), [200]);
-        assert_eq!(leaving(&mut backlog, [0, 0], now), [10, 300]);
+        assert_eq!(leaving(&mut backlog, 0, now), [10, 300]);
 
         backlog.push(300, now - Duration::from_millis(300), now + PATIENCE);
         backlog.push(0, now, now + PATIENCE);
-        assert_eq!(leaving(&mut backlog, [0, 0], now), [300, 0], "it has been empty since");
+        assert_eq!(leaving(&mut backlog, 0, now), [300, 0], "it has been empty since");
     }
 }

@@ -17,7 +17,7 @@ use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::{Backlog, Window, is_old};
+use crate::backlog::{Backlog, Window};
 use crate::dial::{Credentials, Dialler};
 use crate::link::Link;
 use crate::repeats::Repeats;
@@ -68,16 +68,15 @@ struct Flight {
     /// `None` while the link has no stream with room for it.
     stream: Option<u32>,
     sent_at: Instant,
-    /// While it counts against the window: whether it was old when it was sent.
-    counted: Option<bool>,
+    is_in_window: bool,
 }
 
 struct Driver {
     links: Vec<Link>,
     routes: Routes,
     flights: Slab<Flight>,
-    /// Indexed by link.
-    windows: Vec<Window>,
+    /// For each link, how many of those count against its window.
+    in_window: Vec<usize>,
     /// Indexed by the group whose leader they are for.
     backlogs: Vec<Backlog<Call>>,
     /// Indexed by link. Questions about ids have their own, so that no crowd of commits delays them.
@@ -114,7 +113,7 @@ impl Driver {
         Self {
             links: topology.coordinators().iter().map(link).collect(),
             flights: Slab::new(),
-            windows: vec![Window::default(); topology.coordinators().len()],
+            in_window: vec![0; topology.coordinators().len()],
             backlogs: topology.coordinator_groups().iter().map(|_| Backlog::new()).collect(),
             outstanding: vec![0; topology.coordinator_groups().len()],
             repeats: topology
@@ -185,7 +184,7 @@ impl Driver {
         match call.route {
             Route::Leader(group)
                 if !call.is_question()
-                    && let Window { size, out, .. } = self.window_of(group)
+                    && let Window { size, out } = self.window_of(group)
                     && (out >= size
                         || call.ending.sends > 0
                         || !self.backlogs[usize::from(group.0)].is_empty()) =>
@@ -204,7 +203,7 @@ impl Driver {
 
     fn window_of(&self, group: GroupId) -> Window {
         let link = self.routes.target(Route::Leader(group));
-        Window { size: self.links[link].window(), ..self.windows[link] }
+        Window { size: self.links[link].window(), out: self.in_window[link] }
     }
 
     /// The groups take turns, because one coordinator may lead several.
@@ -231,8 +230,8 @@ impl Driver {
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
         let mut flight =
-            Flight { call, tag, link: 0, stream: None, sent_at: self.now, counted: None };
-        flight.send(&self.links, &self.routes, &mut self.windows, self.now);
+            Flight { call, tag, link: 0, stream: None, sent_at: self.now, is_in_window: false };
+        flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
         self.flights.insert(flight);
     }
 
@@ -309,9 +308,9 @@ impl Driver {
             if flight.call.deadline <= self.now || is_due && flight.call.caller.is_closed() {
                 over.push((place, None));
             } else if is_due {
-                flight.send(&self.links, &self.routes, &mut self.windows, self.now);
+                flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
             } else if waited >= STUCK {
-                flight.leave_window(&mut self.windows);
+                flight.leave_window(&mut self.in_window);
             }
         }
         for (place, response) in over {
@@ -326,7 +325,7 @@ impl Driver {
 
     fn land(&mut self, place: usize, response: Option<Response>) -> Call {
         let mut flight = self.flights.remove(place);
-        flight.leave_window(&mut self.windows);
+        flight.leave_window(&mut self.in_window);
         flight.call.ending.response = response;
         flight.call
     }
@@ -356,7 +355,7 @@ impl Call {
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, windows: &mut [Window], now: Instant) {
+    fn send(&mut self, links: &[Link], routes: &Routes, in_window: &mut [usize], now: Instant) {
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -364,21 +363,15 @@ impl Flight {
             timeout_ms: (timeout.as_millis() as u32).max(1),
             request: Some(self.call.request.clone()),
         };
-        self.leave_window(windows);
-        let is_old = is_old(self.call.made, now);
-        (self.link, self.sent_at, self.counted) =
-            (routes.target(self.call.route), now, Some(is_old));
-        windows[self.link].out += 1;
-        windows[self.link].old += usize::from(is_old);
+        self.leave_window(in_window);
+        (self.link, self.sent_at, self.is_in_window) = (routes.target(self.call.route), now, true);
+        in_window[self.link] += 1;
         self.stream = links[self.link].send(call);
         self.call.ending.sends += u32::from(self.stream.is_some());
     }
 
-    fn leave_window(&mut self, windows: &mut [Window]) {
-        if let Some(was_old) = self.counted.take() {
-            windows[self.link].out -= 1;
-            windows[self.link].old -= usize::from(was_old);
-        }
+    fn leave_window(&mut self, in_window: &mut [usize]) {
+        in_window[self.link] -= usize::from(std::mem::take(&mut self.is_in_window));
     }
 }
 
@@ -434,7 +427,7 @@ mod tests {
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
         assert_eq!(driver.flights.len(), 10);
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
-        assert_eq!((driver.bytes, driver.windows[0].out), (0, 0));
+        assert_eq!((driver.bytes, driver.in_window[0]), (0, 0));
     }
 
     #[test]
@@ -481,9 +474,9 @@ mod tests {
         let (mut driver, _endings) = driver_with(2 * window());
         driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
         wait(&mut driver, SLOW);
-        assert_eq!([0, 1].map(|link| driver.windows[link].out), [0, window()]);
+        assert_eq!(driver.in_window[..2], [0, window()]);
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
-        assert_eq!([0, 1].map(|link| driver.windows[link].out), [0, window()]);
+        assert_eq!(driver.in_window[..2], [0, window()]);
     }
 
     #[test]

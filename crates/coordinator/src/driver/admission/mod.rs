@@ -5,9 +5,10 @@
 //! it waits, holding nothing, in the *lane* of one that is closed. So a shard that is overloaded or
 //! away delays only the transactions that use it, and the others pass by.
 //!
-//! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst or an election,
-//! but if its wait keeps growing it is kept short, because a longer one would add delay and no throughput.
+//! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst or an election.
 //! A larger crowd waits in the clients, which keep to [their windows](ledgerline_protocol::ClientWindows).
+//! If some do not, a transaction runs out of time in the lane. That is then kept short until it has been
+//! empty, or each would be begun with no time left.
 //!
 //! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
 //! lane of their own, whose window takes one at a time, and small ones pass between them.
@@ -18,7 +19,7 @@
 
 mod window;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
@@ -33,11 +34,8 @@ const SHARD_PART: usize = 4;
 const WEIGHT_BYTES: usize = 4 << 10;
 /// A transaction is large from this size on, which takes about a millisecond at each step. Guessed.
 const LARGE_BYTES: usize = 512 << 10;
-/// A lane holds this many times the largest window in a burst...
+/// A lane holds this many times the largest window in a burst.
 const BURST_WINDOWS: usize = 4;
-/// ...which is over once its wait has grown by this much. From then until the lane is empty, it
-/// holds half of its own window. After an election the wait is long, but it shrinks.
-const STANDING_AFTER: Duration = Duration::from_millis(100);
 /// The part of that burst which a lane holds while the driver is short of room.
 const CROWDED_PART: usize = 32;
 
@@ -55,8 +53,7 @@ struct Lane {
     window: Window,
     waiting: VecDeque<Applicant>,
     weight: usize,
-    /// Of those who have been let out since it was last empty.
-    shortest_wait: Option<Duration>,
+    /// It then holds only half of its window.
     is_standing: bool,
     /// What those who are turned away here are told. Everybody needs the coordinators' groups, so
     /// clients slow down for those. They do not for a shard, which others may not need.
@@ -83,14 +80,7 @@ fn weight_of(bytes: usize) -> usize {
 
 impl Lane {
     fn new(window: Window, cause: Unavailable) -> Self {
-        Self {
-            window,
-            waiting: VecDeque::new(),
-            weight: 0,
-            shortest_wait: None,
-            is_standing: false,
-            cause,
-        }
+        Self { window, waiting: VecDeque::new(), weight: 0, is_standing: false, cause }
     }
 }
 
@@ -254,15 +244,9 @@ impl Admission {
         let lane = &mut self.lanes[usize::from(group.0)];
         let applicant = lane.waiting.pop_front()?;
         lane.weight -= applicant.weight();
-        let wait = now - applicant.arrived;
-        if applicant.has_waited_enough(now) {
-            lane.is_standing = true;
-        } else {
-            let shortest = *lane.shortest_wait.insert(lane.shortest_wait.unwrap_or(wait).min(wait));
-            lane.is_standing |= wait >= shortest + STANDING_AFTER;
-        }
+        lane.is_standing |= applicant.has_waited_enough(now);
         if lane.waiting.is_empty() {
-            (lane.shortest_wait, lane.is_standing) = (None, false);
+            lane.is_standing = false;
         } else {
             self.occupied.push_back(group);
         }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use ledgerline_model::{AppId, TxnId};
 use ledgerline_protocol::{Branch, TxnKey, codec};
 
@@ -115,7 +117,9 @@ fn a_shard_that_is_away_or_overloaded_delays_only_its_own_users() {
 #[test]
 fn an_overloaded_shard_works_at_its_full_rate_behind_a_short_queue() {
     let mut model = Model::new([20, 20], ms(2));
-    model.run([60, 0], 1_000);
+    // These clients ignore their windows, which shows only when the first one's wait runs out.
+    let [onset, _] = model.run([60, 0], 3_000);
+    assert!(onset.served > 20 * 2_950 && onset.longest_wait < ADMISSION_WAIT + TIMELY, "{onset:?}");
     let [overloaded, _] = model.run([60, 0], 2_000);
     assert_eq!(overloaded.served, 20 * 2_000);
     assert!(overloaded.longest_wait < ms(400), "{overloaded:?}");
