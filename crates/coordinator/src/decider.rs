@@ -169,6 +169,10 @@ impl Decider {
         self.driver.as_ref().map_or(0, Driver::attempts)
     }
 
+    pub fn parked(&self) -> usize {
+        self.driver.as_ref().map_or(0, Driver::parked)
+    }
+
     pub fn newest_commit(&self) -> Timestamp {
         self.state.newest
     }

@@ -272,6 +272,10 @@ impl Coordinator {
         self.deciders.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
     }
 
+    pub fn parked(&self) -> usize {
+        self.deciders.iter().map(Decider::parked).sum()
+    }
+
     pub fn vouch(&mut self, group: GroupId) {
         find(&mut self.deciders, group).into_iter().for_each(Decider::vouch);
     }

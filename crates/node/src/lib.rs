@@ -190,6 +190,11 @@ impl Node {
         Ok(next_turn)
     }
 
+    /// How many of the transactions that it coordinates have had to wait for a key.
+    pub fn parked(&self) -> usize {
+        if let Role::Coordinator(coordinator) = &self.role { coordinator.parked() } else { 0 }
+    }
+
     /// Notes how long the driver took over the turn that has just ended, and whether it left input
     /// or work for the next.
     pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {

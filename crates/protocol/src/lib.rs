@@ -31,4 +31,4 @@ pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, T
 pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
-pub use window::ClientWindows;
+pub use window::{ClientWindow, ClientWindows};

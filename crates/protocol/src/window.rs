@@ -17,41 +17,71 @@ const LEAST: usize = 4;
 /// The best of so many periods counts, so that the windows outlast an election.
 const PERIODS: usize = 8;
 
+/// What all of a coordinator's clients have in common.
 #[derive(Default)]
 pub struct ClientWindows {
-    /// The calls answered in each period of [`TIMELY`], the current one first.
-    answered: [usize; PERIODS],
-    period: u64,
-    /// The calls that have no answer yet, and the clients that have any.
-    unanswered: usize,
+    served: Served,
+    /// The clients that have calls unanswered.
     clients: usize,
+    /// Transactions that wait for a key, and so load nobody.
+    parked: usize,
+}
+
+/// One client's part.
+#[derive(Default)]
+pub struct ClientWindow {
+    served: Served,
+    unanswered: usize,
+}
+
+/// The calls that were answered and not turned away, in each period of [`TIMELY`], the current one first.
+#[derive(Default)]
+struct Served {
+    counts: [usize; PERIODS],
+    period: u64,
 }
 
 impl ClientWindows {
-    /// A client that had `before` calls unanswered now has `after`.
-    pub fn note_unanswered(&mut self, before: usize, after: usize) {
-        self.unanswered = self.unanswered + after - before;
-        self.clients = self.clients + usize::from(after > 0) - usize::from(before > 0);
+    /// The client now has so many calls unanswered, and so many more have been served. Returns its
+    /// window: what it has lately been served itself, so that no number of idle or stuck clients can
+    /// narrow it, or an equal share of the whole if that is more.
+    pub fn update(
+        &mut self,
+        client: &mut ClientWindow,
+        unanswered: usize,
+        served: usize,
+        now: Moment,
+    ) -> usize {
+        let before = std::mem::replace(&mut client.unanswered, unanswered);
+        self.clients = self.clients + usize::from(unanswered > 0) - usize::from(before > 0);
+        let total = self.served.add(served, now).max(LEAST_TOTAL);
+        let share = total / (self.clients + usize::from(unanswered == 0));
+        client.served.add(served, now).max(share).max(LEAST) + self.parked.min(unanswered)
     }
 
-    /// Calls that were turned away do not count.
-    pub fn note_answered(&mut self, count: usize, now: Moment) {
+    /// Nobody knows here whose they are, so each client has the benefit of the doubt.
+    pub fn set_parked(&mut self, parked: usize) {
+        self.parked = parked;
+    }
+}
+
+impl ClientWindow {
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+}
+
+impl Served {
+    /// Returns the count of the best period.
+    fn add(&mut self, count: usize, now: Moment) -> usize {
         let period = now.0 / TIMELY.as_micros() as u64;
         for _ in (self.period..period).take(PERIODS) {
-            self.answered.rotate_right(1);
-            self.answered[0] = 0;
+            self.counts.rotate_right(1);
+            self.counts[0] = 0;
         }
         self.period = self.period.max(period);
-        self.answered[0] += count;
-    }
-
-    /// The window of a client that has so many calls unanswered. It may always have an equal share.
-    /// Beyond that, it gets an equal share of what the others leave, or gives one of the excess back.
-    pub fn window(&self, unanswered: usize) -> usize {
-        let total = self.answered.into_iter().fold(LEAST_TOTAL, usize::max);
-        let clients = self.clients + usize::from(unanswered == 0);
-        let adjusted = (unanswered * clients + total).saturating_sub(self.unanswered);
-        (adjusted.max(total) / clients).max(LEAST)
+        self.counts[0] += count;
+        self.counts.into_iter().fold(0, usize::max)
     }
 }
 
@@ -69,7 +99,7 @@ mod tests {
         now: Moment,
         /// The client of each call, and when it was sent.
         queue: VecDeque<(usize, Moment)>,
-        out: Vec<usize>,
+        clients: Vec<ClientWindow>,
     }
 
     impl Model {
@@ -78,32 +108,31 @@ mod tests {
         fn run(&mut self, offers: &[usize], capacity: usize, trip_ms: u64) -> (Vec<usize>, u64) {
             const MILLIS: usize = 20_000;
             let (mut answered, mut wait) = (vec![0; offers.len()], Duration::ZERO);
-            self.out.resize(offers.len(), 0);
+            self.clients.resize_with(offers.len(), ClientWindow::default);
             for ms in 0..MILLIS {
                 self.now = self.now + Duration::from_millis(1);
                 let due =
                     |(_, at): &mut (_, Moment)| (self.now - *at).as_millis() >= trip_ms.into();
                 let ended =
                     Vec::from_iter((0..capacity).map_while(|_| self.queue.pop_front_if(due)));
-                self.windows.note_answered(ended.len(), self.now);
                 for (client, at) in ended {
-                    self.set_out(client, self.out[client] - 1);
+                    self.update(client, self.clients[client].unanswered - 1, 1);
                     answered[client] += usize::from(ms >= MILLIS / 2);
                     wait = self.now - at;
                 }
                 for (client, &offer) in offers.iter().enumerate() {
-                    let out = self.out[client];
-                    let sent = offer.min(self.windows.window(out).saturating_sub(out));
+                    let out = self.clients[client].unanswered;
+                    let sent = offer.min(self.update(client, out, 0).saturating_sub(out));
                     self.queue.extend((0..sent).map(|_| (client, self.now)));
-                    self.set_out(client, out + sent);
+                    self.update(client, out + sent, 0);
                 }
             }
             let rates = answered.iter().map(|count| (count + MILLIS / 4) / (MILLIS / 2));
             (rates.collect(), wait.as_millis() as u64)
         }
 
-        fn set_out(&mut self, client: usize, out: usize) {
-            self.windows.note_unanswered(std::mem::replace(&mut self.out[client], out), out);
+        fn update(&mut self, client: usize, unanswered: usize, served: usize) -> usize {
+            self.windows.update(&mut self.clients[client], unanswered, served, self.now)
         }
     }
 
@@ -127,5 +156,20 @@ mod tests {
         let offers = [[10_000].as_slice(), &[1; 30]].concat();
         let (rates, _) = Model::default().run(&offers, 100, 10);
         assert!(rates[1..] == [1; 30] && rates[0] == 70, "{rates:?}");
+    }
+
+    #[test]
+    fn clients_whose_calls_are_stuck_do_not_narrow_another_ones_window() {
+        let mut model = Model::default();
+        (0..400)
+            .for_each(|_| _ = model.windows.update(&mut ClientWindow::default(), 1, 0, model.now));
+        assert_eq!(model.run(&[20], 100, 30), (vec![20], 30));
+    }
+
+    #[test]
+    fn calls_that_wait_for_a_key_leave_room_for_the_same_clients_others() {
+        let (mut windows, mut client) = (ClientWindows::default(), ClientWindow::default());
+        windows.set_parked(3_000);
+        assert_eq!(windows.update(&mut client, 3_000, 0, Moment(0)), 3_000 + LEAST_TOTAL);
     }
 }

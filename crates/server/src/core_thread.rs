@@ -73,6 +73,7 @@ impl CoreThread {
             send(network, to, &message, Urgency::of(&message));
         }
         edge.count(taken, output.responses.len());
+        edge.inbox.set_parked(node.parked());
         edge.inbox.respond(output.responses.drain(..));
         let network_due = network.flush(clock.now);
 

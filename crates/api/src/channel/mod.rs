@@ -15,7 +15,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, time::Duration};
 
-use ledgerline_protocol::{ClientWindows, Moment, Request, RequestId, Response, Unavailable};
+use ledgerline_protocol::{
+    ClientWindow, ClientWindows, Moment, Request, RequestId, Response, Unavailable,
+};
 use slab::Slab;
 use tokio::time::{Instant, sleep};
 
@@ -136,14 +138,15 @@ impl NodeHandle {
         self.0.shed(tag, Shed::QueueFull)
     }
 
-    /// Notes that a stream's unanswered calls have gone from one count to another, and that `served`
-    /// calls were answered and not turned away. Returns the stream's window.
-    pub(crate) fn update_window(&self, before: usize, after: usize, served: usize) -> usize {
+    /// See [`ClientWindows::update`].
+    pub(crate) fn update_window(
+        &self,
+        stream: &mut ClientWindow,
+        unanswered: usize,
+        served: usize,
+    ) -> usize {
         let now = Moment::default() + self.0.began.elapsed();
-        let mut windows = lock(&self.0.windows);
-        windows.note_unanswered(before, after);
-        windows.note_answered(served, now);
-        windows.window(after)
+        lock(&self.0.windows).update(stream, unanswered, served, now)
     }
 
     /// The response in place of a read's answer for which there is no room.
@@ -234,6 +237,11 @@ impl Inbox {
             *serial += 1;
             Some((RequestId(*serial << PLACE_BITS | place), letter.request, timeout))
         })
+    }
+
+    /// So many of the node's transactions wait for a key.
+    pub fn set_parked(&mut self, parked: usize) {
+        lock(&self.shared.windows).set_parked(parked);
     }
 
     /// Delivers one turn's responses. A read's answer for which there is no room is dropped.

@@ -9,14 +9,14 @@
 //! Each batch of replies names the stream's [window](ledgerline_protocol::ClientWindows).
 
 use std::task::{Context, Poll};
-use std::{collections::VecDeque, mem, pin::Pin};
+use std::{collections::VecDeque, pin::Pin};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use ledgerline_model::{Invalid, Topology, TxnId};
 use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
-use ledgerline_protocol::{Request, Response, Unavailable};
+use ledgerline_protocol::{ClientWindow, Request, Response, Unavailable};
 use prost::Message;
 use tokio::task::JoinSet;
 use tonic::{Status, Streaming};
@@ -37,7 +37,7 @@ pub struct Session {
     /// `None` once the client has sent its last.
     calls: Option<Streaming<pb::Calls>>,
     mailbox: Mailbox,
-    unanswered: usize,
+    window: ClientWindow,
     /// Responses that have yet to be sent.
     ready: VecDeque<Delivery>,
     aside: JoinSet<SetAside>,
@@ -55,13 +55,13 @@ enum SetAside {
 
 impl Session {
     pub(crate) fn new(api: Api, bearer: Bearer, calls: Streaming<pb::Calls>) -> Self {
-        let (mailbox, ready, aside) = Default::default();
-        Self { api, bearer, calls: Some(calls), mailbox, unanswered: 0, ready, aside }
+        let (mailbox, window, ready, aside) = Default::default();
+        Self { api, bearer, calls: Some(calls), mailbox, window, ready, aside }
     }
 
     /// Returns whether there may be more to read at once.
     fn read_calls(&mut self, context: &mut Context) -> Result<bool, Status> {
-        let has_room = self.unanswered < UNANSWERED_CALLS;
+        let has_room = self.window.unanswered() < UNANSWERED_CALLS;
         let Some(stream) = self.calls.as_mut().filter(|_| has_room) else { return Ok(false) };
         let Poll::Ready(batch) = stream.poll_next_unpin(context) else { return Ok(false) };
         let Some(pb::Calls { calls }) = batch.transpose()? else {
@@ -73,7 +73,7 @@ impl Session {
             let invalid = Invalid::too_large("calls", BATCH_CALLS, "elements");
             return Err(Status::resource_exhausted(invalid.to_string()));
         }
-        self.set_unanswered(self.unanswered + calls.len(), 0);
+        self.set_unanswered(self.window.unanswered() + calls.len(), 0);
         let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
         let (caller, room) =
             (self.api.keyring.identify(&self.bearer), node.room_for(&self.mailbox));
@@ -131,7 +131,7 @@ impl Session {
 
     /// Returns the stream's window.
     fn set_unanswered(&mut self, count: usize, served: usize) -> usize {
-        self.api.node.update_window(mem::replace(&mut self.unanswered, count), count, served)
+        self.api.node.update_window(&mut self.window, count, served)
     }
 }
 
@@ -180,9 +180,10 @@ impl Stream for Session {
             let replies = this.next_replies(context);
             if !replies.is_empty() {
                 let served = replies.iter().filter(is_served).count();
-                let window = this.set_unanswered(this.unanswered - replies.len(), served) as u32;
+                let window =
+                    this.set_unanswered(this.window.unanswered() - replies.len(), served) as u32;
                 return Poll::Ready(Some(Ok(pb::Replies { replies, window })));
-            } else if this.calls.is_none() && this.unanswered == 0 {
+            } else if this.calls.is_none() && this.window.unanswered() == 0 {
                 return Poll::Ready(None);
             } else if !more_to_read {
                 return Poll::Pending;

@@ -61,7 +61,9 @@ impl Driver {
         if reply == Reply::Queued
             && let Some(attempt) = self.attempts.get(&sequence)
         {
-            self.admission.queued(self.pending[&attempt.plan.key].first_sequence);
+            let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
+            self.parked += usize::from(!std::mem::replace(&mut pending.is_parked, true));
+            self.admission.queued(pending.first_sequence);
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Driver {
     /// Every id that has been taken on and has no outcome yet.
     pending: HashMap<TxnKey, Pending>,
     pending_bytes: usize,
+    /// How many of those have had to wait for a key.
+    parked: usize,
     /// Every attempt that may still commit, by sequence number.
     attempts: BTreeMap<u64, Box<Attempt>>,
     next_sequence: u64,
@@ -98,6 +100,7 @@ struct Pending {
     sequence: u64,
     /// A shard has said that its snapshot is gone.
     is_outdated: bool,
+    is_parked: bool,
     /// When its outcome was put among the proposals. From then on nothing can change it.
     proposed: Option<Moment>,
 }
@@ -111,6 +114,7 @@ impl Driver {
             term,
             pending: HashMap::default(),
             pending_bytes: 0,
+            parked: 0,
             attempts: BTreeMap::new(),
             next_sequence: 1,
             timers: Timers::default(),
@@ -131,6 +135,10 @@ impl Driver {
 
     pub fn in_flight(&self) -> usize {
         self.pending.len()
+    }
+
+    pub fn parked(&self) -> usize {
+        self.parked
     }
 
     pub fn attempts(&self) -> usize {
@@ -184,6 +192,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
+        self.parked -= usize::from(pending.is_parked);
         self.admission.decided(pending.first_sequence, cx.now);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
@@ -373,6 +382,7 @@ impl Driver {
             first_sequence: 0,
             sequence: 0,
             is_outdated: false,
+            is_parked: false,
             proposed: None,
         };
         self.pending.insert(txn, pending);
