@@ -6,8 +6,8 @@
 //! expired, because only one that is forgotten could be decided a second time.
 //!
 //! Time passes for it only while a leader counts, so an outage leaves it behind, as does a shorter retention.
-//! It makes that up once in each *period* of the retention's length, by moving to the oldest id that
-//! was decided in that period. All that expires then was decided before the period began.
+//! It makes that up once in each *period* of the retention's length, by moving to the date at which
+//! the period began. Each id that was decided in it gives an estimate of that, and the earliest counts.
 
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,10 @@ pub struct Horizon {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Period {
     elapsed_ms: u64,
-    /// The date of the oldest id that has got an outcome in it.
+    /// The date of the oldest id that has got an outcome since the last tick.
     oldest_outcome_ms: Option<u64>,
+    /// The earliest estimate of when it began: an id's date, less the time that had passed by then.
+    began_ms: Option<u64>,
 }
 
 /// A leader's word on the time.
@@ -75,10 +77,12 @@ impl Horizon {
 }
 
 impl Period {
-    /// If that ends the period, returns the date of its oldest id.
+    /// If that ends the period, returns when it began.
     fn advance(&mut self, elapsed_ms: u64, length_ms: u64) -> Option<u64> {
         self.elapsed_ms += elapsed_ms;
-        (self.elapsed_ms >= length_ms).then(|| std::mem::take(self))?.oldest_outcome_ms
+        let estimate = self.oldest_outcome_ms.take().map(|ms| ms.saturating_sub(self.elapsed_ms));
+        self.began_ms = self.began_ms.into_iter().chain(estimate).min();
+        (self.elapsed_ms >= length_ms).then(|| std::mem::take(self))?.began_ms
     }
 }
 
@@ -121,14 +125,29 @@ mod tests {
     fn an_outage_is_made_up_within_two_periods() {
         let mut group = Group::new();
         group.now_ms += 50_000;
-        assert_eq!([group.kept_after(100), group.kept_after(1_900)], [51_000, 1_000]);
+        assert_eq!([group.kept_after(100), group.kept_after(1_900)], [51_000, 1_010]);
     }
 
     #[test]
     fn a_shorter_retention_takes_effect_within_two_of_its_periods() {
         let mut group = Group::new();
         group.retention_ms = 100;
-        assert_eq!(group.kept_after(200), 100);
+        assert_eq!(group.kept_after(200), 110);
+    }
+
+    #[test]
+    fn a_clock_that_is_ahead_expires_nothing_early_after_a_quiet_spell() {
+        let mut group = Group::new();
+        group.leader_ahead_ms = 1 << 30;
+        for _ in 0..130 {
+            group.now_ms += 10;
+            group.horizon.apply(Tick {
+                clock_ms: group.now_ms,
+                elapsed_ms: 10,
+                retention_ms: 1_000,
+            });
+        }
+        assert_eq!(group.kept_after(1_000), 1_000);
     }
 
     #[test]
