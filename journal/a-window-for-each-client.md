@@ -7,7 +7,7 @@ was itself the reason for the longest waits. After a stall it let its backlog ou
 **Decision.** Each coordinator tells each stream how many calls to have out (`crates/protocol/src/window.rs`). The windows together hold what it has lately
 answered in 250 ms. A client needs a semaphore. The gate is gone, and the Rust client keeps three small things, each with its own tests:
 
-- a *backlog*, oldest first. Once the oldest has waited for 1.5 s or a caller has left, new calls overtake, and the old ones fill only a third of the window;
+- a *backlog*, oldest first. Once the oldest has waited for 1.5 s or a caller has left, new calls overtake, and the old ones fill only half of the window;
 - *repeats*: calls that were turned away take turns, and each that is served lets two more go;
 - new ids go to the decision group that has fewest of the client's calls outstanding.
 
@@ -37,18 +37,25 @@ machines of 8 cores. The variants were environment switches in throwaway builds,
 | The same, with 125 ms in place of 250 | | 2 |
 | 125 ms, overtaking after 1.5 s | | 2 of 9 |
 | 250 ms, overtaking after 1.5 s, old calls only while a quarter is taken | 0 of 20, worst 2.2 s | 2 of 9 |
+| The same, but old calls have a third of the window to themselves, and admission sheds once a lane's wait has *grown* by 100 ms (`812a4a1`) | 0 of 20, worst 2.2 s | 3 |
+| **Old calls only while half is taken, and admission sheds only once a wait runs out** | [final results](../docs/test-records.md) | |
 
-An independent review then showed that the last rule starves old calls wherever a call takes over 62 ms, since new ones alone fill a quarter. Old calls now have
-a third of their own. The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
-[The test records](../docs/test-records.md) have the final build's results. Two smaller losses remain. With few new calls and answers slower than 83 ms, a crowd drains
-slowly. And a coordinator that is silent but trusted collects one more window of calls every half second.
+An independent review showed that a quarter starves old calls wherever a call takes over 62 ms, since new ones alone fill it. With half, that begins at 125 ms, and
+**remains a known loss**. The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
+
+`812a4a1` then failed after a 10 s outage of one shard, in four runs of four on 8 cores: newcomers' p99 stayed over a second for 15 s or more. Without the rule about a growing wait it
+recovered. The rule shed clients that were keeping to their windows, so two controllers were correcting each other. The price of removing it is that clients who ignore
+their windows can cause waits of 1.25 s for the first 3 s of an overload.
+
+An independent attack found that the first formula, an equal share of the total and of what was free, starved a busy client on an idle cluster. 200 other clients with one call each on a hot
+key were enough, and 55% of its commits ended unknown. A window is now never below seven eighths of what its own stream was lately served. Calls that wait for a key also
+filled their client's window, and are now added to it.
 
 **Wrong guesses.**
 
 - *That plain oldest-first would do.* It gives the shortest longest wait, and after a burst it makes everybody wait until the last of the crowd is through.
 - *That a longer pause is the way to keep a crowd quiet.* The pauses were fixed when a call was turned away, so the crowd slept on for seconds after its shard had come back.
-- *That the client alone was at fault.* Admission took the queue that an election leaves for a standing one, and shed newcomers while it drained. It now sheds only
-  once the wait *grows*. And a leader that its followers had deposed for lateness got its group back 4 s later, because behind a narrow link it looks well as a follower. It now rests.
+- *That the client alone was at fault.* Admission took the queue that an election leaves for a standing one, and shed newcomers while it drained. And a leader that its followers had deposed for lateness got its group back 4 s later, because behind a narrow link it looks well as a follower. It now rests.
 
 ## Large transactions
 
@@ -62,4 +69,5 @@ transaction of 512 KiB or more at a time. On `small`, on one machine of 8 cores,
 | 4,096 keys | `80d7315` | 34 | 7 | 479 |
 | | one at a time | 32 | 10 | 32 |
 
-The limit is for each decision group, so with eleven groups one shard can still be sent eleven at once. That was not measured.
+The limit is for each decision group, so with eleven groups one shard can still be sent eleven at once. That was not measured. The lane is shared by all stores: beside a costly import, a commit of 560 KB to another
+store took 74 to 80 ms, where it had taken 35.

@@ -27,3 +27,25 @@ would help there. The limit was a payments leader instead. Four groups bought 80
 second at a p99 of 2.2 s. Eight bought 29,200 and 80,200, and twelve 23,400 and 27,300, with
 elections and about half a million buyers giving up in each collapse. The host was busy (68 and
 107 s of wait in the two rounds), and admission has been [reworked](overload.md) since.
+
+## On machines of their own
+
+With twelve coordinators on twelve machines, four groups leave eight machines nearly idle, while the four leaders' machines run short of packets. These are single runs of `peak.toml` on
+54 virtual machines with TLS, 3 million accounts and clean audits, on `80d7315` or with only the client changed. Waits are in ms, as median / p99 bought / p99 refused. Runs of one setting differ by about a fifth.
+
+| groups | replicas | waits | commits a second in `surge.toml` |
+|--:|--:|---|--:|
+| 4 | 3 | 22 / 64 / 98, 25 / 75 / 108, 24 / 101 / 129 | 163,000, 152,000 |
+| 8 | 3 | 19 / 51 / 81 | |
+| 11 | 3 | 16 / 42 / 68, 20 / 49 / 83, 17 / 49 / 77, 22 / 61 / 95, 23 / 81 / 111 | 231,000, 230,000, 240,000 |
+| 4 | 5 | 22 / 58 / 94 | |
+| 8 | 5 | 26 / 86 / 117 | |
+| 11 | 5 | 25 / 81 / 116, 29 / 83 / 122 | |
+
+**Decision.** `init` gives each coordinator's host one group to lead. The gain at the peak is modest, but the cluster's best rate rises by nearly half, and a failed leader holds up an eleventh of the buyers
+and not a quarter. Local shapes keep four, because on one machine the groups share the cores.
+
+`init` also chooses five replicas wherever they fit. Only five keep the promise of five seconds when any two of twelve coordinators fail. **Wrong guess:** that they cost nothing. With four groups that held, since the extra followers
+ran on idle machines. With eleven every machine leads and follows, and the median rises by about a quarter. We ranked the promise above that.
+
+With 11 groups, waves every 45 µs for each peer gave 23 / 58 / 96, and every 250 µs 21 / 60 / 91. Neither is better than the 110 that we have.

@@ -59,7 +59,9 @@ impl ClientWindows {
         let parked = self.parked.min(self.unanswered) * unanswered / self.unanswered.max(1);
         let total = self.served.add(served, now).max(LEAST_TOTAL);
         let share = total / (self.clients + usize::from(unanswered == 0));
-        client.served.add(served, now).max(share).max(LEAST) + parked
+        // A little less, so that under overload a client with more than its share gives some back.
+        let own = client.served.add(served, now) * 7 / 8;
+        own.max(share).max(LEAST) + parked
     }
 
     /// Nobody knows here whose they are, so they are shared out in proportion to the calls unanswered.
@@ -148,6 +150,14 @@ mod tests {
             assert!(rates.iter().all(|rate| 4 * rate >= capacity * 9 / 10), "{rates:?}");
             assert!((200..=300).contains(&wait_ms), "{wait_ms} ms at {capacity} a millisecond");
         }
+    }
+
+    #[test]
+    fn a_client_that_joins_an_overload_late_gets_its_share() {
+        let mut model = Model::default();
+        model.run(&[1_000], 100, 10);
+        let (rates, wait_ms) = model.run(&[1_000; 2], 100, 10);
+        assert!(rates[1] >= 45 && wait_ms <= 300, "{rates:?} after {wait_ms} ms");
     }
 
     #[test]
