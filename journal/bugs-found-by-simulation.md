@@ -199,3 +199,9 @@ code, so these may no longer reach the same states.
 
 No seed does that. The scripts found four ways to lose a commit or give a stale answer, and a fifth in the first
 cure: see [a whole group on old disks](a-whole-group-on-old-disks.md). Each is now a planted mistake.
+
+## A witness that was left behind
+
+A node in a loop of crashes died four times in a row after it had written a frame and before it told its witness (`limits`, 63). Each start
+took up the new frame, until the last one that the witness knew was overwritten. The replica then took its good disk for an old one. A start now
+tells the witness of the newest frame that it has secured.

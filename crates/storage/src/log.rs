@@ -290,7 +290,14 @@ fn keep_newest_sequence(found: &mut Vec<Found>) {
 fn consult_witness(disk: &dyn Disk, found: &[Found]) -> io::Result<Provenance> {
     Ok(match disk.witness()?.map(|bytes| codec::decode::<FrameId>(&bytes)) {
         None => Provenance::Unknown,
-        Some(Ok(seen)) if found.iter().any(|frame| frame.id == seen) => Provenance::Current,
+        Some(Ok(seen)) if found.iter().any(|frame| frame.id == seen) => {
+            // The last life may have died before it told the witness of its newest frame. If the next
+            // lives did so too, the frame that the witness knows would be overwritten in the end.
+            if let Some(newest) = found.last().filter(|newest| newest.id != seen) {
+                disk.set_witness(Some(&codec::encode(&newest.id)))?;
+            }
+            Provenance::Current
+        }
         Some(_) => {
             probe!("a disk is behind its witness");
             // Keep the verdict, but vouch for no directory: not even the one that was taken
@@ -335,4 +342,27 @@ fn scan(segment: Bytes, salt: u64) -> Vec<(FrameId, Bytes, u64)> {
         }
     }
     frames
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory_disk::MemoryDisk;
+
+    /// As when a process keeps dying between a frame's sync and the word to the witness.
+    #[test]
+    fn a_directory_stays_current_when_the_last_witnessed_frame_is_overwritten() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        let spec = SegmentSpec { bytes: PAGE_BYTES as u64, is_filled: true };
+        for life in 1..10 {
+            let (mut log, _, provenance) = Log::open(disk.clone(), 0, life, spec).unwrap();
+            assert!(life == 1 || provenance == Provenance::Current, "in life {life}");
+            log.release_before(log.synced_frame());
+            if let Some(job) = log.prepare_segment() {
+                log.handle_segment(job.run().unwrap());
+            }
+            log.append(&life);
+            log.write(life == 1).1.run().unwrap();
+        }
+    }
 }
