@@ -13,6 +13,8 @@ reads under way, and we need no pool of threads: one lane waits for them, 128 at
   The first version looked each up once, which fetched only its filter. The simulator's seed 527 then had a read that never met its deadline.
   That fix was half of the cause, and the seed soon failed again: a long scan took one block at a time. It now asks for the next 16 too,
   also beyond the end of their index page (seed 5197424786183).
+- **A lookup** that misses in one layer asks the older ones too, so it takes three rounds of the disk however many there are. Before that, seed 182
+  missed the five-second bound: a decision leader with a slow disk read one filter after another.
 - **A replay** must keep its order. While one commit waits, the leader evaluates the later ones and throws the results away.
 - **A request about an old id** is set aside at its decision leader before anything is done for it. A new id reads nothing. This was not timed.
 - **Applying a commit** reads nothing: a pending addition's counter is in the lock table.

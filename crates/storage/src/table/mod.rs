@@ -208,8 +208,18 @@ impl Table {
         }
         self.lookups.update(|count| count + 1);
         let hash = run::hash(key);
-        for layer in self.layers.prefetching(key, hash) {
-            let Some(mut rows) = layer.find(key, hash)? else { continue };
+        let mut layers = self.layers.prefetching(key, hash);
+        while let Some(layer) = layers.next() {
+            let mut rows = match layer.find(key, hash) {
+                Ok(Some(rows)) => rows,
+                Ok(None) => continue,
+                // The key may be in an older layer, so what those need is read at the same time.
+                Err(Fault::Miss(mut miss)) => {
+                    layers.try_for_each(|older| miss.absorb(older.find(key, hash)).map(drop))?;
+                    return Err(Fault::Miss(miss));
+                }
+                Err(fault) => return Err(fault),
+            };
             rows.skip_values(key, |value| !has_begun && skip(value))?;
             while let Some((_, value)) = rows.row().filter(|(found, _)| *found == key) {
                 has_begun = true;
