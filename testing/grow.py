@@ -4,8 +4,9 @@
     testing/grow.py run target/release/ledgerline --gb 30 > docs/growth.csv
     testing/grow.py plot < docs/growth.csv > docs/growth.svg
 
-Each order is 1 KB that hardly compresses, under a random key that must be absent. So every write
+Each order is text that hardly compresses, under a random key that must be absent. So every write
 asks every layer's filter, and every merge interleaves all of its inputs. Only Linux.
+LEDGERLINE_MEMORY_MIB sets the nodes' memory budget.
 """
 
 import argparse
@@ -41,11 +42,11 @@ def call(node, method, path, body=None):
         connection.close()
 
 
-def keep_ordering(coordinator):
+def keep_ordering(coordinator, size):
     order = '{"op":"doc.put","store":"orders","partition":"%s","key":"1","if":"absent","body":"%s"}'
     while True:
-        noise = base64.b64encode(os.urandom(ORDERS_PER_COMMIT * 768)).decode()
-        texts = (noise[at : at + 1024] for at in range(0, len(noise), 1024))
+        noise = base64.b64encode(os.urandom(ORDERS_PER_COMMIT * size * 3 // 4)).decode()
+        texts = (noise[at : at + size] for at in range(0, len(noise), size))
         ops = ",".join(order % (text[:16], text[16:]) for text in texts)
         bits = time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | uuid.uuid4().int >> 68
         body = f'{{"id":"{uuid.UUID(int=bits)}","ops":[{ops}]}}'
@@ -116,7 +117,8 @@ def run(args):
                 os.kill(third["pid"], signal.SIGKILL)
             with multiprocessing.Pool(CLIENTS) as clients:
                 coordinators = [node for node in nodes if node["store"] is None]
-                clients.map_async(keep_ordering, (coordinators * CLIENTS)[:CLIENTS], 1)
+                for coordinator in (coordinators * CLIENTS)[:CLIENTS]:
+                    clients.apply_async(keep_ordering, (coordinator, args.order_bytes))
                 grow(leader, follower, directory, args.gb)
             for node in (follower, leader):
                 time_restart(node, spawn)
@@ -160,6 +162,7 @@ if __name__ == "__main__":
     running.set_defaults(command=run)
     running.add_argument("binary")
     running.add_argument("--gb", type=int, default=30, help="or until the disk is nearly full")
+    running.add_argument("--order-bytes", type=int, default=1024)
     running.add_argument("--two-replicas", action="store_true", help="saves a third of the disk")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
