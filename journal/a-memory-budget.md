@@ -10,7 +10,7 @@ A follower whose memtable is larger than any leader's ignores new entries, as on
 Shrinking memtables with the budget would make more layers, which cost more than they save (see below).
 
 **The fixed part** is 512 MiB for each replica: two memtables of up to 96, 64 of recent log, 64 on its way to an archive, and 160 of a leader's queues. [In practice](../docs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away)
-a follower under full load took 155 to 170 MB, and a leader 260 with its cache nearly empty.
+a follower under full load took 155 to 320 MB, and a leader 260 to 280 with its cache nearly empty.
 
 ## What growing a shard showed
 
@@ -28,4 +28,7 @@ while merges stand back, and every write that demands a new key asks each layer'
 Both were kept. The larger filters add at most 1.6% to a run, and leave runs of small rows as they were. *Argued, not built:* having such a leader merge as eagerly as one of small rows.
 It would rewrite each order about twice as often, and [bytes are what we are short of](where-the-bytes-go.md).
 
-This may be why a peak that followed minutes of bulky orders once had a p99 of 590 ms. That run has not been repeated.
+**What is left.** On cores that are never idle, merges run only once they are urgent, so the table stays at 144 layers and the leader at half its rate. A lower threshold for leaders would
+trade that for merges at full priority just after a failover. It has not been tried.
+
+The layers may be why a peak that followed minutes of bulky orders once had a p99 of 590 ms. That run has not been repeated.

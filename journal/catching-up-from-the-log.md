@@ -13,7 +13,7 @@ or if its source was silent for a second. So a rolling restart of a cluster with
 | Keep the write-ahead log's own segments | No second write. But they hold entries that a later leader replaced, a start reads all of them, and a missing one must count as [lost data](the-last-copy.md). |
 | Copy only the newest layers of the table | The fewest bytes. But replicas checkpoint at different positions, so the oldest layer copied would overlap what the receiver has, and merges would have to stop at that position on every peer. |
 | Let Raft send the old entries | The follower would acknowledge nothing new until it had them all, which is the pause that being hollow removed. |
-| An archive, read by a hollow replica | It is never the only copy of anything, so it needs no sync, no recovery and no repair. It costs nothing while all are present. |
+| An archive, read by a hollow replica | It is never the only copy of anything, so it needs no sync, no recovery and no repair. It writes nothing while all keep up. |
 
 **How much to keep** needed no new constant. An archive is given up when it is half as large as the table, since a copy then costs at most twice what
 was missed. It is also given up before the disk's space becomes [low](giving-room-back.md).
@@ -26,6 +26,8 @@ was missed. It is also given up before the disk's space becomes [low](giving-roo
 
 **Whole copies** remain for a lost or damaged disk. The log now records their progress, and a silent source is waited for as long as the copy has taken so far.
 We first recorded every run. A hollow replica cannot reuse its log, and in a script with tiny runs those records filled a sixth of its disk. It is now every sixteenth of the table.
+
+**Measured.** After a minute away under load, a replica fetched 346 MiB for 342 missed. The build before fetched 1,219: see [the benchmarks](../docs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away).
 
 **What is left.**
 
