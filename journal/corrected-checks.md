@@ -571,3 +571,12 @@ Reviewed by somebody who had not written the change, by reading.
 | Admission's unit test of an overloaded shard lets 3 s pass, not 1 s, before it demands a short queue | The rule that shortened it sooner [made a real fault test fail](a-window-for-each-client.md), and was removed. | Approved as **a deliberate narrowing**, on condition that the simulator's overload scripts, `rush` and two planted bugs pass unchanged. The first 3 s are now bounded too. |
 | The test of overloaded windows demands 90% of an equal share, not exactly equal ones | Exactness came from a formula that starved clients. | Approved. The reviewer asked for a client that joins late, which was added. |
 | Two tests of expiry expect one tick more | `rush` seed 5054835123842 made an id expire early, and the estimate is now more cautious. | As strict. |
+
+
+## A shard that waited for a merge
+
+Reviewed by somebody who had not written the change, by reading the code and the trace.
+
+| change | why | review |
+|---|---|---|
+| While a shard's merges are so far behind that writes are held back, each finished step counts as progress | In `limits` seed 838240994864, on `11ef4ae`, a leader was called idle while it finished a step every 100 ms. | The old check was wrong. A first version excused any activity of the merge, log or cleanup lanes, and was **rejected**: it would have hidden a defect that this check once found. This one is the reviewer's. A merge that makes no step for 800 ms still fails, and the wait is listed among the known shortfalls. |

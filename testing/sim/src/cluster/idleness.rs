@@ -118,7 +118,10 @@ impl Idleness {
             Work::Shard(stats) if stats.unanswered > 0 && stats.holders == 0 => {
                 if !has_work_left && replica.applied_index == replica.last_index && is_ready(group)
                 {
-                    let progress = stats.staged + stats.refused;
+                    // Writes wait for merges that are far behind, so each of their steps is progress.
+                    let merged =
+                        if replica.storage.merges_behind { replica.storage.merges } else { 0 };
+                    let progress = stats.staged + stats.refused + merged;
                     found.push(Suspicion::KeepsWaiting { leader, shard: group, progress });
                 }
             }
