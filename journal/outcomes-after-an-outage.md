@@ -11,10 +11,13 @@ election left it further behind for good, outcomes took ever more disk, and lowe
 4. *Once in each period of the retention's length, move to the date at which that period began, as the ids that were decided in it tell it.*
 
 **Chosen: 4.** Whatever expires then was decided before the period began, so it has been kept for its full time as counted by monotonic clocks. The leader's
-clock can still only hold the horizon back. It makes up any lag within two periods.
+clock can still only hold the horizon back.
 
 **A mistake.** The first version moved to the date of the period's oldest id. After a quiet spell that id is recent, so a leader's clock that was ahead could expire ids early.
 `6d97618` subtracts from each id's date the time that the period had already lasted.
 
+**A second mistake.** An independent attack put the leader's clock and the period's only id a year ahead together. The horizon followed them, and locked the group out for a year.
+So a period now makes up at most half of the retention.
+
 **What is left.** An idle group makes up nothing, but stores nothing either. If the leader's clock and the id of every transaction are ahead for
-a whole period, which is a day by default, the horizon follows them. Ids from correct clocks are then rejected as expired until time has caught up.
+about three periods, ids from correct clocks are rejected as expired until time has caught up.

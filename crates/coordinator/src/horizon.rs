@@ -8,6 +8,7 @@
 //! Time passes for it only while a leader counts, so an outage leaves it behind, as does a shorter retention.
 //! It makes that up once in each *period* of the retention's length, by moving to the date at which
 //! the period began. Each id that was decided in it gives an estimate of that, and the earliest counts.
+//! The ids and the clock can be wrong together, so it gains at most half of the retention each time.
 
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,7 @@ impl Horizon {
             // not so far that any outcome would be kept for less than its time.
             let regained = self.highest_ms.min(self.oldest_outcome_ms.saturating_sub(retention_ms));
             let made_up = self.period.advance(elapsed_ms, retention_ms).unwrap_or(0);
+            let made_up = made_up.min(self.before_ms + retention_ms / 2);
             let limit = regained.max(made_up).max(self.before_ms + elapsed_ms);
             self.before_ms = by_clock.clamp(self.before_ms, limit);
         }
@@ -122,17 +124,30 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_is_made_up_within_two_periods() {
+    fn an_outage_is_made_up_by_half_a_period_in_each() {
         let mut group = Group::new();
         group.now_ms += 50_000;
-        assert_eq!([group.kept_after(100), group.kept_after(1_900)], [51_000, 1_010]);
+        let kept = [100, 1_900, 102_000].map(|more_ms| group.kept_after(more_ms));
+        assert_eq!(kept, [51_000, 50_510, 1_010]);
     }
 
     #[test]
-    fn a_shorter_retention_takes_effect_within_two_of_its_periods() {
+    fn a_shorter_retention_takes_effect_likewise() {
         let mut group = Group::new();
         group.retention_ms = 100;
-        assert_eq!(group.kept_after(200), 110);
+        assert_eq!(group.kept_after(2_400), 110);
+    }
+
+    #[test]
+    fn a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out() {
+        let Group { mut horizon, mut now_ms, .. } = Group::new();
+        for _ in 0..150 {
+            now_ms += 10;
+            let clock_ms = now_ms + (1 << 30);
+            horizon.note_outcome(clock_ms);
+            horizon.apply(Tick { clock_ms, elapsed_ms: 10, retention_ms: 1_000 });
+        }
+        assert!(horizon.before_ms + 500 <= now_ms);
     }
 
     #[test]
