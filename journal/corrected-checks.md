@@ -586,3 +586,9 @@ Reviewed by somebody who had not written the change, by reading the code and the
 | change | why | review |
 |---|---|---|
 | Two unit tests of expiry allow a hundred periods to make up an outage, not two | To make up any lag at once [is the defect](outcomes-after-an-outage.md): it cannot be told from a clock and ids that are ahead together. | Approved as a narrowing, with the same outage and end values. The reviewer asked for an exact value midway, which was added. |
+
+## A coordinator that is cut off from the leader
+
+| change | why | review |
+|---|---|---|
+| Under load, the check does not ask a coordinator twice running if the simulator has cut it from one that the others reach | In `rush` seed 579352271803 it drew such a coordinator ten times for three ids, and was 100 ms late. The other coordinator answered at once. | **One more excuse.** A first version, which always changed coordinator, was rejected: it would have hidden a healthy one that never answers. This is the reviewer's form. |
