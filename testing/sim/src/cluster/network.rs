@@ -136,8 +136,8 @@ impl Network {
         *self = Self { horizon, last_straggler: horizon, distances, ..healed };
     }
 
-    pub fn is_cut(&mut self, link: Link) -> bool {
-        self.link(link).cuts > 0
+    pub fn is_cut(&self, link: Link) -> bool {
+        self.links[self.index(link)].cuts > 0
     }
 
     /// When the copies of a message that is sent now arrive.
@@ -169,8 +169,13 @@ impl Network {
         around(self.latency, dice)
     }
 
-    fn link(&mut self, (from, to): Link) -> &mut LinkState {
-        &mut self.links[usize::from(from.0) * self.nodes + usize::from(to.0)]
+    fn link(&mut self, link: Link) -> &mut LinkState {
+        let index = self.index(link);
+        &mut self.links[index]
+    }
+
+    fn index(&self, (from, to): Link) -> usize {
+        usize::from(from.0) * self.nodes + usize::from(to.0)
     }
 }
 
