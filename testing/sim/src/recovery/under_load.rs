@@ -109,12 +109,10 @@ pub fn keys_keep_clearing(
 
 /// Whether a coordinator is cut from one that another of the `healed` still reaches. That one may
 /// lead, and nobody relays requests to it, so a client has to try elsewhere.
-fn is_partly_cut_off(sim: &mut Sim, node: NodeId, healed: &[NodeId]) -> bool {
-    let (topology, network) = (sim.setup.topology.clone(), &mut sim.cluster.network);
-    let mut is_cut = |a, b| network.is_cut((a, b)) || network.is_cut((b, a));
-    topology.coordinators().iter().any(|&other| {
-        is_cut(node, other) && healed.iter().any(|&it| it != other && !is_cut(it, other))
-    })
+fn is_partly_cut_off(sim: &Sim, node: NodeId, healed: &[NodeId]) -> bool {
+    let is_cut = |a, b| sim.cluster.network.is_cut((a, b)) || sim.cluster.network.is_cut((b, a));
+    let mut lost = sim.setup.topology.coordinators().iter().filter(|&&other| is_cut(node, other));
+    lost.any(|&other| healed.iter().any(|&it| it != other && !is_cut(it, other)))
 }
 
 fn is_over(sim: &Sim, call: Option<RequestId>) -> bool {
