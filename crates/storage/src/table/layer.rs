@@ -60,7 +60,7 @@ impl Layer {
         // This run ends at or after `start`. So if a later one has the family, this one has it too.
         match self.reaching(start) {
             [run, rest @ ..]
-                if family_of(start) == family_of(from) && run.may_hold(from, hash)? =>
+                if family_of(start) == family_of(from) && run.may_hold_family(from, hash)? =>
             {
                 Ok(Some(Rows { current: run::Rows::seek(run, start)?, rest }))
             }
@@ -103,11 +103,13 @@ impl<'a> Rows<'a> {
         &mut self,
         step: impl FnOnce(&mut run::Rows<'a>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        step(&mut self.current)?;
-        if self.current.row().is_none()
-            && let Some(next) = self.rest.split_off_first()
-        {
-            self.current = run::Rows::seek(next, LOWEST_KEY)?;
+        let moved = step(&mut self.current).and_then(|()| self.leave_ended_run());
+        moved.map_err(|fault| self.current.read_ahead_into(self.rest, fault))
+    }
+
+    fn leave_ended_run(&mut self) -> Result<(), Fault> {
+        if let (None, [next, rest @ ..]) = (self.current.row(), self.rest) {
+            *self = Self { current: run::Rows::seek(next, LOWEST_KEY)?, rest };
         }
         Ok(())
     }

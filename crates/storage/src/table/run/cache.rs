@@ -98,6 +98,12 @@ impl Reader {
         Ok(filter::may_hold(&page[line % filter_page_bytes..], hash))
     }
 
+    /// Whether the run may have the family of `key`, whose hash is given. The filter is not asked about
+    /// the run's last family, so a scan that goes through many runs does not wait for each one's filter.
+    pub fn may_hold_family(&self, key: &[u8], hash: u64) -> Result<bool, Fault> {
+        Ok(self.last_family == family_of(key) || self.may_hold(key, hash)?)
+    }
+
     /// The first byte of the line that [`may_hold`](Self::may_hold) would look at, if that is in memory.
     pub fn filter_line(&self, hash: u64) -> Option<&u8> {
         let Cache { filter, filter_bytes, filter_page_bytes, .. } = self.cache.as_ref()?;

@@ -51,9 +51,28 @@ impl<'a> Rows<'a> {
 
     /// A walk has missed the cache, so it will probably miss at the next blocks too, or at their index.
     fn read_ahead(&mut self, fault: Fault) -> Fault {
+        self.ask_for(self.block + 1, BLOCKS_AHEAD, fault)
+    }
+
+    /// A walk has missed the cache. If this run ends within the blocks that are read ahead, the rest
+    /// of them are in the `later` runs, which the walk would otherwise wait for one at a time.
+    pub fn read_ahead_into(&self, later: &[Reader], mut fault: Fault) -> Fault {
+        let mut blocks = self.reader.run.summary.blocks - self.block;
+        for reader in later {
+            if blocks >= BLOCKS_AHEAD {
+                break;
+            }
+            fault = Rows::nowhere(reader).ask_for(0, BLOCKS_AHEAD - blocks, fault);
+            blocks += reader.run.summary.blocks;
+        }
+        fault
+    }
+
+    /// If `fault` is a miss, adds to it what is not cached of `count` blocks from `first` on.
+    fn ask_for(&mut self, first: usize, count: usize, fault: Fault) -> Fault {
         let Fault::Miss(mut miss) = fault else { return fault };
         let run = &self.reader.run;
-        for block in (self.block + 1..run.summary.blocks).take(BLOCKS_AHEAD) {
+        for block in (first..run.summary.blocks).take(count) {
             let entry = self.entry_of(block);
             let read = entry.and_then(|(page, slot)| run.read_if_cached(page.extent(slot)));
             if let Err(fault) = miss.absorb(read) {

@@ -1,5 +1,6 @@
 //! Tests of the table through its public methods.
 
+mod cold;
 mod large;
 mod model;
 mod scaling;

@@ -1,0 +1,126 @@
+//! How often a lookup waits for a disk whose files are not in the page cache.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_protocol::Tuning;
+
+use super::{empty_table, flush, key};
+use crate::table::{Retention, Table};
+use crate::{Access, Disk, Fault, File, Space};
+
+/// Only what has been read is cached.
+struct ColdFile {
+    file: Arc<dyn File>,
+    cached: Mutex<BTreeSet<u64>>,
+}
+
+impl File for ColdFile {
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.cached.lock().unwrap().insert(offset);
+        self.file.read_at(offset, buffer)
+    }
+
+    fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.file.read_at(offset, buffer)?;
+        Ok(self.cached.lock().unwrap().contains(&offset))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+struct ColdDisk(Arc<dyn Disk>);
+
+impl Disk for ColdDisk {
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(ColdFile { file: self.0.open(name, access)?, cached: Mutex::default() }))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.0.create(name, access)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.0.space()
+    }
+
+    fn witness(&self) -> io::Result<Option<Vec<u8>>> {
+        self.0.witness()
+    }
+
+    fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
+        self.0.set_witness(witness)
+    }
+}
+
+const ROWS: u64 = 2_000;
+
+/// One family of `ROWS` keys, merged into one layer of short runs, none of which is cached.
+fn cold_table() -> Table {
+    let tuning = Tuning { block_bytes: 256, run_bytes: 256, ..Tuning::default() };
+    let mut table = empty_table(&tuning);
+    for half in 0..2 {
+        for n in (half..ROWS).step_by(2) {
+            table.push(&key(1, n), |row| row.extend(n.to_be_bytes()));
+        }
+        flush(&mut table);
+    }
+    assert!(table.begin_compaction(u64::MAX));
+    while let Some(job) = table.merge(&Retention::everything(), u64::MAX) {
+        assert!(table.adopt(job.run().unwrap()));
+    }
+    let runs: Vec<_> = table.runs().map(|run| run.info).collect();
+    let layers: Vec<_> = table.layers().collect();
+    Table::open(Arc::new(ColdDisk(table.disk.clone())), &runs, &layers, &tuning).unwrap()
+}
+
+/// Reads the rows from `next` on, and counts them off.
+fn scan(table: &Table, next: &mut u64) -> Result<(), Fault> {
+    let mut cursor = table.seek(&key(1, *next))?;
+    while let Some((found, _)) = cursor.row() {
+        assert_eq!(found, key(1, *next));
+        *next += 1;
+        cursor.skip(&key(1, *next - 1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_scan_through_short_runs_waits_less_than_once_for_each() {
+    let (table, mut next, mut waits) = (cold_table(), 0, 0);
+    while let Err(fault) = scan(&table, &mut next) {
+        let Fault::Miss(miss) = fault else { panic!("{fault}") };
+        miss.fetch().run().unwrap();
+        waits += 1;
+    }
+    assert_eq!(next, ROWS);
+    let runs = table.runs().count();
+    assert!(waits < runs, "{waits} waits for {runs} runs");
+}
