@@ -32,6 +32,7 @@ from history import History
 from machines import Machines, faketime
 from operators import Operators
 from outages import Outages
+from tables import Tables
 from tunnels import Tunnels
 from volume import enter_own_mounts
 
@@ -42,6 +43,7 @@ SUITES = {
     "machines": (Machines, "later faults"),
     "outages": (Outages, "outages"),
     "fives": (Fives, "fives"),
+    "tables": (Tables, "tables"),
 }
 
 
