@@ -20,6 +20,8 @@ reads under way, and we need no pool of threads: one lane waits for them, 128 at
   missed the five-second bound: a decision leader with a slow disk read one filter after another.
 - **A replay** must keep its order. While one commit waits, the leader evaluates the later ones and throws the results away.
 - **A request about an old id** is set aside at its decision leader before anything is done for it. A new id reads nothing. This was not timed.
+  Each of its fetches asks again for all that it has missed before. At first a fetch asked only for the last miss, and in seed 390513177230 an id
+  never got its answer: a round of the disk took 86 ms, the cache was emptied every 119, and so filter, index page and block were never there together.
 - **Applying a commit** reads nothing: a pending addition's counter is in the lock table.
 
 ## Measured

@@ -24,6 +24,9 @@ pub struct ColdRequest {
     pub caller: Caller,
     pub request: Request,
     pub deadline: Moment,
+    /// Every piece that its lookup has missed so far. Each fetch asks for them all, since the lookup needs
+    /// its filter, index page and block at once, and a slow disk could lose the first before it had the last.
+    pub missed: Miss,
 }
 
 impl ColdRequest {
@@ -35,12 +38,12 @@ impl ColdRequest {
 impl ColdRequests {
     /// Returns false if there is no room.
     #[must_use]
-    pub fn push(&mut self, request: ColdRequest, miss: Miss, tuning: &Tuning) -> bool {
+    pub fn push(&mut self, request: ColdRequest, tuning: &Tuning) -> bool {
         if self.requests.len() >= tuning.transactions || self.bytes >= tuning.transaction_bytes {
             return false;
         }
         (self.arrivals, self.bytes) = (self.arrivals + 1, self.bytes + request.bytes());
-        self.fetches.wait(self.arrivals, miss);
+        self.fetches.wait(self.arrivals, request.missed.clone());
         self.requests.insert(self.arrivals, request);
         true
     }

@@ -28,7 +28,7 @@ use ledgerline_protocol::{
     Moment, Request, Response, TxnKey, Unavailable, probe, work,
 };
 use ledgerline_replica::{Replica, Round};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Miss};
 use smallvec::SmallVec;
 
 use self::admission::{Admission, Applicant};
@@ -152,6 +152,18 @@ impl Driver {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Fault> {
+        self.try_request(caller, request, timeout, Miss::default(), cx)
+    }
+
+    /// `missed` is what the request's earlier tries have waited for.
+    fn try_request(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        timeout: Duration,
+        mut missed: Miss,
+        cx: &mut Context,
+    ) -> Result<(), Fault> {
         work::charge(cost::STEP);
         let (txn, digest) = match &request {
             Request::Commit(plan) => (plan.key, Some(plan.digest)),
@@ -164,8 +176,9 @@ impl Driver {
         let known = match if is_pending { Ok(None) } else { known(txn, digest, cx) } {
             Err(Fault::Miss(miss)) => {
                 probe!("a request waits for an outcome from the disk");
-                let cold = ColdRequest { caller, request, deadline: cx.now + timeout };
-                if !self.cold.push(cold, miss, &cx.shared.tuning) {
+                missed.join_new(miss);
+                let cold = ColdRequest { caller, request, deadline: cx.now + timeout, missed };
+                if !self.cold.push(cold, &cx.shared.tuning) {
                     cx.shared.respond(caller, OVERLOADED);
                 }
                 return Ok(());
@@ -301,12 +314,12 @@ impl Driver {
     /// Handles the requests whose outcomes have come from the disk, and fetches for the others.
     pub fn resume_cold_requests(&mut self, cx: &mut Context) -> Result<(), Fault> {
         let slice = cx.shared.budget.slice();
-        while let Some(ColdRequest { caller, request, deadline }) =
+        while let Some(ColdRequest { caller, request, deadline, missed }) =
             self.cold.pop_fetched(cx.replica)
         {
             work::charge(cost::STEP);
             if cx.now < deadline {
-                self.handle_request(caller, request, deadline - cx.now, cx)?;
+                self.try_request(caller, request, deadline - cx.now, missed, cx)?;
             }
             if !cx.shared.budget.allows(slice) {
                 break;

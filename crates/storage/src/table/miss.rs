@@ -10,7 +10,7 @@ use super::Run;
 use crate::{Fault, Job, Lane};
 
 /// Pieces of runs that lookups need, and that are not in the page cache.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Miss(Vec<(Arc<Run>, Range<u64>)>);
 
 impl Miss {
@@ -28,6 +28,15 @@ impl Miss {
 
     pub fn join(&mut self, other: Self) {
         self.0.extend(other.0);
+    }
+
+    /// Like [`join`](Self::join), but adds no piece twice. It is quadratic, so it suits one lookup's few pieces.
+    pub fn join_new(&mut self, other: Self) {
+        for (run, extent) in other.0 {
+            if !self.0.iter().any(|known| Arc::ptr_eq(&known.0, &run) && known.1 == extent) {
+                self.0.push((run, extent));
+            }
+        }
     }
 
     /// Notes a lookup's miss, so that the caller can go on and find the next. Faults are passed on.
