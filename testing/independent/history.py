@@ -23,7 +23,9 @@ def serves_nobody(history, role, since, end):
             yield unless(not is_served, f"{role}: {txn.id} committed")
     for call in history.lines["read"]:
         if call.get("role") == role and since < call["sent"] < call["done"] < end:
-            yield unless(call["status"] != 200, f"{role}: a read was answered at {call['sent']:.3f}")
+            yield unless(
+                call["status"] != 200, f"{role}: a read was answered at {call['sent']:.3f}"
+            )
 
 
 class Transaction:
