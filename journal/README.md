@@ -24,7 +24,7 @@ Read in this order, they explain the system.
    one mechanism, and runs on a simulated disk.
 8. [**Where nobody can know whether a disk is current, wait.**](one-lost-and-one-rebooted.md) A wait that an operator ends with one command is
    better than a loss that nobody hears of.
-9. [**Excess load waits outside, holding no locks.**](admission.md) Coordinators begin only what each shard can take. This is the least settled
+9. [**Excess load waits outside, holding no locks.**](admission.md) Coordinators begin only what each shard can take. They also [name a window for each client](a-window-for-each-client.md). This is the least settled
    decision, and its page has the most failures.
 10. [**The whole cluster runs in a deterministic simulator.**](simulating-the-whole-cluster.md) The protocol does no I/O, so a seed replays any mix of
     faults. It still [missed two wrong answers](limits-in-the-simulator.md), which is worth reading next.

@@ -75,6 +75,8 @@ Earlier tries shared 32 cores with builds and simulations, at a load average of 
 
 ## What still fails: the client's backlog
 
+This has [since been fixed](a-window-for-each-client.md).
+
 In the slow tries that we read, the shard had a new leader 1.4 to 1.6 s after the fault. The rest of the wait was inside the Rust client. The stall had left 1,500 to 3,000 calls in each gate's
 backlog, and the gate lets a backlog out only while answers are about as prompt as usual. On a machine with little to spare they never are. One trace shows 16 calls at a time for 2.3 s, and others 20 to 200,
 while newcomers used a tenth to a half of their own window. We did not trace the 54 machines, and suspect the same there.

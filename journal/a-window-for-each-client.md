@@ -71,3 +71,8 @@ transaction of 512 KiB or more at a time. On `small`, on one machine of 8 cores,
 
 The limit is for each decision group, so with eleven groups one shard can still be sent eleven at once. That was not measured. The lane is shared by all stores: beside a costly import, a commit of 560 KB to another
 store took 74 to 80 ms, where it had taken 35.
+
+## Size
+
+The code that controls load (the client's driver, routes and pacing, the windows, admission, forwarding, and the bounds of the gateway and the API's queue) has 1,929 lines without its tests, and 35 constants.
+It had 2,066 and 43 on `80d7315`, and 1,738 and 42 on `00268e9`. The simulator does not run the windows: a model beside them does.

@@ -45,6 +45,8 @@ cut short then looked like a new burst, and filled again. It now stays short unt
 
 ## In the client
 
+This gate has since been replaced by [a window that the coordinator names](a-window-for-each-client.md).
+
 The gate has two lanes. *Newcomers* are limited only by an `OVERLOADED`, or by answers that all take over
 600 ms. Whoever does not get through joins the *backlog*, unencoded, and an id that is committed again keeps its place.
 Once that has happened, and until a second has passed without it, newcomers are also limited to what is answered within twice the usual time
