@@ -76,3 +76,5 @@ store took 74 to 80 ms, where it had taken 35.
 
 The code that controls load (the client's driver, routes and pacing, the windows, admission, forwarding, and the bounds of the gateway and the API's queue) has 1,929 lines without its tests, and 35 constants.
 It had 2,066 and 43 on `80d7315`, and 1,738 and 42 on `00268e9`. The simulator does not run the windows: a model beside them does.
+
+The backlog costs a logarithm of its size for each call. The repeats are scanned whole in every sweep, 50 times a second, and only the client's 512 MiB bounds them. We have not measured that at the bound.

@@ -46,6 +46,6 @@ With twelve coordinators on twelve machines, four groups leave eight machines ne
 and not a quarter. Local shapes keep four, because on one machine the groups share the cores.
 
 `init` also chooses five replicas wherever they fit. Only five keep the promise of five seconds when any two of twelve coordinators fail. **Wrong guess:** that they cost nothing. With four groups that held, since the extra followers
-ran on idle machines. With eleven every machine leads and follows, and the median rises by about a quarter. We ranked the promise above that.
+ran on idle machines. With eleven every machine leads and follows, and the median rises by about a quarter. We ranked the promise above that. Later runs in turns, on `97ab23f`, showed no clear difference: medians of 17, 26 and 20 ms with five, and 20 and 19 with three.
 
 With 11 groups, waves every 45 µs for each peer gave 23 / 58 / 96, and every 250 µs 21 / 60 / 91. Neither is better than the 110 that we have.
