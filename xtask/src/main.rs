@@ -18,6 +18,8 @@ enum Task {
     Test(Rest),
     /// Run only the tests written in Python: the Python client, console, alerts and documents
     Pytest(Rest),
+    /// Run the scripts of the open bugs, and expect them to fail. Needs root
+    KnownIssues(Rest),
     /// Install what those tests need in .venv, or bring it up to date
     Setup,
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
@@ -55,6 +57,10 @@ fn main() -> Result<()> {
         Task::Pytest(rest) => {
             cargo("build --quiet", &[])?;
             python::test(&rest.arguments)
+        }
+        Task::KnownIssues(rest) => {
+            cargo("build --release -p ledgerline", &[])?;
+            python::run_scripts(&rest.arguments)
         }
         Task::Setup => python::set_up(),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),

@@ -28,6 +28,17 @@ pub fn test(arguments: &[String]) -> Result<()> {
     run(pytest.args(["-m", "pytest"]).args(arguments), "")
 }
 
+/// Runs the open bugs' scripts on the release build, for which their limits were chosen.
+pub fn run_scripts(arguments: &[String]) -> Result<()> {
+    if !set_up_for("scripts of the known issues")? {
+        return Ok(());
+    }
+    let binary = env::current_exe()?.with_file_name("../release/ledgerline").canonicalize()?;
+    let mut pytest = Command::new(python());
+    pytest.env("LEDGERLINE_BINARY", binary);
+    run(pytest.args(["-m", "pytest", "-m", "script", "-v"]).args(arguments), "")
+}
+
 pub fn lint() -> Result<()> {
     if !set_up_for("Python lints")? {
         return Ok(());

@@ -1,0 +1,553 @@
+#!/usr/bin/env python3
+"""surface.py LEDGERLINE [CASE...]: the promises that need no load, each numbered as in promises.md.
+It exits with 0 if all held, 1 if one was broken, and 2 if it could not be run."""
+
+import contextlib
+import hashlib
+import http.client
+import json
+import os
+import random
+import re
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+BINARY = os.path.abspath(sys.argv[1])
+MOST = 2**63 - 1
+results = []
+
+
+def expect(what, got, *wanted):
+    results.append(got in wanted)
+    if got not in wanted:
+        print(f"  BROKEN {what}: got {str(got)[:300]}, wanted {str(wanted)[:300]}")
+
+
+def only(answer, *fields):
+    """The named fields of an answer. The contract lets others be added."""
+    return {name: answer.get(name, "missing") for name in fields} if isinstance(answer, dict) else answer
+
+
+def refusal(argv, env):
+    """What a node said as it refused to start, or "" if it did not refuse."""
+    try:
+        done = subprocess.run(argv, capture_output=True, text=True, env=env, timeout=3)
+    except subprocess.TimeoutExpired:
+        return ""
+    return done.stdout + done.stderr if done.returncode else ""
+
+
+def new_id(ahead_s=0):
+    return str(uuid.UUID(int=int((time.time() + ahead_s) * 1000) << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62)))
+
+
+def kv(verb, partition, key=None, **more):
+    return op("kv", "seats", verb, partition, key, more)
+
+
+def doc(verb, partition, key=None, **more):
+    return op("doc", "orders", verb, partition, key, more)
+
+
+def op(family, store, verb, partition, key, more):
+    named = {} if key is None else {"key": key}
+    return {"op": f"{family}.{verb}", "store": store, "partition": partition, **named, **{k.rstrip("_"): v for k, v in more.items()}}
+
+
+def ledger(verb, account, **more):
+    return {"op": f"ledger.{verb}", "store": "payments", "account": account, **more}
+
+
+def pay(payer, payee, amount, **more):
+    return {"op": "ledger.transfer", "store": "payments", "from": payer, "to": payee, "amount": amount, **more}
+
+
+class Cluster:
+    def __init__(self, folder, *options):
+        self.dir, self.options, self.secure = Path(folder), options, "--secure" in options
+        self.env = {**os.environ, "LEDGERLINE_RUNTIME_DIR": f"{folder}-witnesses"}
+        self.start()
+
+    def start(self):
+        self.dev = subprocess.Popen([BINARY, "dev", "--dir", self.dir, *self.options], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, env=self.env)
+        assert "ready" in self.dev.stdout.readline(), "dev did not start"
+        self.nodes = {n["name"]: n for n in json.loads((self.dir / "nodes.json").read_text())}
+        self.url = self.nodes["coordinator-0"]["http"]
+        self.root = (self.dir / "keys/root.token").read_text().strip() if self.secure else None
+        self.tls = ssl.create_default_context(cafile=self.dir / "keys/ca.crt") if self.secure else None
+
+    def stop(self):
+        self.dev.terminate()
+        self.dev.wait()
+
+    def raw(self, method, path, body=None, token="root", url=None, headers={}):
+        address = (url or self.url).split("//")[1]
+        link = http.client.HTTPSConnection(address, context=self.tls, timeout=40) if self.secure else http.client.HTTPConnection(address, timeout=40)
+        token = self.root if token == "root" else token
+        with contextlib.closing(link):
+            text = body if body is None or isinstance(body, bytes) else json.dumps(body, separators=(",", ":")).encode()
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):  # It may answer before it has read all.
+                link.request(method, path, text, {**headers, **({"Authorization": f"Bearer {token}"} if token else {})})
+            response = link.getresponse()
+            return response.status, response.read(), response.headers
+
+    def call(self, *args, **options):
+        status, text, _ = self.raw(*args, **options)
+        return status, json.loads(text) if text.startswith((b"{", b"[")) else {}
+
+    def commit(self, *ops, token="root", **more):
+        """The reason for an abort, "committed", or else the status."""
+        status, self.last = self.call("POST", "/v1/transactions", {"id": new_id(), "ops": ops, **more}, token)
+        return {200: "committed", 409: self.last.get("reason")}.get(status, status)
+
+    def read(self, *reads, token="root", **more):
+        """The first result, or else the status."""
+        status, self.last = self.call("POST", "/v1/reads", {"reads": reads, **more}, token)
+        return self.last["results"][0] if status == 200 else status
+
+    def ask(self, id, how="", **options):
+        status, body = self.call("POST" if how else "GET", f"/v1/transactions/{id}{how}", **options)
+        return body.get("reason") or body.get("outcome") if status == 200 else status
+
+    def command(self, *argv):
+        return subprocess.run([BINARY, *argv, "--cluster", self.dir / "cluster.toml"], capture_output=True, text=True, env=self.env, timeout=60)
+
+    def token(self, app, *permissions):
+        status, body = self.call("POST", "/v1/tokens", {"app": app, "permissions": permissions})
+        assert status < 300, body
+        self.last = body
+        return body["token"]
+
+
+def order_and_conditions(c):
+    expect("operations in order", c.commit(kv("put", "1", "k", value="a", if_="absent"), kv("put", "1", "k", value="b", if_={"equals": "a"})), "committed")
+    version = c.last["timestamp"]
+    expect("the last write and its version", only(c.read(kv("get", "1", "k")), "value", "version"), {"value": "b", "version": version})
+    expect("a check", c.commit(kv("check", "1", "k", if_={"version": version})), "committed")
+    expect("a check changes no version", c.commit(kv("put", "1", "k", value="b", if_={"version": version})), "committed")
+    expect("an old version", c.commit(kv("put", "1", "other", value="x"), kv("delete", "1", "k", if_={"version": version})), "condition_failed")
+    expect("the blame", c.last["op"], 1)
+    expect("nothing of an abort", only(c.read(kv("get", "1", "other")), "value", "version"), {"value": None, "version": None})
+    expect("adding to a string", c.commit(kv("add", "1", "k", delta=1)), "wrong_type")
+    expect("a counter is not its digits", c.commit(kv("add", "1", "n", delta=1), kv("check", "1", "n", if_={"equals": "1"})), "condition_failed")
+    expect("paying before opening", c.commit(ledger("open", "1a", overdraft=True), pay("1a", "1b", 1), ledger("open", "1b")), "unknown_account")
+    expect("spending before receiving", c.commit(ledger("open", "1a", overdraft=True), ledger("open", "1b"), pay("1b", "1a", 1), pay("1a", "1b", 1)), "insufficient_funds")
+    expect("the other way round", c.commit(ledger("open", "1a", overdraft=True), ledger("open", "1b"), pay("1a", "1b", 2), pay("1b", "1a", 1)), "committed")
+    expect("entries in order", [e["amount"] for e in c.read(ledger("entries", "1b"))["items"]], [2, -1])
+    expect("opening twice", c.commit(ledger("open", "1a")), "condition_failed")
+
+
+def spellings(c):
+    odd = "\0 \u00e9 e\u0301 \U0001f3ab \\ \" \x7f\n"
+    expect("odd text", c.commit(kv("put", odd, odd, value=odd), ledger("open", odd, overdraft=True), ledger("open", "2"), pay(odd, "2", 1, memo=odd)), "committed")
+    expect("a string", [(i["key"], i["value"]) for i in c.read(kv("scan", odd))["items"]], [(odd, odd)])
+    expect("a memo", [(i["memo"], i["counterparty"]) for i in c.read(ledger("entries", "2"))["items"]], [(odd, odd)])
+
+    def put(body):
+        return c.raw("POST", "/v1/transactions", b'{"ops":[{"op":"doc.put","store":"orders","partition":"2","key":"k","body":%s}]}' % body)[0]
+
+    expect("a document", put(b'{ "b": [1.0, 1e400, -0, 12345678901234567890123.10], "a": "\\u0041" }'), 200)
+    expect("its spelling", b'{"a":"A","b":[1.0,1e400,-0,12345678901234567890123.10]}' in c.raw("POST", "/v1/reads", {"reads": [doc("get", "2", "k")]})[1], True)
+    for body in b'{"a":1,"a":2}', b'{"a":1,"\\u0061":2}', b'"\\ud83d"', b'{"$serde_json::private::Number":"1"}':
+        expect(f"the document {body}", put(body), 400)
+    for before, patch, after in [({"a": "b"}, {"a": None}, {}), ({"a": {"b": "c"}}, {"a": {"b": "d", "c": None}}, {"a": {"b": "d"}}), ({"a": [{"b": 1}]}, {"a": [1]}, {"a": [1]}),
+                                 ({"a": "b"}, ["c"], ["c"]), ({"a": "b"}, "x", "x"), ({"e": None}, {"a": 1}, {"e": None, "a": 1}), ([1, 2], {"a": "b", "c": None}, {"a": "b"}),
+                                 ({}, {"a": {"b": {"c": None}}}, {"a": {"b": {}}})]:
+        c.commit(doc("put", "2", "p", body=before), doc("patch", "2", "p", body=patch))
+        expect(f"{before} patched with {patch}", c.read(doc("get", "2", "p"))["body"], after)
+
+
+def bounds(c):
+    expect("up to 64 bits", c.commit(kv("add", "3", "n", delta=MOST)), "committed")
+    expect("beyond", c.commit(kv("add", "3", "n", delta=1)), "out_of_bounds")
+    expect("beyond and back", c.commit(kv("add", "3", "n", delta=1), kv("add", "3", "n", delta=-1)), "out_of_bounds")
+    expect("a balance up to 64 bits", c.commit(ledger("open", "3a", overdraft=True), ledger("open", "3b"), pay("3a", "3b", MOST)), "committed")
+    expect("beyond", c.commit(pay("3a", "3b", 1)), "out_of_bounds")
+    expect("the balance", only(c.read(ledger("balance", "3b")), "balance"), {"balance": MOST})
+    c.commit(kv("add", "3", "m", delta=MOST - 30))
+    for key, more, end in ("m", {}, MOST), ("b", {"max": 30}, 30):
+        with ThreadPoolExecutor(25) as crowd:
+            answers = list(crowd.map(lambda _: c.call("POST", "/v1/transactions", {"ops": [kv("add", "3", key, delta=1, **more)]})[0], range(100)))
+        expect(f"a crowd at the bound of {key}", (answers.count(200), c.read(kv("get", "3", key))["value"]), (30, end))
+
+
+def ids(c):
+    id, ops = new_id(), [kv("add", "4", "n", delta=1), doc("put", "4", "k", body={"a": 1, "b": 2}), ledger("open", "4")]
+    expect("a lookup before", c.ask(id), "unknown")
+    expect("it cancelled nothing", c.commit(*ops, id=id), "committed")
+    first = c.last
+    c.commit(ops[0], doc("put", "4", "k", body={"b": 2, "a": 1}), ledger("open", "4", overdraft=False), id=id, timeout_ms=777)
+    expect("the same content, spelled otherwise", c.last, first)
+    for other in ops[::-1], ops[:2], ops + ops[:1], [ops[0], doc("put", "4", "k", body={"a": 1.0, "b": 2}), ops[2]]:
+        expect("other content", c.commit(*other, id=id), 422)
+    expect("once", c.read(kv("get", "4", "n"))["value"], 1)
+    expect("resolving it", c.ask(id, "/resolve"), "committed")
+    id = new_id()
+    expect("resolving a new id", c.ask(id, "/resolve"), "cancelled")
+    expect("committing it afterwards", c.commit(ops[0], id=id), "cancelled")
+
+
+def expiry(_):
+    with cluster("--shape", "groups=2") as c:
+        c.stop()
+        file = c.dir / "cluster.toml"
+        assert "versions_s = 60" in file.read_text(), "the cluster file has no versions_s to shorten"
+        file.write_text(file.read_text().replace("versions_s = 60", "versions_s = 2"))
+        c.start()
+        expect("an id of 23.9 hours", c.commit(kv("put", "5", "k", value="a"), id=new_id(-86040)), "committed")
+        snapshot, old = c.last["timestamp"], new_id(-86400 * 2)
+        expect("an id of two days", [c.commit(kv("put", "5", "old", value="a"), id=old), c.ask(old), c.ask(old, "/resolve")], [410] * 3)
+        expect("it was not run", c.read(kv("get", "5", "old"))["value"], None)
+        c.read(kv("get", "5", "k"))
+        snapshot, since = c.last["snapshot"], time.monotonic()
+        while (got := c.read(kv("get", "5", "k"), snapshot=snapshot)) != 410 and time.monotonic() < since + 20:
+            expect("an old snapshot", got["value"], "a")
+            c.commit(kv("put", "5", "k", value="b"))
+            time.sleep(0.1)
+        expect("it lasted for its time", time.monotonic() - since > 1.9, True)
+        if got == 410:
+            id = new_id()
+            expect("a commit on it", c.commit(kv("put", "5", "x", value="x"), id=id, snapshot=snapshot, reads=[kv("get", "5", "k")]), 410)
+            expect("that id", c.ask(id, "/resolve"), "conflict")
+        else:
+            untested("a commit on an expired snapshot, since none expired in 20 s")
+        # A read waits for a key whose holder's decision group is stopped, for longer than versions are kept.
+        slow = next(g for g in c.call("GET", "/v1/status")[1]["groups"] if g["name"] == "decision-1")
+        followers = [c.nodes[name]["pid"] for name in slow["members"] if name != slow["leader"]]
+        with ThreadPoolExecutor(40) as crowd:
+            try:
+                for pid in followers:
+                    os.kill(pid, signal.SIGSTOP)
+                for n in range(16):
+                    crowd.submit(c.call, "POST", "/v1/transactions", {"id": new_id(), "ops": [kv("put", "5/held", str(n), value="x")]}, url=c.nodes[slow["leader"]]["http"])
+                time.sleep(0.1)
+                waiting = crowd.submit(c.call, "POST", "/v1/reads", {"reads": [kv("scan", "5/held")], "timeout_ms": 30000})
+                time.sleep(1)
+                waited, until = not waiting.done(), time.monotonic() + 7
+                while time.monotonic() < until:  # Other writes go on, enough for the shard to take checkpoints.
+                    c.call("POST", "/v1/transactions", {"ops": [kv("put", "5", str(n), value=os.urandom(100_000).hex()) for n in range(4)], "timeout_ms": 200})
+                    time.sleep(0.05)
+            finally:
+                for pid in followers:
+                    os.kill(pid, signal.SIGCONT)
+            if not waited:
+                untested("a read that waits, since it did not")
+            expect("a read with no snapshot that waited for 8 s", waiting.result()[0], 200, 503, 504)
+
+
+def untested(what):
+    """The case goes on, but cannot pass."""
+    print("  NOT TESTED:", what)
+    failed.append(number)
+
+
+def rejections(c):
+    good = kv("put", "6", "k", value="x")
+    for bad in [{**good, "store": "nowhere"}, {**good, "store": "orders"}, {**good, "colour": 1}, {**good, "value": 1}, {**good, "if": "maybe"}, pay("a", "b", 0), pay("a", "b", -1),
+                pay("a", "a", 1), pay("a", "b", MOST + 1), pay("a", "b", 1.5), kv("add", "6", "n"), kv("put", "", "k", value="x")]:
+        expect(f"the operation {bad}", c.commit(good, bad), 400, 413)
+    for more in {"id": str(uuid.uuid4())}, {"id": new_id(4 * 3600)}, {"timeout_ms": 0}, {"timeout_ms": 60001}, {"snapshot": "nonsense"}:
+        expect(f"a commit with {more}", c.commit(good, **more), 400)
+    expect("a snapshot that was never issued", c.commit(good, snapshot="00ffff0000000000", reads=[kv("get", "6", "k")]), 400, "conflict")
+    expect("reading at it", c.read(kv("get", "6", "k"), snapshot="00ffff0000000000"), 400)
+    expect("none changed anything", only(c.read(kv("scan", "6")), "items", "next"), {"items": [], "next": None})
+    expect("and commits go on", c.commit(good), "committed")
+
+
+def limits(c):
+    def nest(depth):
+        return [nest(depth - 1)] if depth else 1
+
+    c.commit(ledger("open", "7a", overdraft=True), ledger("open", "7b"))
+    for what, limit, beyond, ops in [
+        ("operations", 4096, 413, lambda n: [kv("put", "7", str(i), value="") for i in range(n)]),
+        ("a key", 512, 413, lambda n: [kv("put", "7k", "k" * n, value="")]),
+        ("a partition", 512, 413, lambda n: [kv("put", "p" * n, "k", value="")]),
+        ("a string", 256 << 10, 413, lambda n: [kv("put", "7v", "k", value="v" * n)]),
+        ("a document", 256 << 10, 413, lambda n: [doc("put", "7", "k", body="v" * (n - 2))]),
+        ("a patched document", 256 << 10, "out_of_bounds", lambda n: [doc("put", "7", "p", body={"a": "v" * (n - 14)}), doc("patch", "7", "p", body={"b": 1})]),
+        ("nesting", 32, 400, lambda n: [doc("put", "7", "n", body=nest(n))]),
+        ("a memo", 1024, 413, lambda n: [pay("7a", "7b", 1, memo="m" * n)]),
+        ("a request, in strings of 256 KiB", 15, 413, lambda n: [kv("put", "7r", str(i), value="v" * (256 << 10)) for i in range(n)]),
+    ]:
+        expect(f"{what} at the limit", c.commit(*ops(limit)), "committed")
+        expect(f"{what} beyond it", c.commit(*ops(limit + 1)), beyond)
+    expect("1,000 reads", c.read(*[kv("get", "7", "0")] * 1000)["value"], "")
+    expect("1,001", c.read(*[kv("get", "7", "0")] * 1001), 413)
+    expect("a page of 10,000", len(c.read(kv("scan", "7", limit=10000))["items"]), 4096)
+    expect("pages of 0 and 10,001", [c.read(kv("scan", "7", limit=n)) for n in (0, 10001)], [400, 400])
+    expect("a page by default", len(c.read(kv("scan", "7"))["items"]), 100)
+    expect("returning 15 large rows", len(c.read(*[kv("get", "7v", "k")] * 15)["value"]), 256 << 10)
+    expect("returning 17", c.read(*[kv("get", "7v", "k")] * 17), 413)
+
+
+def sending(c):
+    file = c.dir / "sale.json"
+    file.write_text(json.dumps({"ops": [kv("put", "8", "k", value="x", if_="absent")]}))
+    expect("committed, and then aborted", [c.command("send", file).returncode for _ in range(2)], [0, 3])
+    file.write_text(json.dumps({"timeout_ms": 500, "ops": [kv("put", "8", "u", value="x")]}))
+    followers = [c.nodes[f"coordinator-{n}"]["pid"] for n in (1, 2)]
+    try:
+        for pid in followers:
+            os.kill(pid, signal.SIGSTOP)
+        expect("unknown", c.command("send", file).returncode, 4)
+    finally:
+        for pid in followers:
+            os.kill(pid, signal.SIGCONT)
+    time.sleep(4)
+
+
+def directories(_):
+    with cluster() as c:
+        c.commit(kv("put", "9", "k", value="x"))
+        c.command("bootstrap")
+        expect("the data after another bootstrap", c.read(kv("get", "9", "k"))["value"], "x")
+        c.stop()
+
+        def hashes():
+            return {p: hashlib.sha256(p.read_bytes()).digest() for p in c.dir.glob("data/**/*") if p.is_file()}
+
+        before = hashes()
+        for name, other in ("seats-0a", "seats-0b"), ("seats-0a", "orders-0a"), ("coordinator-0", "coordinator-1"), ("coordinator-0", "seats-0a"):
+            said = refusal([BINARY, "node", "--cluster", c.dir / "cluster.toml", "--name", name, "--data-dir", c.nodes[other]["data_dir"]], c.env)
+            expect(f"{name} refuses the directory of {other}, saying {said!r}", "data directory" in said, True)
+            expect("and changes nothing", set(hashes().items()) ^ set(before.items()), set())
+            before = hashes()
+
+
+def placing(c):
+    for hosts, coordinators in (3, 3), (4, 6), (5, 5), (7, 12), (12, 12), (3, 12):
+        file = c.dir / f"init-{hosts}-{coordinators}/cluster.toml"
+        file.parent.mkdir()
+        command = [BINARY, "init", "--insecure", "--out", file, "--coordinators", str(coordinators), "--store", "a:kv:5", "--store", "b:ledger:2",
+                   "--hosts", ",".join(f"192.0.2.{n + 1}@z{n % 2}" for n in range(hosts))]
+        subprocess.run(command, capture_output=True, check=True)
+        text = file.read_text()
+        host = dict(re.findall(r'name = "(.*)"\npeer = "(.*):', text))
+        groups = [json.loads(g) for g in re.findall(r'\["[^\[\]]*"\]', text)]
+        expect(f"groups on {hosts} hosts", [g for g in groups if len({host[n] for n in g}) < len(g)] if len(groups) > 8 else "too few", [])
+        expect("it replaces no file", (subprocess.run(command, capture_output=True).returncode != 0, file.read_text()), (True, text))
+    said = refusal([BINARY, "node", "--cluster", file, "--name", "a-0a", "--data-dir", file.parent / "d"], c.env)
+    expect(f"an insecure node beyond loopback refuses to start, saying {said!r}", "--insecure" in said, True)
+
+
+def routes(c):
+    paths = c.call("GET", "/openapi.json", token=None)[1]["paths"]
+    found = {(method.upper(), re.sub(r"{\w+}", "catalog" if "groups" in path else new_id(), path)) for path, methods in paths.items() for method in methods if method != "parameters"}
+    named = [("GET", p) for p in "/metrics /v1/node /v1/status /v1/locks /v1/node/locks /v1/tokens /v1/node/groups/catalog/digest".split()]
+    named += [("POST", "/v1/node/drain")] + [("POST", f"/v1/node/groups/catalog/{verb}") for verb in ("bootstrap", "vouch", "vouch-rebooted")]
+    return sorted((m, p) for m, p in found | set(named) if p not in ("/", "/healthz", "/readyz", "/openapi.json"))
+
+
+def strangers(c):
+    for method, path in routes(c):
+        for token in None, "wrong", c.root[:-1]:
+            expect(f"{method} {path} by a stranger", c.raw(method, path, b"{}" if method == "POST" else None, token)[0], 401)
+        expect(f"{method} {path} on a store node", c.raw(method, path.replace("catalog", "seats-0"), None, None, c.nodes["seats-0a"]["http"])[0], 401, 404, 405)
+    for path in "/healthz", "/readyz", "/openapi.json", "/":
+        expect(f"{path} needs no token", c.raw("GET", path, token=None)[0], 200)
+    for method in "Commit", "Read", "Lookup", "Resolve", "Stream", "Describe":
+        head = subprocess.run(["curl", "-sS", "--noproxy", "*", "--http2", "--cacert", c.dir / "keys/ca.crt", "-D-", "-H", "content-type: application/grpc", "--data-binary", "@-", "-m", "5",
+                               f"{c.url}/ledgerline.v1.Ledgerline/{method}"], input=bytes(5), capture_output=True).stdout
+        expect(f"gRPC {method} by a stranger", b"grpc-status: 16" in head, True)
+    port = int(re.search(r'peer = ".*:(\d+)"', (c.dir / "cluster.toml").read_text())[1])
+    for version, where in (ssl.TLSVersion.TLSv1_3, port), (ssl.TLSVersion.TLSv1_2, port), (ssl.TLSVersion.TLSv1_2, int(c.url.rsplit(":")[-1])):
+        tls = ssl.create_default_context(cafile=c.dir / "keys/ca.crt")
+        tls.maximum_version = version
+        try:
+            with tls.wrap_socket(socket.create_connection(("127.0.0.1", where), 5), server_hostname="127.0.0.1") as link:
+                link.sendall(b"GET /healthz HTTP/1.0\r\n\r\n")
+                heard = link.recv(100)
+        except (ssl.SSLError, ConnectionError) as error:
+            heard = "an alert" if "ALERT" in str(error) else error
+        expect(f"{version.name} with no certificate, on port {where}", heard, "an alert")
+
+
+def permissions(c):
+    c.commit(kv("put", "secret-partition", "secret-key", value="x"), ledger("open", "12a", overdraft=True), ledger("open", "12b"))
+    snapshot, mark = c.last["timestamp"], kv("add", "12", "n", delta=1)
+    writer, reader, admin = c.token("w", "write:seats", "write:payments"), c.token("r", "read:seats"), c.token("a", "admin")
+    metrics = (c.dir / "keys/metrics.token").read_text().strip()
+    expect("a writer writes", c.commit(mark, pay("12a", "12b", 1), token=writer), "committed")
+    for bad in [doc("put", "12", "k", body=1), doc("check", "12", "k"), kv("check", "12", "k", if_="absent"), kv("put", "12", "k", value="x", if_="absent"), kv("delete", "12", "k", if_="present"),
+                kv("add", "12", "n", delta=0, max=5), kv("add", "12", "n", delta=0, min=5), ledger("open", "12c", overdraft=True)]:
+        expect(f"a writer sends {bad}", c.commit(mark, bad, token=writer), 403)
+    expect("a writer's reads in a commit", c.commit(mark, snapshot=snapshot, reads=[kv("get", "12", "k")], token=writer), 403)
+    for token in writer, admin, metrics:
+        expect("reading without `read`", c.read(kv("get", "12", "n"), token=token), 403)
+    for token in reader, admin, metrics:
+        expect("writing without `write`", c.commit(mark, token=token), 403)
+    expect("a reader of another store", [c.read(kv("get", "12", "n"), other, token=reader) for other in (doc("scan", "12"), ledger("entries", "12a"))], [403, 403])
+    expect("none changed anything", c.read(kv("get", "12", "n"), token=reader)["value"], 1)
+    for method, path in routes(c):
+        if not path.startswith(("/v1/transactions", "/v1/reads")):
+            expect(f"{method} {path} by a writer", c.raw(method, path, b"{}" if method == "POST" else None, writer)[0], 403)
+        if path != "/metrics":
+            expect(f"{method} {path} with the metrics token", c.raw(method, path, b"{}" if method == "POST" else None, metrics)[0], 403, *[400] * (path in ("/v1/transactions", "/v1/reads")))
+    for node in c.nodes.values():
+        status, text, _ = c.raw("GET", "/metrics", token=metrics, url=node["http"])
+        expect(f"the metrics of {node['name']}", (status, b"secret-" in text), (200, False))
+
+
+def applications(c):
+    ours, renewed, theirs = (c.token(app, "read:seats", "write:seats") for app in ("ours", "ours", "theirs"))
+    done, unsent = new_id(), new_id()
+    expect("a commit", c.commit(kv("add", "13", "n", delta=1), id=done, token=ours), "committed")
+    expect("its application asks", c.ask(done, token=renewed), "committed")
+    expect("others ask", [c.ask(done, token=theirs), c.ask(done)], ["unknown"] * 2)
+    expect("another resolves", [c.ask(id, "/resolve", token=theirs) for id in (done, unsent)], ["cancelled"] * 2)
+    expect("another names it", c.ask(unsent, "/resolve", token=theirs, headers={"Ledgerline-App": "ours"}), 403)
+    expect("that changed nothing", [c.ask(done, token=ours), c.commit(kv("add", "13", "n", delta=1), id=unsent, token=ours)], ["committed"] * 2)
+    expect("the operator names it", c.ask(done, "/resolve", headers={"Ledgerline-App": "ours"}), "committed")
+
+
+def revocation(c):
+    token = c.token("gone", "read:seats", "write:seats")
+    id = c.last["id"]
+    expect("it works", c.commit(kv("put", "14", "k", value="x"), token=token), "committed")
+    expect("revoking it", c.raw("DELETE", f"/v1/tokens/{id}")[0], 200, 204)
+    for n in range(3):
+        expect("it has stopped", c.raw("POST", "/v1/reads", {"reads": [kv("get", "14", "k")]}, token, c.nodes[f"coordinator-{n}"]["http"])[0], 401)
+    c.stop()
+    c.start()
+    expect("also after a restart", c.commit(kv("put", "14", "k", value="y"), token=token), 401, 503)
+
+
+def secrets(c):
+    tokens = [c.token("kept", "read:seats"), c.root, (c.dir / "keys/metrics.token").read_text().strip()]
+    c.read(kv("get", "15", "k"), token=tokens[0])
+    c.read(kv("get", "15", "k"), token=tokens[0] + "x")
+    files = [p for pattern in ("data/**/*", "logs/*", "cluster.toml") for p in c.dir.glob(pattern) if p.is_file()]
+    expect("files with a token in them", [p for p in files if any(t.encode() in p.read_bytes() for t in tokens)], [])
+    expect("files that others can read", [p for pattern in ("data/*/**/*", "keys/*.key", "keys/*.token") for p in c.dir.glob(pattern) if p.stat().st_mode & 0o077], [])
+    c.stop()
+    key = c.dir / "keys/seats-0a.key"
+    key.chmod(0o644)
+    said = refusal(c.nodes["seats-0a"]["command"], c.env)
+    expect(f"a node refuses a key that others can read, saying {said!r}", key.name in said, True)
+    key.chmod(0o600)
+    c.start()
+
+
+def browsers(_):
+    with cluster() as c:
+        body = {"ops": [kv("put", "16", "k", value="x")]}
+        port = c.url.rsplit(":")[-1]
+        for headers in [{"Origin": "http://evil.example"}, {"Origin": "null"}, {"Origin": "http://127.0.0.1:1"}, {"Host": f"evil.example:{port}"},
+                        {"Host": f"evil.example:{port}", "Origin": f"http://evil.example:{port}"}, {"Host": f"127.0.0.1.evil.example:{port}"}, {"Host": f"localhost.evil.example:{port}"}]:
+            status, _, answer = c.raw("POST", "/v1/transactions", body, headers={**headers, "Content-Type": "text/plain"})
+            expect(f"a commit with {headers}", (400 <= status < 500, answer["Access-Control-Allow-Origin"]), (True, None))
+        expect("none changed anything", c.read(kv("get", "16", "k"))["value"], None)
+        answer = c.raw("GET", "/")[2]
+        expect("the console cannot be framed", answer["X-Frame-Options"] == "DENY" or "frame-ancestors 'none'" in (answer["Content-Security-Policy"] or ""), True)
+
+
+def draining(_):
+    with cluster() as c:
+        def leaders():
+            return [g["leader"] for g in c.call("GET", "/v1/status")[1]["groups"]]
+
+        drained = leaders()[0]
+        expect("draining", c.command("drain", "--name", drained).returncode, 0)
+        time.sleep(6)
+        expect("a drained node leads", drained in leaders() or None in leaders(), False)
+        alone, *others = (c.nodes[f"seats-0{letter}"] for letter in "bac")
+        try:
+            for node in others:
+                os.kill(node["pid"], signal.SIGSTOP)
+            time.sleep(2)
+            expect("a replica with no leader is alive, and not ready", [c.raw("GET", path, url=alone["http"])[0] for path in ("/healthz", "/readyz")], [200, 503])
+        finally:
+            for node in others:
+                os.kill(node["pid"], signal.SIGCONT)
+        time.sleep(3)
+        expect("and ready again", c.raw("GET", "/readyz", url=alone["http"])[0], 200)
+
+
+def rekeying(_):
+    with cluster("--secure") as c:
+        token, old_root, old_tls = c.token("kept", "read:seats"), c.root, c.tls
+        c.commit(kv("put", "18", "k", value="x"))
+        c.stop()
+        (c.dir / "keys").rename(c.dir / "old-keys")
+        expect("rekey", c.command("rekey").returncode, 0)
+        c.start()
+        time.sleep(1)
+        expect("the data, with an application's token", only(c.read(kv("get", "18", "k"), token=token), "value"), {"value": "x"})
+        expect("the old root token", c.read(kv("get", "18", "k"), token=old_root), 401)
+        c.tls = old_tls
+        with contextlib.suppress(ssl.SSLError):
+            expect("the old authority", c.raw("GET", "/healthz")[0], "a failed handshake")
+
+
+def leaving(_):
+    with cluster() as c:
+        def buy(n):
+            """Commits over one connection until it breaks, and gives the id that had no answer."""
+            with contextlib.closing(http.client.HTTPConnection(c.url.split("//")[1], timeout=10)) as link:
+                for _ in range(100_000):
+                    id = new_id()
+                    try:
+                        link.request("POST", "/v1/transactions", json.dumps({"id": id, "ops": [kv("put", f"19/{n}", id, value="x")]}))
+                        (reply := link.getresponse()).read()
+                        statuses.add(reply.status)
+                    except (OSError, http.client.HTTPException):
+                        break
+            return id
+
+        def outcome_of(id):
+            until = time.monotonic() + 5
+            while True:
+                status, answer = c.call("POST", f"/v1/transactions/{id}/resolve", url=c.nodes["coordinator-1"]["http"])
+                if status == 200 or time.monotonic() > until:
+                    return answer.get("outcome")
+                time.sleep(0.05)
+
+        statuses = set()
+        with ThreadPoolExecutor(16) as crowd:
+            unanswered = crowd.map(buy, range(16))
+            time.sleep(1.5)
+            os.kill(c.nodes["coordinator-0"]["pid"], signal.SIGTERM)
+        outcomes = [outcome_of(id) for id in unanswered]
+        expect("it took commits until then", 200 in statuses, True)
+        expect("each unanswered id has an outcome", set(outcomes) <= {"committed", "aborted"}, True)
+        expect("commits that a node accepted, and left unanswered after SIGTERM", outcomes.count("committed"), 0)
+
+
+@contextlib.contextmanager
+def cluster(*options):
+    with tempfile.TemporaryDirectory(prefix="surface-") as folder:
+        c = Cluster(f"{folder}/cluster", *options)
+        try:
+            yield c
+        finally:
+            c.stop()
+
+
+CASES = [order_and_conditions, spellings, bounds, ids, expiry, rejections, limits, sending, directories, placing,
+         strangers, permissions, applications, revocation, secrets, browsers, draining, rekeying, leaving]
+
+broken, failed = [], []
+with cluster("--secure") as shared:
+    for number, case in enumerate(CASES, 1):
+        if str(number) in sys.argv[2:] or len(sys.argv) == 2:
+            print(number, case.__name__, flush=True)
+            start = len(results)
+            try:
+                case(shared)
+            except Exception:
+                traceback.print_exc()
+                failed.append(number)
+            broken += [number] * (not all(results[start:]))
+verdict = f"FAIL, broken: {broken}" if broken else f"ERROR, could not run: {failed}" if failed else "PASS"
+print(f"surface: {verdict} ({len(results)} cases)")
+sys.exit(1 if broken else 2 if failed else 0)
