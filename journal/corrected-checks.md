@@ -592,3 +592,11 @@ Reviewed by somebody who had not written the change, by reading the code and the
 | change | why | review |
 |---|---|---|
 | Under load, the check does not ask a coordinator twice running if the simulator has cut it from one that the others reach | In `rush` seed 579352271803 it drew such a coordinator ten times for three ids, and was 100 ms late. The other coordinator answered at once. | **One more excuse.** A first version, which always changed coordinator, was rejected: it would have hidden a healthy one that never answers. This is the reviewer's form. |
+
+## The test of an old lock set its scene only once
+
+`status_does_not_call_a_shard_sound_while_it_has_an_old_lock` failed in one run of four on a crowded machine. It needs a lock that nobody is left to end,
+but the coordinators may turn the checkout away or give it up before the test stops them. It now pauses them instead of killing them, and sets the scene
+again if every replica of the shard says that it holds no lock. While there is a lock, it demands the same report within the same time.
+
+`status` now exits with 3 while a group cannot serve. `LocalCluster::run` and the Python tests' harness accept that code from `status` alone, and still read its report.

@@ -31,8 +31,10 @@ class Cluster:
         self.env = dict(variable.split("=", 1) for variable in variables)
 
     def group(self, name):
-        status = subprocess.check_output([BINARY, "status", "--json"], env=self.env)
-        return next(group for group in json.loads(status)["groups"] if group["name"] == name)
+        # It exits with 3 while some group has no leader, and reports all the same.
+        status = subprocess.run([BINARY, "status", "--json"], env=self.env, stdout=subprocess.PIPE)
+        assert status.returncode in (0, 3)
+        return next(it for it in json.loads(status.stdout)["groups"] if it["name"] == name)
 
     def leader(self, group):
         return eventually(f"a leader of {group}", lambda: self.group(group)["leader"])

@@ -145,7 +145,9 @@ impl Api {
     async fn status_of(&self, node: NodeId) -> Option<NodeStatus> {
         match self.node.call(Request::Admin(node, Admin::Status), STATUS_TIMEOUT).await {
             Response::Status(status) if self.topology.is_coordinator(node) => Some(*status),
-            Response::Status(status) => Some(*status).filter(NodeStatus::is_fit_for_a_store),
+            Response::Status(status) => {
+                Some(*status).filter(|it| it.could_be_from(node, &self.topology))
+            }
             _ => None,
         }
     }

@@ -7,15 +7,18 @@
 //! group are told before the third of *any*. Once anything has formed, a group that is still to form
 //! therefore has two told replicas, and a group that lost its disks has none.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_client::Client;
 use ledgerline_model::status::{ReplicaStatus, Standing};
 use ledgerline_model::{Group, Membership, Term};
 
 use crate::cluster::{ClusterArg, survey};
+
+/// For the next group to elect its first leader, which takes a fraction of a second on an idle machine.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Form a new cluster's groups. Every node must be running. Safe to repeat if it was cut short
 #[derive(clap::Args)]
@@ -47,8 +50,13 @@ pub fn run(args: Args) -> Result<()> {
     crate::block_on(async {
         let client = args.cluster.client()?.with_timeout(Duration::from_secs(30));
         let groups = topology.groups();
-        let unformed: Vec<_> = match plan(&disks(&client).await?) {
+        let disks = disks(&client).await?;
+        let unused = groups.iter().zip(&disks).filter(|(_, disks)| !disks.contains(&Disk::Used));
+        let unused = Vec::from_iter(unused.map(|(group, _)| group));
+        let untold: Vec<_> = match plan(&disks) {
             Plan::Form(indexes) => indexes.into_iter().map(|index| &groups[index]).collect(),
+            // An earlier run told everybody, but did not see them elect their leaders.
+            Plan::Formed if !unused.is_empty() => Vec::new(),
             Plan::Formed if args.if_new => return Ok(()),
             Plan::Formed => bail!("this cluster has already been formed"),
             Plan::Lost(index) => bail!(
@@ -58,12 +66,38 @@ pub fn run(args: Args) -> Result<()> {
             ),
         };
         for seat in 0..Membership::MOST {
-            let large_enough = unformed.iter().filter(|group| seat < group.members.len());
+            let large_enough = untold.iter().filter(|group| seat < group.members.len());
             try_join_all(large_enough.map(|group| tell(&client, group, seat))).await?;
         }
-        println!("Formed {} groups.", unformed.len());
+        await_leaders(&client, &unused).await?;
+        println!("Formed {} groups.", unused.len());
         Ok(())
     })
+}
+
+/// A replica that is told may know better, or be unable to reach the others.
+async fn await_leaders(client: &Client, groups: &[&Group]) -> Result<()> {
+    let (mut awaited, mut last_progress) = (groups.to_vec(), Instant::now());
+    loop {
+        let statuses = survey(client).await;
+        let replicas = || statuses.iter().flatten().flat_map(|status| &status.replicas);
+        let before = awaited.len();
+        awaited.retain(|group| !replicas().any(|it| it.group == group.id && it.leader.is_some()));
+        let Some(first) = awaited.first() else { return Ok(()) };
+        if awaited.len() < before {
+            last_progress = Instant::now();
+        }
+        ensure!(
+            last_progress.elapsed() < ELECTION_PATIENCE,
+            "{} of {} groups have not formed, among them {}. Either its nodes cannot reach each \
+             other's peer addresses, or they have had data before and lost it. See their logs and \
+             `ledgerline status`, and run this again",
+            awaited.len(),
+            groups.len(),
+            first.name
+        );
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// By group, then by seat.

@@ -89,8 +89,11 @@ impl IdentityArg {
 }
 
 pub fn load(file: &Path) -> Result<Arc<Topology>> {
-    let load =
-        || -> Result<_> { Ok(Topology::new(ClusterFile::parse(&fs::read_to_string(file)?)?)?) };
+    let load = || -> Result<_> {
+        let topology = Topology::new(ClusterFile::parse(&fs::read_to_string(file)?)?)?;
+        topology.file().check_addresses()?;
+        Ok(topology)
+    };
     load().map(Arc::new).with_context(|| file.display().to_string())
 }
 
@@ -116,9 +119,8 @@ pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
     let topology = client.topology();
     let check = |(node, status): (NodeId, Result<NodeStatus, _>)| {
         let status = status?;
-        let groups = status.replicas.iter().map(|replica| replica.group);
         ensure!(
-            status.node == node && groups.eq(topology.groups_of(node).map(|group| group.id)),
+            status.could_be_from(node, topology),
             "another node listens there; is this the right cluster file?"
         );
         Ok(status)

@@ -63,6 +63,7 @@ pub fn run(args: Args) -> Result<()> {
         format!("{}:{}", host.name, *next - 1)
     })?;
     ensure!(ports.values().all(|&next| next <= 1 << 16), "--base-port leaves too few ports");
+    file.check_addresses()?;
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
-use std::{env, panic, path::PathBuf, process, thread, time::Duration};
+use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_security::Keys;
@@ -42,7 +42,7 @@ pub struct Args {
     /// The node's memory budget, apart from the page cache [default: 2048 for each of its replicas, up
     /// to half of the machine or container]
     #[arg(long, env = "LEDGERLINE_MEMORY_MIB", value_name = "MIB")]
-    memory_mib: Option<u32>,
+    memory_mib: Option<NonZeroU32>,
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let me = node_named(&topology, &name)?;
     ensure!(topology.groups_of(me).next().is_some(), "the cluster file puts {name} in no group");
     start_logging(args.log_format);
-    let memory_bytes = args.memory_mib.map(|mib| (mib as usize) << 20);
+    let memory_bytes = args.memory_mib.map(|mib| (mib.get() as usize) << 20);
     abort_on_panic();
     if args.exit_with_stdin {
         thread::spawn(|| {

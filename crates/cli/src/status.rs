@@ -1,16 +1,17 @@
 //! `ledgerline status`: who leads, who lags, and what each waiting group is waiting for.
 
-use std::{io::Write, time::Duration};
+use std::{io::Write, process::ExitCode, time::Duration};
 
 use anyhow::{Result, bail};
-use ledgerline_model::overview::{ClusterStatus, GroupStatus};
+use ledgerline_model::overview::{ClusterStatus, GroupStatus, SOME_GROUP_WAITS};
 use ledgerline_model::status::{Halt, LOCKS_CLEAR_WITHIN, ReplicaStatus, Standing, Work};
 use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
 use crate::table::table;
 
-/// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down
+/// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down. Exits with 3 if
+/// some group has no leader, or no majority of it answers
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -23,7 +24,7 @@ pub struct Args {
     timeout_ms: u64,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<ExitCode> {
     let topology = args.cluster.load()?;
     let timeout = Duration::from_millis(args.timeout_ms);
     let mut answers =
@@ -35,7 +36,8 @@ pub fn run(args: Args) -> Result<()> {
     let status = ClusterStatus::new(&topology, answers.into_iter().map(Result::ok).collect());
     let view = View { topology: &topology, status: &status };
     let text = if args.json { view.json()? } else { view.table() };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    writeln!(std::io::stdout(), "{text}")?;
+    Ok(if view.every_group_serves() { ExitCode::SUCCESS } else { SOME_GROUP_WAITS.into() })
 }
 
 struct View<'a> {
@@ -44,6 +46,14 @@ struct View<'a> {
 }
 
 impl View<'_> {
+    /// A leader that has just lost its majority may not know it yet.
+    fn every_group_serves(&self) -> bool {
+        self.groups().all(|(group, status)| {
+            let silent = group.members.into_iter().filter(|&it| self.replica(group, it).is_none());
+            status.leader.is_some() && silent.count() <= group.members.minority()
+        })
+    }
+
     fn json(&self) -> Result<String> {
         let mut json = serde_json::to_value(self.status)?;
         for (index, (group, status)) in self.groups().enumerate() {

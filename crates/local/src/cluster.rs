@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::cluster::ClusterFile;
+use ledgerline_model::overview::SOME_GROUP_WAITS;
 use ledgerline_model::{GroupKind, NodeId, Topology, TxnId};
 use ledgerline_security::Keys;
 use rustix::process::{Pid, Signal, kill_process};
@@ -105,6 +106,7 @@ impl LocalCluster {
             let hosts: Vec<_> = (0..layout.nodes()).map(host).collect();
             layout.cluster_file(TxnId::generate().to_string(), &hosts, &[], |_| String::new())?
         };
+        Topology::new(file.clone()).with_context(|| format!("{path:?}"))?;
         let ports = match reclaim_ports(&file) {
             Some(ports) => ports,
             None => {
@@ -182,7 +184,13 @@ impl LocalCluster {
         // A token or an authority in the environment would be another cluster's.
         command.env_remove("LEDGERLINE_TOKEN").env_remove("LEDGERLINE_CA");
         let output = command.args(arguments).arg("--cluster").arg(self.cluster_file()).output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        let has_reported = arguments.first() == Some(&"status")
+            && output.status.code() == Some(SOME_GROUP_WAITS.into());
+        ensure!(
+            output.status.success() || has_reported,
+            "{}",
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
         Ok(String::from_utf8(output.stdout)?)
     }
 

@@ -10,6 +10,8 @@ use ledgerline_model::{StoreKind, Topology};
 /// A decision leader drives every commit of its group, and its thread is the first to fill. It counts
 /// as this many followers: enough, at twelve coordinators and four groups, to follow no decision group.
 const DECISION_LEADER_LOAD: usize = 3;
+/// A store has no more slots than this for its shards to share. Nothing else needs nearly as many.
+const MOST_OF_A_KIND: usize = 1 << 14;
 
 /// How many of everything a cluster has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,6 +149,11 @@ impl Layout {
     }
 
     fn check(&self) -> Result<()> {
+        let shards = self.stores.iter().map(|store| store.shards);
+        ensure!(
+            shards.chain([self.coordinators, self.decision_groups]).all(|it| it <= MOST_OF_A_KIND),
+            "there can be at most {MOST_OF_A_KIND} coordinators, decision groups, or shards of a store"
+        );
         match self.coordinator_replicas {
             3 => ensure!(
                 self.coordinators > 0 && self.coordinators.is_multiple_of(3),

@@ -1,6 +1,7 @@
 //! The cluster file: which nodes exist, where they listen, and which groups they form.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{net::SocketAddr, num::NonZeroU16};
 
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,21 @@ pub struct Retention {
     pub versions_s: u64,
 }
 
+impl Retention {
+    /// Ten years: as good as for ever, and far from overflowing any clock.
+    const LONGEST_S: u64 = 10 * 365 * 24 * 3600;
+
+    pub(crate) fn check(&self) -> Result<(), Invalid> {
+        for (name, seconds) in [("outcomes_s", self.outcomes_s), ("versions_s", self.versions_s)] {
+            if !(1..=Self::LONGEST_S).contains(&seconds) {
+                let problem = format!("must be from 1 to {} seconds", Self::LONGEST_S);
+                return Err(Invalid::new(format!("retention.{name}"), problem));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Default for Retention {
     fn default() -> Self {
         Self { outcomes_s: 24 * 3600, versions_s: 60 }
@@ -82,7 +98,34 @@ impl ClusterFile {
         toml::from_str(text).map_err(|error| Invalid::new("cluster file", error.to_string()))
     }
 
+    /// Apart from the other checks, since a simulated cluster has no addresses.
+    pub fn check_addresses(&self) -> Result<(), Invalid> {
+        let mut taken = BTreeSet::new();
+        for (index, node) in self.nodes.iter().enumerate() {
+            for (field, address) in [("peer", &node.peer), ("api", &node.api)] {
+                let problem = if !is_host_and_port(address) {
+                    "must be HOST:PORT, with a port from 1 to 65535, and an IPv6 address in brackets"
+                } else if !taken.insert(address) {
+                    "is listed twice"
+                } else {
+                    continue;
+                };
+                return Err(
+                    Invalid::new(field, format!("`{address}` {problem}")).within("node", index)
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a cluster file has only strings, numbers and tables")
     }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    let Some((host, port)) = address.rsplit_once(':') else { return false };
+    let is_name = host.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it));
+    let is_host = (is_name && !host.is_empty()) || address.parse::<SocketAddr>().is_ok();
+    is_host && port.parse::<NonZeroU16>().is_ok()
 }

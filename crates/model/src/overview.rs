@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
 use crate::{Group, GroupKind, NodeId, Term, Topology};
 
+/// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
+pub const SOME_GROUP_WAITS: u8 = 3;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// Attempts that shard leaders are asking about, counted once for each shard.

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, NodeId, Reason, Term, TxnId};
+use crate::{GroupId, NodeId, Reason, Term, Topology, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -39,8 +39,17 @@ pub const LOCKS_CLEAR_WITHIN: Duration = Duration::from_secs(5);
 const PLAUSIBLE: u64 = 1 << 47;
 
 impl NodeStatus {
-    /// Whether a store node could have sent this, so that it can safely be added to others.
-    pub fn is_fit_for_a_store(&self) -> bool {
+    /// Whether `node` could have sent this. Only then is it safe to look up the nodes and groups
+    /// that it names, and to add its figures to others: a store node may have been taken over.
+    pub fn could_be_from(&self, node: NodeId, topology: &Topology) -> bool {
+        let groups = self.replicas.iter().map(|replica| replica.group);
+        self.node == node
+            && groups.eq(topology.groups_of(node).map(|group| group.id))
+            && self.replicas.iter().all(|replica| replica.names_only_what_exists(topology))
+            && (topology.is_coordinator(node) || self.is_fit_for_a_store())
+    }
+
+    fn is_fit_for_a_store(&self) -> bool {
         let [ReplicaStatus { storage, work: Work::Shard(stats), .. }] = &self.replicas[..] else {
             return false;
         };
@@ -72,6 +81,26 @@ impl ReplicaStatus {
             Work::Decision(stats) => stats.halt,
             Work::Shard(stats) => stats.halt,
         }
+    }
+
+    fn names_only_what_exists(&self, topology: &Topology) -> bool {
+        let mut nodes = Vec::from_iter(self.leader);
+        if let Standing::Suspect { silent, .. } = &self.standing {
+            nodes.extend(silent);
+        }
+        let mut groups = match &self.work {
+            Work::Shard(stats) => stats.awaited.clone(),
+            _ => Vec::new(),
+        };
+        match self.halt() {
+            Some(Halt::LogBehind { group, .. } | Halt::FeedBehind { group, .. }) => {
+                groups.push(group)
+            }
+            Some(Halt::Forgotten { shard, .. }) => groups.push(shard),
+            Some(Halt::Invalid { .. } | Halt::Diverged { .. }) | None => {}
+        }
+        nodes.iter().all(|node| topology.group(self.group).members.contains(node))
+            && groups.iter().all(|group| usize::from(group.0) < topology.groups().len())
     }
 }
 

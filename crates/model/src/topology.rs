@@ -63,6 +63,7 @@ impl Topology {
     pub const CATALOG: GroupId = GroupId(0);
 
     pub fn new(file: ClusterFile) -> Result<Self, Invalid> {
+        file.retention.check()?;
         let mut builder = Builder::new(&file.nodes)?;
         builder.add("catalog".into(), GroupKind::Catalog, &file.catalog)?;
         if file.decision_groups.is_empty() {

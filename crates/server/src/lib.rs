@@ -58,13 +58,19 @@ pub struct Config {
 /// [`Fault`]. Other threads may still be writing then: the caller must end the process.
 pub fn run(config: Config) -> Result<()> {
     let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure, .. } = config;
+    os::ignore_hangups();
     let entry = topology.node(me);
     let ClusterFile { id, security, .. } = topology.file();
     let tls = security.as_ref().map(|it| NodeTls::load(&it.authority, id, &entry.name, &keys));
     let tls = tls.transpose()?;
     let listen_peer = listen_peer.unwrap_or_else(|| local_address(&entry.peer));
     let listen_api = listen_api.unwrap_or_else(|| local_address(&entry.api));
+    ensure!(
+        listen_peer != listen_api || listen_peer.ends_with(":0"),
+        "peers and clients cannot both be served on {listen_peer}"
+    );
     for address in [&listen_peer, &listen_api] {
+        address.to_socket_addrs().with_context(|| format!("cannot listen on {address}"))?;
         ensure!(
             tls.is_some() || insecure || is_loopback(address),
             "whoever can reach {address} could read, write and vote, because this cluster has no \

@@ -55,6 +55,13 @@ fn read(clock: ClockId) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// A terminal that closes sends SIGHUP, and so do tools that rotate logs. Neither means "stop".
+#[allow(unsafe_code)]
+pub fn ignore_hangups() {
+    // SAFETY: no handler is installed, so no code of ours runs inside a signal.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+}
+
 pub fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // macOS reports no maximum, yet refuses to go without one.

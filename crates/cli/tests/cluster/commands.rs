@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
-use std::{fs, net::TcpStream, path::Path};
+use std::{fs, net::TcpStream, path::Path, time::Instant};
 
 use ledgerline_client::Client;
 use ledgerline_model::cluster::ClusterFile;
@@ -85,22 +85,31 @@ async fn status_answers_while_nodes_are_down_or_paused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_does_not_call_a_shard_sound_while_it_has_an_old_lock() {
     let cluster = Cluster::small().await;
-    // The seat is locked while the order waits, and then nobody is left to decide.
-    cluster.group("orders-0").members.iter().for_each(|&node| cluster.pause(node));
-    let seat = seats().put("A", "1", "x").if_absent();
-    let checkout = vec![seat.into(), orders().put("A", "1", Value::Null).into()];
-    let client = cluster.client.clone();
-    tokio::spawn(async move { client.commit(checkout).await });
-    until("the seat to be locked", async || {
-        cluster.holders(cluster.group("seats-0")).await > Some(0)
-    })
-    .await;
-    cluster.topology().coordinators().iter().for_each(|&node| cluster.kill(node));
+    let (shard, coordinators) = (cluster.group("seats-0"), cluster.topology().coordinators());
+    let orders_nodes = cluster.group("orders-0").members;
+    // The coordinators may turn the checkout away, or give it up before they are stopped. There is
+    // then no lock to report, and the scene is set again.
+    until("a lock to be left behind, and reported", async || {
+        orders_nodes.iter().chain(coordinators).for_each(|&node| cluster.resume(node));
+        cluster.commit(vec![orders().put("A", "0", Value::Null).into()]).await;
+        // The seat is locked while the order waits, and then nobody is left to decide.
+        orders_nodes.iter().for_each(|&node| cluster.pause(node));
+        let checkout =
+            vec![seats().put("A", "1", "x").into(), orders().put("A", "1", Value::Null).into()];
+        let (client, sent) = (cluster.client.clone(), Instant::now());
+        tokio::spawn(async move { client.commit(checkout).await });
+        let is_locked = async || cluster.holders(shard).await > Some(0);
+        until("the seat to be locked", async || is_locked().await || sent.elapsed() > PROMISED)
+            .await;
+        coordinators.iter().for_each(|&node| cluster.pause(node));
 
-    until("the lock to be reported", async || {
-        let status = cluster.run(&["status"]).unwrap();
-        let row = status.lines().find(|line| line.starts_with("seats-0")).unwrap();
-        row.contains("has been LOCKED") && !row.contains("all sound")
+        eventually("the lock to be reported", async || {
+            let status = cluster.run(&["status"]).unwrap();
+            let row = status.lines().find(|line| line.starts_with("seats-0")).unwrap();
+            let is_reported = row.contains("has been LOCKED") && !row.contains("all sound");
+            (is_reported || cluster.holders(shard).await == Some(0)).then_some(is_reported)
+        })
+        .await
     })
     .await;
 }

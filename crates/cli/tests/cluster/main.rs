@@ -14,6 +14,7 @@ mod harness;
 mod hostile;
 mod http;
 mod large;
+mod mishaps;
 mod on_sale;
 mod sales;
 mod stuck;
