@@ -4,13 +4,14 @@
 //! are in the catalog's registry, of which each coordinator keeps a copy. A request never waits
 //! for that copy and never causes it to be fetched, so guessing tokens makes no work for the node.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use ledgerline_model::access::{Grant, Permission};
-use ledgerline_model::{AppId, NodeId, Rejection, Topology};
+use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Topology};
 use ledgerline_protocol::{Registry, Request, Response};
-use ledgerline_security::{APP_HEADER, Token, app_id};
+use ledgerline_security::{APP_HEADER, ROOT_APP, Token, app_id};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -19,6 +20,8 @@ use crate::caller::{Caller, Denial, Need};
 
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";
+/// The name of an application that has had a token revoked follows this. Its ids outlive its tokens.
+pub const APP_PREFIX: &str = "app/";
 
 const FETCH_INTERVAL: Duration = Duration::from_millis(250);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,6 +43,8 @@ struct Copy {
     /// Every change made before this instant is in it.
     asked: Option<Instant>,
     callers: HashMap<String, Caller>,
+    /// Those that have a token, or have had one.
+    apps: HashSet<AppId>,
 }
 
 /// Who a request says that it is from.
@@ -73,7 +78,8 @@ impl Keyring {
             false => security.passes.get(&topology.node(me).name),
         };
         let mut fixed = HashMap::new();
-        fixed.extend(operator.map(|hash| (hash.clone(), Caller::default())));
+        let root = Caller { app: app_id(ROOT_APP), ..Caller::default() };
+        fixed.extend(operator.map(|hash| (hash.clone(), root)));
         // Every store node is shown this one, so it must not share the root token's ids.
         let metrics = Caller { app: app_id(""), ..only(Permission::Metrics) };
         fixed.insert(security.metrics_token.clone(), metrics);
@@ -85,8 +91,24 @@ impl Keyring {
         let caller = Caller { names_its_app, ..self.holder_of(bearer.hash.as_ref())? };
         match bearer.on_behalf_of.filter(|&app| app != caller.app && self.fixed.is_some()) {
             // It could as well create a token for that application.
-            Some(app) => caller.may(Need::Admin).map(|()| Caller { app, ..caller }),
+            Some(app) => {
+                caller.may(Need::Admin)?;
+                self.check_known(app).map(|()| Caller { app, ..caller })
+            }
             None => Ok(caller),
+        }
+    }
+
+    /// Under a mistyped name no id has an outcome, so `resolve` would call a paid order cancelled.
+    fn check_known(&self, app: AppId) -> Result<(), Denial> {
+        let Some(copy) = self.copy.as_ref().map(watch::Sender::borrow) else { return Ok(()) };
+        if copy.apps.contains(&app) || app == app_id(ROOT_APP) {
+            Ok(())
+        } else if copy.asked.is_some_and(|asked| asked.elapsed() < SETTLING) {
+            let problem = "no application of this name is known: see `ledgerline token list`";
+            Err(Rejection::Forbidden(Invalid::new("app", problem)).into())
+        } else {
+            Err(Denial::Unverified)
         }
     }
 
@@ -120,7 +142,10 @@ impl Keyring {
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
                     (hash.into(), Caller { app, permissions, ..Caller::default() })
                 });
-                copy.send_replace(Copy { asked: Some(asked), callers: callers.collect() });
+                let callers: HashMap<_, _> = callers.collect();
+                let present = callers.values().map(|caller| caller.app);
+                let apps = present.chain(former_apps(&registry).map(app_id)).collect();
+                copy.send_replace(Copy { asked: Some(asked), callers, apps });
             }
             sleep_until(asked + FETCH_INTERVAL).await;
         }
@@ -132,4 +157,8 @@ pub fn grants(registry: &Registry) -> impl Iterator<Item = (&str, Grant)> {
     registry.iter().filter_map(|(name, value)| {
         Some((name.strip_prefix(REGISTRY_PREFIX)?, serde_json::from_slice(value).ok()?))
     })
+}
+
+pub fn former_apps(registry: &Registry) -> impl Iterator<Item = &str> {
+    registry.keys().filter_map(|name| name.strip_prefix(APP_PREFIX))
 }

@@ -77,20 +77,36 @@ impl Client {
     /// [`Self::transact`] under an id that the caller has saved, so that it takes effect at most
     /// once however often it is called, and [`Self::resolve`] tells what became of it.
     ///
-    /// The value is `None` if the verdict is not about this call's run of `body`, as when an earlier
-    /// call has committed. An id has one outcome, so a conflict is returned and not tried again,
-    /// and a call that fails or writes nothing uses the id up too. An error means that no call has
-    /// committed under the id, and that none ever will.
+    /// The value is `None` unless the verdict is known to be about this call's run of `body`. So it
+    /// is `None` when another call has committed or cancelled the id, and beside "unknown", since what
+    /// `resolve` then finds may be another call's commit.
+    ///
+    /// An id has one outcome, so a conflict is returned and not tried again, and a call that fails
+    /// or writes nothing uses the id up too. An error means that no call has committed under the id,
+    /// and that none ever will.
     pub async fn transact_with_id<T, E: From<Error>>(
         &self,
         id: TxnId,
         body: impl AsyncFnOnce(&mut Interactive) -> Result<T, E>,
     ) -> Result<(Verdict, Option<T>), E> {
         let mut transaction = self.interactive();
-        let run = match body(&mut transaction).await {
+        let value = async {
+            let value = body(&mut transaction).await?;
+            // The cluster takes the same content for a resend, and tells both calls "committed".
+            // No two reads get the same snapshot, so with one this run's content is its own.
+            if transaction.basis.is_none() {
+                transaction.read(Vec::new()).await?;
+            }
+            Ok(value)
+        };
+        let run = match value.await {
             Ok(value) => {
                 let is_sent = !transaction.ops.is_empty() && !transaction.doomed;
                 match transaction.commit_as(id).await {
+                    Ok(
+                        verdict @ (Verdict::Unknown(_)
+                        | Verdict::Aborted { reason: Reason::Cancelled, .. }),
+                    ) => return Ok((verdict, None)),
                     Ok(verdict) if is_sent => return Ok((verdict, Some(value))),
                     Ok(verdict) => Some(Ok((verdict, Some(value)))),
                     Err(Rejection::IdReused) => None,

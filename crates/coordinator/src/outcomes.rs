@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology};
+use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     AttemptId, ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work,
 };
@@ -147,9 +147,15 @@ impl State {
     }
 }
 
+/// An id that got its outcome before the cluster was secured may be any application's, so it has that
+/// outcome for all of them. No request can reach a secure cluster's log without an application.
 pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
     let decode = |row: &[u8]| ControlFlow::Break(codec::decode(row).expect("checksummed"));
-    table.values(&key(txn), decode)
+    let anonymous = TxnKey { app: AppId::default(), ..txn };
+    match table.values(&key(txn), decode)? {
+        None if txn != anonymous => table.values(&key(anonymous), decode),
+        own => Ok(own),
+    }
 }
 
 /// An id begins with six bytes of milliseconds, so two zeros before it make those its family.

@@ -54,16 +54,13 @@ impl fmt::Debug for Token {
     }
 }
 
-/// The root token's application. It has the ids from before a cluster was made secure, too.
+/// The root token's application.
 pub const ROOT_APP: &str = "root";
 /// The header in which an administrator names the application whose ids it means.
 pub const APP_HEADER: &str = "ledgerline-app";
 
 /// The space of transaction ids that belongs to the application of this name.
 pub fn app_id(name: &str) -> AppId {
-    if name == ROOT_APP {
-        return AppId::default();
-    }
     let hash = digest(&SHA256, name.as_bytes());
     AppId(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes")))
 }

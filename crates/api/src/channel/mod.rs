@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, time::Duration};
 
+use ledgerline_model::TxnId;
 use ledgerline_protocol::{
     ClientWindow, ClientWindows, Moment, Request, RequestId, Response, Unavailable,
 };
@@ -92,6 +93,8 @@ pub(crate) struct Letter {
 /// The response to a [`Letter`].
 pub(crate) struct Delivery {
     pub tag: u64,
+    /// The id that the node was asked to commit, look up or resolve.
+    pub about: Option<TxnId>,
     pub response: Response,
     /// A read's answer counts as uncollected until this is dropped.
     pub charge: Option<[Charge; 2]>,
@@ -99,7 +102,7 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub fn new(tag: u64, response: Response) -> Self {
-        Self { tag, response, charge: None }
+        Self { tag, about: None, response, charge: None }
     }
 
     /// The size of the answer that has yet to be decoded, if this is one.
@@ -190,6 +193,14 @@ impl NodeHandle {
 }
 
 impl Letter {
+    fn about(&self) -> Option<TxnId> {
+        match &self.request {
+            Request::Commit(plan) => Some(plan.key.id),
+            Request::Lookup(txn) | Request::Resolve(txn) => Some(txn.id),
+            _ => None,
+        }
+    }
+
     fn bytes(&self) -> usize {
         match &self.request {
             Request::Commit(plan) => plan.bytes(),
@@ -203,7 +214,7 @@ impl Letter {
 pub struct Inbox {
     shared: Arc<Shared>,
     taken: Vec<Waiting>,
-    unanswered: Slab<(Mailbox, u64)>,
+    unanswered: Slab<(Mailbox, u64, Option<TxnId>)>,
     /// A request's id is this, then its place in `unanswered`. Places are reused at once, and a
     /// late message about an earlier request must not be taken for the answer to a new one.
     serial: u64,
@@ -232,7 +243,7 @@ impl Inbox {
                 to_wake.extend(mailbox.deliver(shared.shed(letter.tag, Shed::TimedOutInQueue)));
                 return None;
             }
-            let place = unanswered.insert((mailbox, letter.tag)) as u64;
+            let place = unanswered.insert((mailbox, letter.tag, letter.about())) as u64;
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
             *serial += 1;
             Some((RequestId(*serial << PLACE_BITS | place), letter.request, timeout))
@@ -247,8 +258,8 @@ impl Inbox {
     /// Delivers one turn's responses. A read's answer for which there is no room is dropped.
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {
-            let (mailbox, tag) = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
-            let mut delivery = Delivery::new(tag, response);
+            let (mailbox, tag, about) = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
+            let mut delivery = Delivery { about, ..Delivery::new(tag, response) };
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, &mailbox.0.answers, bytes);
                 if delivery.charge.is_none() {

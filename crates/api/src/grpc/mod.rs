@@ -5,8 +5,8 @@ pub(crate) mod stream;
 
 use std::time::Duration;
 
-use axum::routing::post_service;
-use ledgerline_model::{Invalid, Rejection, TxnId};
+use axum::{middleware::map_response, response, routing::post_service};
+use ledgerline_model::{Invalid, Rejection, TxnId, limits};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
@@ -25,7 +25,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
     let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
     let rpc = |need, method: &str| {
         let path = format!("/{}/{method}", ledgerline_server::SERVICE_NAME);
-        Route::new(need, path, post_service(service.clone()))
+        Route::new(need, path, post_service(service.clone()).layer(map_response(reject_unreadable)))
     };
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -115,6 +115,22 @@ impl Api {
         let question = question(&caller, TxnId::from_bytes(&id).map_err(rejected)?);
         outcome(id, self.call(question, timeout(timeout_ms).map_err(rejected)?).await)
     }
+}
+
+/// A request that cannot be decoded reaches no method. Tonic answers it with `OUT_OF_RANGE` if it is
+/// too large and otherwise with `INTERNAL`, which in this API mean "expired" and "send it again".
+/// Only a call that failed before its first reply has its status among the headers.
+async fn reject_unreadable(response: response::Response) -> response::Response {
+    let Some(status) = Status::from_header_map(response.headers()) else { return response };
+    let expiries = [Rejection::IdExpired, Rejection::SnapshotExpired];
+    let invalid = match status.code() {
+        Code::OutOfRange if expiries.iter().all(|it| it.to_string() != status.message()) => {
+            Invalid::too_large("request", limits::REQUEST_BYTES, "bytes")
+        }
+        Code::Internal => Invalid::new("request", status.message().trim_start_matches("request: ")),
+        _ => return response,
+    };
+    rejected(invalid).into_http()
 }
 
 /// Protobuf has 0 for a number that was left out.

@@ -19,7 +19,7 @@ use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
 use ledgerline_protocol::{ClientWindow, Request, Response, Unavailable};
 use prost::Message;
 use tokio::task::JoinSet;
-use tonic::{Status, Streaming};
+use tonic::{Code, Status, Streaming};
 
 use super::timeout;
 use crate::caller::{Caller, Denial};
@@ -64,7 +64,7 @@ impl Session {
         let has_room = self.window.unanswered() < UNANSWERED_CALLS;
         let Some(stream) = self.calls.as_mut().filter(|_| has_room) else { return Ok(false) };
         let Poll::Ready(batch) = stream.poll_next_unpin(context) else { return Ok(false) };
-        let Some(pb::Calls { calls }) = batch.transpose()? else {
+        let Some(pb::Calls { calls }) = batch.transpose().map_err(never_a_rejection)? else {
             self.calls = None;
             return Ok(false);
         };
@@ -119,7 +119,7 @@ impl Session {
                         self.aside.spawn(encode_costly(self.api.costly.clone(), delivery));
                         continue;
                     }
-                    Some(Delivery { tag, response, .. }) => reply(tag, response),
+                    Some(delivery) => reply(delivery),
                     None => break,
                 },
             };
@@ -141,6 +141,14 @@ impl Drop for Session {
     }
 }
 
+/// Tonic's status for a message that is too large would say "expired" of the calls under way.
+fn never_a_rejection(status: Status) -> Status {
+    match status.code() {
+        Code::OutOfRange => Status::resource_exhausted(status.message()),
+        _ => status,
+    }
+}
+
 fn is_served(reply: &&pb::Reply) -> bool {
     matches!(reply.response, Some(reply::Response::Outcome(_) | reply::Response::Read(_)))
 }
@@ -159,15 +167,15 @@ async fn submit_costly(
             api.node.submit(&mailbox, [letter]);
             SetAside::Submitted
         }
-        Err(denial) => SetAside::Reply { reply: reply(tag, denial.into()), _charge: None },
+        Err(denial) => {
+            SetAside::Reply { reply: reply(Delivery::new(tag, denial.into())), _charge: None }
+        }
     }
 }
 
-async fn encode_costly(costly: Costly, delivery: Delivery) -> SetAside {
-    let (bytes, Delivery { tag, response, charge }) = (delivery.bytes(), delivery);
-    costly
-        .encode(bytes, move || SetAside::Reply { reply: reply(tag, response), _charge: charge })
-        .await
+async fn encode_costly(costly: Costly, mut delivery: Delivery) -> SetAside {
+    let (bytes, charge) = (delivery.bytes(), delivery.charge.take());
+    costly.encode(bytes, move || SetAside::Reply { reply: reply(delivery), _charge: charge }).await
 }
 
 impl Stream for Session {
@@ -211,11 +219,15 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
     Ok(Letter { tag: call.tag, request: request?, timeout: timeout(call.timeout_ms)? })
 }
 
-fn reply(tag: u64, response: Response) -> pb::Reply {
+fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {
+    let with_id = |outcome| {
+        let id = about.map(|id| id.to_bytes().into()).unwrap_or_default();
+        reply::Response::Outcome(pb::Outcome { id, ..outcome })
+    };
     let unavailable = |cause: pb::Unavailable| reply::Response::Unavailable(cause.into());
     let response = match response.decoded() {
-        Response::Decided(outcome) => reply::Response::Outcome(outcome.into()),
-        Response::Undecided => reply::Response::Outcome(pb::Outcome::unknown(UNDECIDED)),
+        Response::Decided(outcome) => with_id(outcome.into()),
+        Response::Undecided => with_id(pb::Outcome::unknown(UNDECIDED)),
         Response::Read(response) => reply::Response::Read(response.into()),
         Response::Leaders(leaders) => reply::Response::Leaders(leaders.into()),
         Response::Rejected(rejection) => reply::Response::Rejected(rejection.into()),

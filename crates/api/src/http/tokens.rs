@@ -10,12 +10,14 @@ use utoipa::ToSchema;
 
 use super::decode::{self, Body, Segment};
 use super::operate::{Done, done};
-use crate::keyring::{REGISTRY_PREFIX, SETTLING, grants};
+use crate::keyring::{APP_PREFIX, REGISTRY_PREFIX, SETTLING, former_apps, grants};
 use crate::{Api, http::Problem};
 
 /// A token's id is the start of its hash.
 const ID_DIGITS: usize = 16;
 const APP_BYTES: usize = 64;
+/// Names are never removed from the registry, so they must leave most of it to the tokens.
+const FORMER_APPS: usize = 256;
 
 #[derive(Serialize, ToSchema)]
 pub struct Created {
@@ -61,8 +63,19 @@ pub async fn list(State(api): State<Api>) -> Result<Json<Vec<TokenEntry>>, Probl
 pub async fn revoke(State(api): State<Api>, Segment(id): Segment) -> Result<Json<Done>, Problem> {
     let registry = registry(&api).await?;
     let found = grants(&registry).find(|(hash, _)| hash[..ID_DIGITS] == id);
-    let (hash, _) = found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
+    let (hash, grant) =
+        found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
+    remember(&api, &registry, grant.app).await;
     register(&api, hash, None).await
+}
+
+/// Lets an operator go on naming the application. A failure must not stop a revocation, and costs
+/// little: a new token for the application makes its name known again.
+async fn remember(api: &Api, registry: &Registry, app: String) {
+    if former_apps(registry).all(|it| it != app) && former_apps(registry).count() < FORMER_APPS {
+        let (name, value) = (format!("{APP_PREFIX}{app}"), Some(Default::default()));
+        api.node.call(Request::Register { name, value }, limits::TIMEOUT_DEFAULT).await;
+    }
 }
 
 fn check(Grant { app, permissions }: &Grant, topology: &Topology) -> Result<(), Invalid> {

@@ -53,8 +53,8 @@ pub struct Fleet {
 #[derive(Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum Told {
-    Committed { timestamp: Timestamp },
-    Aborted { reason: Reason, op: Option<u16> },
+    Committed { id: TxnId, timestamp: Timestamp },
+    Aborted { id: TxnId, reason: Reason, op: Option<u16> },
     Unknown,
 }
 
@@ -133,8 +133,12 @@ impl Fleet {
             return Ok(None);
         };
         Ok(match serde_json::from_slice(&answer) {
-            Ok(Told::Committed { timestamp }) => Some(Outcome::Committed(timestamp)),
-            Ok(Told::Aborted { reason, op }) => Some(Outcome::Aborted { reason, op }),
+            Ok(Told::Committed { id: told, timestamp }) => {
+                (told == id).then_some(Outcome::Committed(timestamp))
+            }
+            Ok(Told::Aborted { id: told, reason, op }) => {
+                (told == id).then_some(Outcome::Aborted { reason, op })
+            }
             Ok(Told::Unknown) => None,
             Err(_) if status.is_server_error() || status.as_u16() == 429 => None,
             Err(_) => bail!("{status}: {}", String::from_utf8_lossy(&answer)),

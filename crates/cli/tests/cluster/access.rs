@@ -159,6 +159,44 @@ async fn an_applications_ids_are_its_own_whichever_of_its_tokens_it_uses() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_keeps_its_outcome_when_the_cluster_is_secured() {
+    let count = |delta| vec![seats().add("A", "sold", delta).into()];
+    let cluster = Cluster::small().await;
+    let [sale, given_up, later] = [(); 3].map(|()| Transaction::new(count(1)));
+    let sold = cluster.client.commit(&sale).await.unwrap();
+    let cancelled = cluster.client.resolve(given_up.id).await.unwrap();
+
+    let cluster = cluster.secured();
+    let shop = client_with(&cluster, Some(enrol(&cluster, "shop", "write:seats").0));
+    for client in [&shop, &cluster.client] {
+        assert_eq!(client.lookup(sale.id).await, Ok(sold.outcome()));
+        assert_eq!(client.resolve(sale.id).await.ok(), sold.outcome());
+        assert_eq!(client.commit(&sale).await, Ok(sold));
+        assert_eq!(client.commit(&given_up).await, Ok(cancelled.into()));
+        let other = Transaction { ops: count(2), ..sale.clone() };
+        assert_eq!(client.commit(other).await, Err(Rejection::IdReused));
+    }
+    assert_eq!(number(&cluster.get(seats().get("A", "sold")).await), 1);
+
+    committed(cluster.client.commit(&later).await.unwrap());
+    assert_eq!(shop.lookup(later.id).await, Ok(None), "the root token's ids are its own");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_called_cancelled_in_the_name_of_an_application_that_never_was() {
+    let cluster = Cluster::secure().await;
+    let (token, token_id) = enrol(&cluster, "shop", "write:seats");
+    let sale = Transaction::new(theft());
+    committed(client_with(&cluster, Some(token)).commit(&sale).await.unwrap());
+    let resolve = |app| cluster.run(&["resolve", &sale.id.to_string(), "--as-app", app]);
+    let refusal = resolve("shpo").unwrap_err().to_string();
+    assert!(refusal.contains("no application of this name"), "{refusal}");
+
+    cluster.run(&["token", "revoke", &token_id]).unwrap();
+    assert!(resolve("shop").unwrap().contains("committed"), "its ids outlive its tokens");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revoked_token_loses_its_open_streams_and_stays_revoked() {
     let cluster = stocked().await;
     let [(token, id), (kept, _)] =

@@ -1,12 +1,14 @@
 //! gRPC as generated code sees it, and the Rust client's own logic.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, future::join_all, stream};
 use ledgerline_client::{Client, Error, Verdict};
 use ledgerline_model::{
     Answer, NodeId, Outcome, ReadRequest, ReadResponse, Reason, Rejection, Transaction, TxnId,
 };
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply};
-use ledgerline_proto::{Call, Encoded};
+use ledgerline_proto::{Call, Encoded, MESSAGE_BYTES, codec::Codec};
 use prost::Message;
 use tonic::{Code, transport::Channel};
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -202,4 +204,56 @@ async fn transact_with_conditions_first_reports_a_lost_seat_without_reading_agai
     });
     let taken = Verdict::Aborted { reason: Reason::ConditionFailed, op: Some(0) };
     assert_eq!(buy.await.unwrap().0, taken);
+}
+
+#[tokio::test]
+async fn an_unreadable_request_is_invalid_but_never_ends_a_stream_with_a_rejection() {
+    let cluster = Cluster::small().await;
+    let channel = dial(&cluster, cluster.topology().coordinators()[0]).await;
+    let large = claim(&"x".repeat(MESSAGE_BYTES));
+    let mut grpc = LedgerlineClient::new(channel.clone());
+    assert_eq!(grpc.commit(large.clone()).await.unwrap_err().code(), Code::InvalidArgument);
+
+    // A call's third field is any bytes, and a commit's is not.
+    let malformed = Call { request: Some(Encoded::Commit(vec![0xff].into())), ..Call::default() };
+    let mut raw = tonic::client::Grpc::new(channel);
+    raw.ready().await.unwrap();
+    let path = "/ledgerline.v1.Ledgerline/Commit".try_into().unwrap();
+    let sent = raw.unary(tonic::Request::new(malformed), path, Codec::<_, pb::Outcome>::default());
+    assert_eq!(sent.await.unwrap_err().code(), Code::InvalidArgument);
+
+    let batch = |commit: pb::CommitRequest| {
+        let request = Some(Encoded::Commit(commit.encode_to_vec().into()));
+        pb::Calls { calls: vec![Call { request, ..Call::default() }] }
+    };
+    let replies = grpc.stream(stream::iter([claim("ann"), large].map(batch))).await.unwrap();
+    let endings = replies.into_inner().filter_map(async |it| it.err().map(|status| status.code()));
+    assert_eq!(endings.collect::<Vec<_>>().await, [Code::ResourceExhausted]);
+}
+
+#[tokio::test]
+async fn transact_under_a_saved_id_gives_no_value_for_a_run_that_may_have_had_no_effect() {
+    let cluster = Cluster::small().await;
+    let count = async |client: &Client, id| {
+        let body = async |txn: &mut ledgerline_client::Interactive| {
+            txn.push(seats().add("A", "sold", 1));
+            Ok::<_, Error>("counted")
+        };
+        client.transact_with_id(id, body).await.unwrap()
+    };
+    let (client, [id, cancelled]) = (&cluster.client, [(); 2].map(|()| TxnId::generate()));
+    let racers = join_all((0..8).map(|_| count(client, id))).await;
+    assert_eq!(racers.iter().filter(|(_, value)| value.is_some()).count(), 1);
+    assert_eq!(count(client, id).await, (racers[0].0, None));
+    client.resolve(cancelled).await.unwrap();
+    assert_eq!(count(client, cancelled).await.1, None);
+
+    let hasty = client.with_timeout(Duration::from_secs(1));
+    let unanswered = hasty.transact_with_id(id, async |txn| {
+        txn.read(vec![seats().get("A", "sold")]).await?;
+        cluster.kill_all();
+        txn.push(seats().add("A", "sold", 2));
+        Ok::<_, Error>("counted twice")
+    });
+    assert_eq!(unanswered.await, Ok((Verdict::Unknown(id), None)));
 }

@@ -50,7 +50,16 @@ impl Cluster {
     async fn launch(shape: &str, adjust: fn(LocalCluster) -> anyhow::Result<LocalCluster>) -> Self {
         let turn = CLUSTERS.acquire().await.unwrap();
         let nodes = LocalCluster::prepare(BINARY.as_ref(), None, &shape.parse().unwrap());
-        let nodes = nodes.and_then(adjust).and_then(LocalCluster::launch).unwrap();
+        Self::of(nodes.and_then(adjust).and_then(LocalCluster::launch).unwrap(), turn)
+    }
+
+    /// Stops an insecure cluster, and starts it again as [`Self::secure`] would have.
+    pub fn secured(self) -> Self {
+        self.kill_all();
+        Self::of(self.nodes.secure().and_then(LocalCluster::launch).unwrap(), self._turn)
+    }
+
+    fn of(nodes: LocalCluster, turn: SemaphorePermit<'static>) -> Self {
         let credentials =
             Credentials { token: nodes.keys().read_root_token().ok(), ..Default::default() };
         let client = Client::new_as(nodes.topology().clone(), credentials).with_timeout(PATIENCE);
