@@ -600,3 +600,8 @@ but the coordinators may turn the checkout away or give it up before the test st
 again if every replica of the shard says that it holds no lock. While there is a lock, it demands the same report within the same time.
 
 `status` now exits with 3 while a group cannot serve. `LocalCluster::run` and the Python tests' harness accept that code from `status` alone, and still read its report.
+
+## A planted bug that was no longer caught
+
+Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are_evicted_before_its_last_are_read` so quick that it ended even with
+`read-starts-again-after-a-miss` planted. That test stays as it is. The planted bug now names a second one, with a longer scan on a slower disk, which catches it.

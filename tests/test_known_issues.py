@@ -1,6 +1,8 @@
-"""The scripts in testing/defects whose bugs are open. `cargo xtask known-issues` runs them."""
+"""Open bugs that show only on a release build. `cargo xtask known-issues` runs these."""
 
 import os
+import re
+import shutil
 import subprocess
 import sys
 
@@ -33,13 +35,45 @@ OPEN = [
     "name", [pytest.param(name, marks=known_issue(name, always=False)) for name in OPEN]
 )
 def test_script(name):
-    command = [sys.executable, ROOT / f"testing/defects/{name}.py"]
-    env = os.environ | {"LEDGERLINE": str(BINARY)}
-    ran = subprocess.run(command, cwd=ROOT, env=env, stdout=subprocess.PIPE, text=True)
-    print(ran.stdout)
-    verdict = ran.stdout.rstrip().rpartition("\n")[2]
+    verdict = last_line([sys.executable, ROOT / f"testing/defects/{name}.py"])
     if verdict.startswith(f"FAIL {name}:"):
         raise StillBroken(verdict)
     if verdict.startswith(f"ERROR {name}:"):
         pytest.skip(f"no verdict, as on a busy machine or without root. {verdict}")
     assert verdict.startswith(f"PASS {name}:")
+
+
+# The recorder's settings, and its checks that the bug fails.
+RECORDED = {
+    "cold-cache-stops-checkouts": ("RATE=0.2 FAULTS=^cold:payments", "resumes|unlock-5s|resend-5s"),
+    "short-pause-jams-commits": ("RATE=0.5 FAULTS=^pause:everything", "resumes|unlock-5s"),
+    "slow-start-at-the-peak": (
+        "RATE=1.0 SHAPE=brambleway REPLICAS=5 LAYOUT=init DISK=20G FAULTS=^power:",
+        "outcome-5s|unlock-5s|resend-5s",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=known_issue(name, always=False)) for name in RECORDED]
+)
+def test_recorder(name, tmp_path):
+    if len(os.sched_getaffinity(0)) < 32 or shutil.disk_usage(tmp_path).free < 25 << 30:
+        pytest.skip("with under 32 cores or 25 GB of disk, the load alone would fail these checks")
+    settings, checks = RECORDED[name]
+    command = ["env", "ONCE=true", f"TMPDIR={tmp_path}", *settings.split()]
+    command += [ROOT / "testing/promises/run.sh", BINARY, "120"]
+    verdict = last_line(command)
+    if not verdict.startswith(("promises: PASS", "promises: FAIL")):
+        pytest.skip(f"no verdict, as without Go or root. {verdict}")
+    broken = re.search(r"\[(.*?)\]", verdict)[1].split() if "FAIL" in verdict else []
+    assert all(it.endswith("-5s") or it in ("resumes", "goes-on") for it in broken), verdict
+    if any(re.fullmatch(checks, it) for it in broken):
+        raise StillBroken(verdict)
+
+
+def last_line(command):
+    env = os.environ | {"LEDGERLINE": str(BINARY)}
+    ran = subprocess.run(command, cwd=ROOT, env=env, stdout=subprocess.PIPE, text=True)
+    print(ran.stdout)
+    return ran.stdout.rstrip().rpartition("\n")[2]

@@ -86,6 +86,26 @@ fn a_long_read_ends_though_its_first_blocks_are_evicted_before_its_last_are_read
     script.finish()
 }
 
+/// Reading ahead fetches the scan above in so few rounds that it could start again after each.
+#[test]
+fn a_read_of_more_blocks_than_it_can_fetch_between_two_evictions_ends() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, block_bytes: 64, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    let seats = (0..1_000).map(|seat| ops::put("block", &seat.to_string(), "sold"));
+    script.commit(C0, seats.collect())?;
+    script.run_for(ms(200));
+    let cache = PageCache::new(ms(10), Dice::new(0));
+    script.cluster.host(SEATS[0]).drive.state().page_cache = Some(cache);
+    script.cluster.host(SEATS[0]).disk_delay = ms(3);
+
+    let scan = kv::Query::Scan { partition: "block".into(), after: None, limit: 1_000 };
+    let request = ReadRequest { reads: vec![ops::read(Query::Kv(scan))], snapshot: None };
+    let response = script.call(C0, Ask::Read(request), ms(1_000));
+    ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
+    script.finish()
+}
+
 #[test]
 fn a_repeat_of_an_old_id_waits_for_its_outcome_while_new_ids_commit() -> Result<()> {
     let setup = Setup::steady(Shape::default());

@@ -9,7 +9,7 @@ use crate::{C0, C1, C2, SEATS, Script};
 
 impl Script {
     /// These nodes run for 10 ms at a time. With pauses over 170 ms, an idle leader is simply deposed.
-    fn starve(&mut self, nodes: &[NodeId], pause_ms: u64, pauses: usize) {
+    pub fn starve(&mut self, nodes: &[NodeId], pause_ms: u64, pauses: usize) {
         for _ in 0..pauses {
             nodes.iter().for_each(|&node| self.cluster.pause(node));
             self.run_for(ms(pause_ms));

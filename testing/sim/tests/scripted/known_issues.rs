@@ -1,0 +1,257 @@
+//! Where the five seconds are still missed. Each test demands the promise, and is expected to fail.
+//! The README's known issues describe them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::status::Standing;
+use ledgerline_model::{NodeId, Outcome, TxnId};
+use ledgerline_protocol::{Response, Tuning};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::{network::Limp, page_cache::PageCache, platter::Directory};
+use ledgerline_sim::{Dice, Setup, Shape, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+const PROMISE: Duration = ms(5_000);
+const PATIENCE: Duration = ms(60_000);
+
+impl Script {
+    /// Asks each of these coordinators in turn, and fails unless the outcome comes in five seconds.
+    fn must_resolve_in_time(&mut self, id: TxnId, via: &[NodeId]) -> Result<Outcome> {
+        let began = self.now();
+        for &node in via.iter().cycle() {
+            let response = self.call(node, Ask::Resolve(id), PROMISE);
+            let took = self.now() - began;
+            if let Some(Response::Decided(outcome)) = response {
+                ensure!(took <= PROMISE, "the outcome took {took:.1?}");
+                return Ok(outcome);
+            }
+            ensure!(took < PATIENCE, "after {took:.0?} the answer is still {response:?}");
+            self.run_for(ms(100));
+        }
+        bail!("nobody was asked")
+    }
+
+    fn must_commit_in_time(&mut self) -> Result<()> {
+        let began = self.now();
+        for number in 0.. {
+            let ask = self.transaction(vec![ops::put("block", &number.to_string(), "")]);
+            let response = self.call([C0, C1][number % 2], ask, PROMISE);
+            let took = self.now() - began;
+            if let Some(Response::Decided(Outcome::Committed(_))) = response {
+                ensure!(took <= PROMISE, "the first commit took {took:.1?}");
+                break;
+            }
+            ensure!(took < PATIENCE, "after {took:.0?} the answer is still {response:?}");
+            self.run_for(ms(100));
+        }
+        Ok(())
+    }
+}
+
+/// Runs the control, which must pass, and then each case. It panics if one fails.
+fn each<T: std::fmt::Debug + Copy>(control: T, cases: &[T], run: impl Fn(T) -> Result<()>) {
+    if let Err(error) = run(control) {
+        // Its words are kept out of the panic, where they could pass for the expected failure.
+        println!("{error:#}");
+        panic!("the control failed, with {control:?}");
+    }
+    let failed = cases.iter().filter_map(|&it| Some(format!("{it:?}: {:#}", run(it).err()?)));
+    let failed = Vec::from_iter(failed);
+    assert!(failed.is_empty(), "{}", failed.join("\n"));
+}
+
+/// "Any coordinator takes any request", and `C1` reaches a majority.
+// Known issue: nobody-relays
+#[test]
+#[should_panic(expected = "the answer is still Some(Unavailable")]
+fn an_outcome_can_be_had_from_a_coordinator_that_is_cut_from_the_leader_alone() {
+    each(C0, &[C1], |via| {
+        let mut script = Script::new();
+        script.cut(&[C1], &[C2]);
+        let id = script.new_id(0);
+        script.must_resolve_in_time(id, &[via]).map(drop)
+    })
+}
+
+/// Two of three are up, on their own disks, and reach each other.
+// Known issue: rebooted-replica-waits
+#[test]
+#[should_panic(expected = "the answer is still Some(Unavailable")]
+fn a_majority_gives_outcomes_though_one_of_it_has_rebooted() {
+    each(false, &[true], |reboots| {
+        let mut script = Script::new();
+        script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+        script.cluster.crash(C2);
+        script.run_for(ms(2_000));
+        if reboots {
+            script.cluster.cut_power(C1)
+        } else {
+            script.cluster.crash(C1)
+        }
+        script.cluster.start(C1);
+        let id = script.new_id(0);
+        script.must_resolve_in_time(id, &[C0, C1]).map(drop)
+    })
+}
+
+/// Both followers have a table and reach everybody, but the leader's messages are late.
+fn a_sick_leader_is_replaced(delays_ms: &[u64]) {
+    each(10, delays_ms, |delay_ms| {
+        let mut script = Script::new();
+        let limp = |delay| Limp { delay, loss_per_thousand: 0 };
+        for step in 1..=4 {
+            let far = limp(ms(delay_ms) * step / 4);
+            [C0, C1].into_iter().for_each(|it| script.cluster.network.limp(it, far));
+            script.run_for(ms(500));
+        }
+        for step in 1..=30 {
+            script.cluster.network.limp(C2, limp(ms(100) * step));
+            script.run_for(ms(200));
+        }
+        script.must_commit_in_time()
+    })
+}
+
+/// This much already holds.
+#[test]
+fn a_sick_leader_is_replaced_though_its_followers_are_far_apart() {
+    a_sick_leader_is_replaced(&[110, 130, 150]);
+}
+
+// Known issue: distant-followers-keep-a-sick-leader
+#[test]
+#[should_panic(expected = "the answer is still Some(Unavailable")]
+fn a_sick_leader_is_replaced_though_its_followers_are_very_far_apart() {
+    a_sick_leader_is_replaced(&[175, 200]);
+}
+
+/// The stores and a majority of all the coordinators are connected, and the id's own group is whole.
+// Known issue: shard-waits-for-unrelated-group
+#[test]
+#[should_panic(expected = "expected a commit, not")]
+fn a_shard_serves_through_a_healthy_decision_group_after_losing_one_node() {
+    each(false, &[true], |loses_its_leader| {
+        let shape = Shape { coordinators: 7, decision_groups: 3, ..Shape::default() };
+        let mut script = Script::with(Setup::steady(shape));
+        let topology = script.setup.topology.clone();
+        let (lost, well) = (&topology.decision_groups()[2], &topology.decision_groups()[0]);
+        let others = [&topology.groups()[0], well];
+        let only_its = |node: &NodeId| others.iter().all(|it| !it.members.contains(node));
+        let victims = Vec::from_iter(lost.members.into_iter().filter(only_its).take(2));
+        ensure!(victims.len() == 2, "{LOST_TRACK}");
+        victims.into_iter().for_each(|node| script.cluster.crash(node));
+        script.run_for(ms(3_000));
+        script.cluster.crash(topology.shards()[0].members[usize::from(!loses_its_leader)]);
+        script.run_for(PATIENCE);
+        let ask = script.led_by(well.members[0], vec![ops::put("block", "1", "")]);
+        script.decide(well.members[0], ask)
+    })
+}
+
+/// The two followers are well, and either could answer at once.
+// Known issue: stalled-reads-keep-leader
+#[test]
+#[should_panic(expected = "the outcome took")]
+fn an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read() {
+    each(10, &[2_000], |disk_delay_ms| {
+        let setup = Setup::steady(Shape::default());
+        let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
+        let mut script = Script::with(Setup { tuning, ..setup });
+        let sale = script.transaction(vec![ops::add("gala", "sold", 1, None, None)]);
+        let id = sale.id().expect("it is a commit");
+        script.decide(C0, sale)?;
+        script.run_for(ms(2_000));
+        let cache = PageCache::new(ms(300), Dice::new(0));
+        script.cluster.host(C2).drive.state().page_cache = Some(cache);
+        script.cluster.host(C2).disk_delay = ms(disk_delay_ms);
+
+        let began = script.now();
+        while !matches!(script.call(C0, Ask::Resolve(id), ms(5_000)), Some(Response::Decided(_))) {
+            ensure!(script.now() < began + ms(50_000), "there is no outcome after 50 s");
+        }
+        let took = script.now() - began;
+        ensure!(took <= ms(5_000), "the outcome took {took:.1?}");
+        script.finish()
+    })
+}
+
+/// Nine of twelve are up, and reach each other and every store.
+// Known issue: coordinator-majority-is-not-enough
+#[test]
+#[should_panic(expected = "the answer is still Some(Unavailable")]
+fn any_majority_of_the_coordinators_gives_outcomes() {
+    each(2, &[3], |lost| {
+        let shape =
+            Shape { coordinators: 12, replicas: 5, decision_groups: 11, ..Shape::default() };
+        let mut script = Script::with(Setup::steady(shape));
+        let (topology, id) = (script.setup.topology.clone(), script.new_id(0));
+        let members = topology.group(topology.decision_group_of(id)).members;
+        members[..lost].iter().for_each(|&node| script.cluster.crash(node));
+        script.must_resolve_in_time(id, &members[lost..]).map(drop)
+    })
+}
+
+/// It gave way once, was well as a follower, and has been elected again because its heir restarted.
+// Known issue: starved-winner-keeps-its-groups
+#[test]
+#[should_panic(expected = "it still leads after five seconds")]
+fn a_starved_leader_hands_over_though_it_was_elected_a_moment_ago() {
+    each(false, &[true], |was_starved_before| {
+        let mut script = Script::new();
+        let (node, seats) = (SEATS[0], script.group_of(SEATS[0]));
+        let starve_until_it_goes = |script: &mut Script| {
+            let deadline = script.now() + PROMISE;
+            while script.cluster.leader(seats).is_none_or(|it| it == node) {
+                ensure!(script.now() < deadline, "it still leads after five seconds");
+                script.starve(&[node], 120, 1);
+            }
+            Ok(())
+        };
+        if was_starved_before {
+            starve_until_it_goes(&mut script).ok().context(LOST_TRACK)?;
+            script.run_for(ms(1_000));
+            SEATS[1..].iter().for_each(|&it| script.cluster.drain(it));
+            script.until(script.now() + PROMISE, "it leads", |it| {
+                it.cluster.leader(seats) == Some(node)
+            })?;
+            for other in [SEATS[1], SEATS[2]] {
+                script.cluster.crash(other);
+                script.cluster.start(other);
+                script.run_for(ms(500));
+            }
+            ensure!(script.await_leader(seats)? == node, "{LOST_TRACK}");
+        }
+        starve_until_it_goes(&mut script)
+    })
+}
+
+/// The leader runs throughout, and no chunk of the table that is being copied arrives.
+// Known issue: reboot-waits-for-a-copy
+#[test]
+#[should_panic(expected = "it takes part again")]
+fn a_replica_that_reboots_beside_one_that_is_being_rebuilt_does_not_wait_for_the_copy() {
+    each(false, &[true], |reboots| {
+        let mut script = Script::forgetful(60);
+        let ([_, other, rebuilt], seats) = (SEATS, script.group_of(SEATS[0]));
+        script.cluster.crash(rebuilt);
+        script.cluster.swap_files(rebuilt, seats, Directory::default());
+        for seat in ["1", "2", "3"] {
+            script.commit(C0, vec![ops::take("early", seat, "ann")])?;
+            script.run_for(ms(100));
+        }
+        script.hold(|_, message| message.contains("Chunk"));
+        script.cluster.start(rebuilt);
+        script.run_for(ms(1_000));
+        if reboots {
+            script.cluster.cut_power(other)
+        } else {
+            script.cluster.crash(other)
+        }
+        script.cluster.start(other);
+        let is_back = |it: &mut Script| it.standing(other) == Some(Standing::Sound);
+        script.until(script.now() + PROMISE, "it takes part again", is_back)
+    })
+}
