@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use ledgerline_local::note;
 
 /// A step that takes less than this leaves no line behind.
 const WORTH_A_LINE: Duration = Duration::from_millis(500);
@@ -27,13 +28,13 @@ impl Progress {
     pub fn show(&self, message: String) {
         let (position, length) = (self.0.position(), self.0.length().unwrap_or(0));
         if self.0.is_hidden() && position.is_multiple_of(length.div_ceil(10)) {
-            eprintln!("{} {position}/{length}: {message}", self.0.prefix());
+            note!("{} {position}/{length}: {message}", self.0.prefix());
         }
         self.0.set_message(message);
     }
 
     pub fn note(&self, line: &str) {
-        self.0.suspend(|| eprintln!("{line}"));
+        self.0.suspend(|| note!("{line}"));
     }
 }
 
@@ -42,7 +43,7 @@ impl Drop for Progress {
         let (label, took) = (self.0.prefix(), self.0.elapsed());
         self.0.finish_and_clear();
         if took >= WORTH_A_LINE {
-            eprintln!("{label:<34} {:6.1} s", took.as_secs_f64());
+            note!("{label:<34} {:6.1} s", took.as_secs_f64());
         }
     }
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use ledgerline_bench::ledgerline::{Callers, Cluster, Fault};
 use ledgerline_bench::{Overrides, Part, Workload, generator_threads};
 use ledgerline_client::{Client, Credentials};
-use ledgerline_local::{GeneratorShare, LocalCluster, Shape};
+use ledgerline_local::{GeneratorShare, LocalCluster, Shape, note};
 use ledgerline_model::access::{Grant, Permission};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -128,7 +128,7 @@ pub fn start_cluster(
     secure: bool,
 ) -> Result<Arc<LocalCluster>> {
     let replicas = shape.layout().coordinator_replicas;
-    eprintln!("starting a cluster ({shape}), with coordinators in groups of {replicas}");
+    note!("starting a cluster ({shape}), with coordinators in groups of {replicas}");
     let cluster = crate::dev::prepare(binary, shape, dir, secure)?;
     let cluster = Arc::new(cluster.beside_generator(generator)?.launch()?);
     let (watched, is_temporary) = (Arc::downgrade(&cluster), dir.is_none());

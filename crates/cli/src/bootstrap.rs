@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_client::Client;
+use ledgerline_local::say;
 use ledgerline_model::status::{ReplicaStatus, Standing};
 use ledgerline_model::{Group, Membership, Term};
 
@@ -70,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
             try_join_all(large_enough.map(|group| tell(&client, group, seat))).await?;
         }
         await_leaders(&client, &unused).await?;
-        println!("Formed {} groups.", unused.len());
+        say!("Formed {} groups.", unused.len());
         Ok(())
     })
 }

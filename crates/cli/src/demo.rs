@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result};
 use ledgerline_bench::report::{Class, INFINITE_MS, Report};
 use ledgerline_bench::{Overrides, Workload, ledgerline::Cluster};
-use ledgerline_local::{GeneratorShare, Shape};
+use ledgerline_local::{GeneratorShare, Shape, say};
 
 use crate::bench::start_cluster;
 
@@ -39,7 +39,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    println!("{PLAN}");
+    say!("{PLAN}");
     let overrides = Overrides::default();
     let workload = Workload::parse(WORKLOAD, &overrides)?;
     let faults = FAULTS.into_iter().map(str::parse).collect::<Result<_>>()?;
@@ -47,12 +47,12 @@ pub fn run(args: Args) -> Result<()> {
     let local = start_cluster(&std::env::current_exe()?, &Shape::Small, generator, None, false)?;
     // The first member leads, and is the one that is killed.
     let coordinator = local.topology().decision_groups()[0].members[1];
-    println!("While it runs, watch it in the console: {}\n", local.url(coordinator));
+    say!("While it runs, watch it in the console: {}\n", local.url(coordinator));
     let report = Cluster::ours(&local, faults).bench("demo.toml".into(), workload, overrides)?;
     if args.details || !report.passed() {
         return report.publish(None, args.html.as_deref());
     }
-    println!("\n{}\n\n{NEXT}", story(&report));
+    say!("\n{}\n\n{NEXT}", story(&report));
     let write =
         |path| fs::write(path, report.to_html()).with_context(|| format!("writing {path:?}"));
     args.html.as_ref().map_or(Ok(()), write)

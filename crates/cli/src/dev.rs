@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, time::Duration};
 
 use anyhow::Result;
-use ledgerline_local::{LocalCluster, Shape};
+use ledgerline_local::{LocalCluster, Shape, note, say};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::ReplicasArg;
@@ -36,7 +36,7 @@ pub fn run(args: Args) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let topology = cluster.topology();
-        println!(
+        say!(
             "ready: {} nodes, API and console at {}, and in another shell: source {}",
             topology.nodes().len(),
             urls[0],
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<()> {
         );
         if topology.file().security.is_some() {
             let (authority, token) = (cluster.keys().authority(), cluster.keys().root_token());
-            eprintln!("Trust {}. The root token is in {}", authority.display(), token.display());
+            note!("Trust {}. The root token is in {}", authority.display(), token.display());
         }
         let mut running: Vec<_> = topology.nodes().collect();
         loop {
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> Result<()> {
             let still = cluster.running();
             for &node in running.iter().filter(|node| !still.contains(node)) {
                 let (name, log) = (&topology.node(node).name, cluster.log_file(node));
-                eprintln!("{name} has exited, and is left so. Its log is {}", log.display());
+                note!("{name} has exited, and is left so. Its log is {}", log.display());
             }
             running = still;
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use ledgerline_local::{Host, Layout, StoreLayout};
+use ledgerline_local::{Host, Layout, StoreLayout, say};
 use ledgerline_model::TxnId;
 
 use crate::{cluster::three_or_five, rekey::AuthorityArg};
@@ -71,18 +71,18 @@ pub fn run(args: Args) -> Result<()> {
     crate::cluster::save(&file, &out)?;
 
     let (out, flag) = (out.display(), if insecure { " --insecure" } else { "" });
-    println!("Wrote {out}. Copy it to every host, and run there, for each NAME below:\n");
-    println!(
+    say!("Wrote {out}. Copy it to every host, and run there, for each NAME below:\n");
+    say!(
         "  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME{flag}\n"
     );
     for Host { name: host, .. } in coordinator_hosts.iter().chain(&hosts) {
         let here = file.nodes.iter().filter(|node| node.peer.starts_with(&format!("{host}:")));
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
-        println!("  {host}: {}", names.join(" "));
+        say!("  {host}: {}", names.join(" "));
     }
     if let Some(advice) = advice {
-        println!("\n{advice}");
+        say!("\n{advice}");
     }
-    println!("\nThen, once: ledgerline bootstrap --cluster {out}");
+    say!("\nThen, once: ledgerline bootstrap --cluster {out}");
     Ok(())
 }

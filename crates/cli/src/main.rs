@@ -1,5 +1,7 @@
 //! The `ledgerline` command. Each subcommand is a module with its `Args` and its `run`.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod bench;
 mod bootstrap;
 mod cluster;
@@ -22,6 +24,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use ledgerline_local::note;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -62,7 +65,7 @@ fn main() -> ExitCode {
     // A node's needs come round with each checkpoint, so it keeps what it frees for a while.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 30_000);
     run(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        note!("error: {error:#}");
         ExitCode::FAILURE
     })
 }

@@ -3,6 +3,7 @@
 use std::{fs, path::Path, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_local::say;
 use ledgerline_model::{Topology, cluster::ClusterFile};
 use ledgerline_security::Keys;
 
@@ -30,7 +31,7 @@ pub fn run(Args { cluster, authority }: Args) -> Result<()> {
     let mut file = crate::cluster::load(&cluster)?.file().clone();
     let advice = authority.issue(&mut file, &cluster)?;
     crate::cluster::save(&file, &cluster)?;
-    println!(
+    say!(
         "Changed {}. Copy it to every host, and restart every node.\n\n{advice}",
         cluster.display()
     );

@@ -7,6 +7,7 @@ use std::{fs, process::ExitCode};
 use anyhow::{Context, Result};
 use ledgerline_api::json::{self, Outcome};
 use ledgerline_client::{Error, Verdict};
+use ledgerline_local::note;
 use ledgerline_model::{Rejection, TxnId};
 
 use crate::cluster::ClusterArg;
@@ -52,7 +53,7 @@ pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
     let verdict = crate::block_on(async {
         let client = common.cluster.client()?.with_timeout(timeout);
         // Whoever interrupts the wait needs the id to learn what happened.
-        eprintln!("sending {id}");
+        note!("sending {id}");
         Ok(client.commit(transaction).await)
     })?;
     Ok(common.tell(match verdict {

@@ -1,6 +1,9 @@
 //! `ledgerline token`: who may do what.
 
-use anyhow::Result;
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+use ledgerline_local::{note, say};
 use ledgerline_model::access::{Grant, Permission, TokenEntry};
 
 use crate::cluster::ClusterArg;
@@ -45,8 +48,9 @@ pub fn run(args: Args) -> Result<()> {
             Action::Create { cluster, app, permissions } => {
                 let (token, id) =
                     cluster.client()?.create_token(&Grant { app, permissions }).await?;
-                eprintln!("Created the token with id {id}:");
-                println!("{}", token.reveal());
+                note!("Created the token with id {id}:");
+                writeln!(io::stdout(), "{}", token.reveal())
+                    .with_context(|| format!("the token could not be shown, so revoke {id}"))?;
             }
             Action::List { cluster } => {
                 let mut tokens = cluster.client()?.tokens().await?;
@@ -54,12 +58,12 @@ pub fn run(args: Args) -> Result<()> {
                 let width = tokens.iter().map(|token| token.grant.app.len()).max().unwrap_or(0);
                 for TokenEntry { id, grant: Grant { app, permissions } } in tokens {
                     let permissions: Vec<_> = permissions.into_iter().map(String::from).collect();
-                    println!("{id}  {app:width$}  {}", permissions.join(" "));
+                    writeln!(io::stdout(), "{id}  {app:width$}  {}", permissions.join(" "))?;
                 }
             }
             Action::Revoke { cluster, id } => {
                 cluster.client()?.revoke_token(&id).await?;
-                println!("Revoked {id}.");
+                say!("Revoked {id}.");
             }
         }
         Ok(())

@@ -375,7 +375,7 @@ impl Drop for LocalCluster {
         if std::thread::panicking() {
             // The logs are about to be removed, and a failed test needs them.
             for node in self.topology.nodes() {
-                eprintln!("--- {}\n{}", self.name(node), self.log_tail(node));
+                crate::note!("--- {}\n{}", self.name(node), self.log_tail(node));
             }
         }
     }

@@ -15,6 +15,7 @@ mod cluster;
 mod cores;
 mod health;
 mod layout;
+mod narration;
 mod ports;
 mod shape;
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use ledgerline_client::Credentials;
-use ledgerline_local::LocalCluster;
+use ledgerline_local::{LocalCluster, note};
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::{StoreKind, Topology};
 
@@ -85,7 +85,7 @@ impl<'a> Cluster<'a> {
     /// Says which nodes have stopped, before a restart or the clean-up hides it.
     fn own_up(&self) {
         for (_, story) in self.local.into_iter().flat_map(|local| stopped(local, &[])) {
-            eprintln!("{story}");
+            note!("{story}");
         }
     }
 

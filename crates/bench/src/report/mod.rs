@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_local::say;
 use ledgerline_model::overview::ClusterStatus;
 use serde::Serialize;
 
@@ -202,7 +203,7 @@ impl Report {
 
     /// Prints the table and writes the files. A failed audit is an error.
     pub fn publish(&self, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
-        print!("\n{self}");
+        say!("\n{}", self.to_string().trim_end());
         for (path, render) in [(json, Self::to_json as fn(&Self) -> String), (html, Self::to_html)]
         {
             if let Some(path) = path {

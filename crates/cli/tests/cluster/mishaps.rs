@@ -142,3 +142,29 @@ async fn status_outlives_a_store_node_that_lies() {
         assert_eq!(output.status.code(), Some(3), "{output:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commands_finish_though_nobody_reads_what_they_print() {
+    let cluster = Cluster::secure().await;
+    let file = cluster.cluster_file();
+    let dir = file.parent().unwrap();
+    let code = |words: &str| {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = ledgerline(dir, words);
+        command.env("LEDGERLINE_CLUSTER", &file).stdout(closed.try_clone().unwrap()).stderr(closed);
+        command.status().unwrap().code()
+    };
+    fs::create_dir(dir.join("new")).unwrap();
+    assert_eq!(
+        code("init --hosts a,b,c --store s:kv:1 --insecure --out new/cluster.toml"),
+        Some(0)
+    );
+    assert_eq!(code("rekey --cluster new/cluster.toml"), Some(0));
+    assert_eq!(code("vouch --rebooted"), Some(0));
+    assert_eq!(code("drain --name nobody"), Some(1));
+    let sale = r#"{"ops": [{"op": "kv.delete", "store": "seats", "partition": "A", "key": "1"}]}"#;
+    fs::write(dir.join("sale.json"), sale).unwrap();
+    assert_eq!(code("send sale.json"), Some(0));
+    // Whoever asked for a token has none.
+    assert_eq!(code("token create --app shop read:seats"), Some(1));
+}
