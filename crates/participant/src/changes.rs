@@ -170,6 +170,19 @@ impl Changes {
         }
     }
 
+    /// Gives up every claim and every change. What is left can be claimed once nobody may change it.
+    pub fn keep_only_checks(&mut self, locks: &mut Locks) -> Result<(), Obstacle> {
+        self.withdraw(locks);
+        self.appends.clear();
+        for (key, _) in std::mem::take(&mut self.touched).iter().filter(|(_, it)| it.is_checked) {
+            if locks.changer(key).is_some() {
+                return Err(Obstacle { key: key.clone(), lane: Lane::Exclusive });
+            }
+            self.check(key);
+        }
+        Ok(())
+    }
+
     /// The latest branch that read, without a timestamp, any key that this one changes.
     pub fn latest_observer(&self, observers: &Observers) -> Ticket {
         let changed = self.touched.iter().filter(|(_, it)| !matches!(it.change, Change::None));

@@ -119,8 +119,9 @@ impl Draft<'_> {
         }
         let total = i128::from(counter.total());
         let (lowest, highest) = escrow.map_or((total, total), |escrow| escrow.extremes());
-        let Reservation { least, most, .. } =
-            rules(value.as_ref())?.reserve(delta, (lowest, highest))?;
+        let reserved = rules(value.as_ref()).and_then(|it| it.reserve(delta, (lowest, highest)));
+        // Unlike an addition, its failure depends on the committed value.
+        let Reservation { least, most, .. } = reserved.inspect_err(|_| self.changes.check(key))?;
 
         let disturbs_others = self.locks.is_checked(key, self.changes.owner())
             || escrow.is_some_and(|escrow| !escrow.has_room_for(delta));

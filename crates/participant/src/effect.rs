@@ -3,9 +3,9 @@
 //! The list of effects is also the branch's undo, staged with it: to abort is to
 //! release each of them. There is no before-image, because nothing has been changed.
 
-use ledgerline_model::{Timestamp, TxnId};
+use ledgerline_model::{Reason, Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{Vote, WritesHash, codec};
+use ledgerline_protocol::{Reply, Vote, WritesHash, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,12 +23,22 @@ pub struct Intent {
     pub owner: Owner,
     /// As in its [`Vote`].
     pub observer: Ticket,
-    /// It has confirmed reads of an interactive transaction.
-    pub has_reads: bool,
+    pub grounds: Grounds,
     /// What it would cost a new leader to evaluate the branch again.
     pub work: Work,
     /// [`Effect`]s, encoded end to end.
     pub effects: Vec<u8>,
+}
+
+/// What a branch has found that bears on the reason for an abort.
+#[derive(Default)]
+pub struct Grounds {
+    /// The reason may imply that its checked keys were unchanged.
+    pub has_reads: bool,
+    /// As in its [`Vote`].
+    pub has_rewritten_reads: bool,
+    /// An operation has failed, so the intent has only checks, and will be aborted.
+    pub failure: Option<(Reason, Option<u16>)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,9 +106,13 @@ impl Intent {
     }
 
     /// `issued` is the highest timestamp that the shard has seen by now.
-    pub fn vote(&self, issued: Timestamp) -> Vote {
-        let (arrival, observer) = (self.owner.ticket, self.observer);
-        Vote { writes: self.writes_hash(), above: issued, arrival, observer }
+    pub fn reply(&self, issued: Timestamp) -> Reply {
+        let Grounds { has_rewritten_reads, failure, .. } = self.grounds;
+        if let Some((reason, op)) = failure {
+            return Reply::Failed { reason, op };
+        }
+        let (writes, arrival, observer) = (self.writes_hash(), self.owner.ticket, self.observer);
+        Reply::Voted(Vote { writes, above: issued, arrival, observer, has_rewritten_reads })
     }
 
     /// Covers what must come out the same when a new leader runs the branch again.
@@ -196,9 +210,16 @@ mod tests {
         let encode = |(key, kind): (&str, _)| codec::encode(&Effect { key: key.as_bytes(), kind });
         let effects = effects.into_iter().flat_map(encode).collect();
         let txn = "01900000-0000-7000-8000-000000000000".parse().unwrap();
-        Intent { txn, owner: Owner::REPLAY, observer: 0, has_reads: false, work: 0, effects }
-            .writes_hash()
-            .0
+        Intent {
+            txn,
+            owner: Owner::REPLAY,
+            observer: 0,
+            grounds: Grounds::default(),
+            work: 0,
+            effects,
+        }
+        .writes_hash()
+        .0
     }
 
     fn put(text: &str) -> Kind<'_> {

@@ -8,17 +8,17 @@ use ledgerline_protocol::{BranchBody, probe};
 use ledgerline_storage::{Fault, Miss};
 
 use crate::changes::Changes;
-use crate::effect::Intent;
-use crate::locks::{Lane, Locks, Obstacle, Owner};
-use crate::query::Comparison;
+use crate::confirmation::{Confirmation, Finding};
+use crate::effect::{Grounds, Intent};
+use crate::locks::{Locks, Obstacle, Owner};
 use crate::view::{Tally, View};
-use crate::{Draft, Key, Span, Stop};
+use crate::{Draft, Stop};
 
 /// The estimated cost of an operation, apart from its lookups, its locks and its bytes.
 const STEP_WORK: Work = 400;
 
 pub enum Verdict {
-    /// Its keys are claimed.
+    /// Its keys are claimed. The intent may be that of a [failure](Grounds::failure).
     Valid(Intent),
     /// It has claimed the keys that it has touched so far, and must be resumed or abandoned.
     Paused,
@@ -41,7 +41,8 @@ pub struct Evaluation {
     /// to find the rest, so that it is all read at once.
     miss: Miss,
     reads_confirmed: usize,
-    confirming: Option<Box<Confirming>>,
+    confirming: Option<Box<Confirmation>>,
+    has_rewritten_reads: bool,
     reads_tally: Tally,
     /// A read has changed, but the transaction puts its conditions first. So it will be refused, and
     /// its operations are evaluated only to find the reason.
@@ -51,16 +52,8 @@ pub struct Evaluation {
     /// What the operations have cost, and so what a replay would.
     steps_work: Work,
     most_effects_bytes: usize,
-}
-
-/// A read that is being made again, to see whether it would still answer the same.
-struct Confirming {
-    comparison: Comparison,
-    /// The first of its keys that someone else held or was waiting for when the comparison began.
-    /// The keys before that one cannot change. If the answer depends on this key, or on later ones,
-    /// the comparison can prove a conflict, but not that there is none.
-    unsettled: Option<Key>,
-    is_repeat: bool,
+    /// As in [`Stage`](ledgerline_protocol::Stage).
+    holds_failure: bool,
 }
 
 impl Evaluation {
@@ -72,13 +65,19 @@ impl Evaluation {
             miss: Miss::default(),
             reads_confirmed: 0,
             confirming: None,
+            has_rewritten_reads: false,
             reads_tally: Tally::up_to(limits.examined_bytes),
             is_stale: false,
             steps_done: 0,
             steps_tally: Tally::up_to(limits.examined_bytes),
             steps_work: 0,
             most_effects_bytes: limits.effects_bytes,
+            holds_failure: false,
         }
+    }
+
+    pub fn holding_failure(self, holds_failure: bool) -> Self {
+        Self { holds_failure, ..self }
     }
 
     /// Does one slice. `body` must be the same each time. Snapshots before `horizon` cannot be read.
@@ -118,6 +117,9 @@ impl Evaluation {
             }
             // Whatever came after a miss was judged without that operation.
             _ if !self.miss.is_empty() => Verdict::Missed(mem::take(&mut self.miss)),
+            (Err(Stop::Refused(reason)), _) if self.holds_failure && op.is_some() => {
+                self.hold_failure(reason, op, locks)
+            }
             (Err(Stop::Refused(reason)), _) => {
                 if self.is_stale {
                     probe!("a condition goes before a conflict");
@@ -147,95 +149,31 @@ impl Evaluation {
 
     /// About how much memory it holds while it is paused.
     pub fn bytes(&self) -> usize {
-        let comparison = self.confirming.as_ref().map_or(0, |it| it.comparison.bytes());
+        let comparison = self.confirming.as_ref().map_or(0, |it| it.bytes());
         size_of::<Self>() + self.changes.bytes() + comparison
     }
 
+    /// Checks that the earlier reads would answer the same now, and has them stay so.
     fn confirm_reads(
         &mut self,
         reads: &[Query],
         snapshot: Timestamp,
         view: &mut View,
-        locks: &Locks,
+        locks: &mut Locks,
     ) -> Result<(), Stop> {
         while let Some(query) = reads.get(self.reads_confirmed) {
-            self.confirm_read(query, snapshot, view, locks)?;
-            self.reads_confirmed += 1;
+            let (store, changes) = (view.setup.store, &mut self.changes);
+            let begin = || Box::new(Confirmation::new(store, query, snapshot, changes, locks));
+            let confirming = self.confirming.get_or_insert_with(begin);
+            match confirming.resume(query, view, &mut self.reads_tally, changes, locks)? {
+                Finding::Untouched => {}
+                Finding::Rewritten => self.has_rewritten_reads = true,
+                Finding::Blocked(obstacle) => drop(self.obstacle.get_or_insert(obstacle)),
+            }
+            (self.confirming, self.reads_confirmed) = (None, self.reads_confirmed + 1);
             view.pause_if_due()?;
         }
         Ok(())
-    }
-
-    /// Checks that an earlier read would answer the same now, and has it stay so.
-    ///
-    /// The answers are compared even if an undecided attempt holds one of the keys. A busy counter
-    /// is always held, and has nearly always changed, so its reader hears of the conflict at once.
-    fn confirm_read(
-        &mut self,
-        query: &Query,
-        snapshot: Timestamp,
-        view: &mut View,
-        locks: &Locks,
-    ) -> Result<(), Stop> {
-        let store = view.setup.store;
-        loop {
-            let confirming = match &mut self.confirming {
-                Some(confirming) => confirming,
-                None => {
-                    let unsettled = self.check(store.span(query), locks);
-                    let comparison = Comparison::new(store, query, snapshot);
-                    let is_repeat = false;
-                    self.confirming.insert(Box::new(Confirming {
-                        comparison,
-                        unsettled,
-                        is_repeat,
-                    }))
-                }
-            };
-            let Confirming { comparison, is_repeat, .. } = &mut **confirming;
-            let tally = if *is_repeat { &mut { Tally::UNLIMITED } } else { &mut self.reads_tally };
-            comparison.answer(view, tally)?;
-            if comparison.has_changed(query, Timestamp::MAX, view)? {
-                return Err(Reason::Conflict.into());
-            }
-            let done = self.confirming.take().expect("it was under way");
-            let span = store.span(query);
-            let last_key = done.comparison.last_key().filter(|_| matches!(span, Span::From(_)));
-            let matters = |key: &Key| last_key.is_none_or(|last| key <= last);
-            if done.unsettled.filter(matters).is_none() {
-                return Ok(());
-            }
-            let unsettled = self.check(span, locks);
-            if let Some(key) = unsettled.clone().filter(matters) {
-                self.obstacle.get_or_insert(Obstacle { key, lane: Lane::Confirm });
-                return Ok(());
-            }
-            probe!("a read's keys come free while it is being confirmed");
-            let comparison = Comparison::new(store, query, snapshot);
-            self.confirming = Some(Box::new(Confirming { comparison, unsettled, is_repeat: true }));
-        }
-    }
-
-    /// Keeps others from beginning to change the span. Returns the first of its keys that someone
-    /// already holds, or is waiting for.
-    fn check(&mut self, span: Span, locks: &Locks) -> Option<Key> {
-        let ticket = self.changes.owner().ticket;
-        match span {
-            Span::Only(key) => {
-                if locks.changer(&key).is_some() || locks.queues.is_reserved(&key, ticket) {
-                    return Some(key);
-                }
-                self.changes.check(&key);
-                None
-            }
-            Span::From(start) => {
-                let held = locks.changers_from(&start).next().map(|(key, _)| key);
-                let wanted = locks.queues.first_reserved(&start, ticket);
-                let first = held.into_iter().chain(wanted).min().cloned();
-                self.changes.check_from(start);
-                first
-            }
-        }
     }
 
     fn evaluate_steps(
@@ -274,6 +212,21 @@ impl Evaluation {
         let work = self.steps_work + (work::spent() - before);
         let (txn, owner) = (self.txn, self.changes.owner());
         let observer = self.changes.latest_observer(&locks.observers);
-        Verdict::Valid(Intent { txn, owner, observer, has_reads, work, effects })
+        let (has_rewritten_reads, failure) = (self.has_rewritten_reads, None);
+        let grounds = Grounds { has_reads, has_rewritten_reads, failure };
+        Verdict::Valid(Intent { txn, owner, observer, grounds, work, effects })
+    }
+
+    /// Claims what the reads and the failure rest on, so that both stay true until the abort.
+    fn hold_failure(&mut self, reason: Reason, op: Option<u16>, locks: &mut Locks) -> Verdict {
+        probe!("a failed branch holds its keys");
+        if let Err(obstacle) = self.changes.keep_only_checks(locks) {
+            return Verdict::Blocked(obstacle);
+        }
+        let mut verdict = self.conclude(true, locks);
+        if let Verdict::Valid(intent) = &mut verdict {
+            intent.grounds.failure = Some((reason, op));
+        }
+        verdict
     }
 }

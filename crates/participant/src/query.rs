@@ -10,7 +10,7 @@ use ledgerline_model::{Answer, Query, Timestamp};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Work};
 
-use crate::version::{AsOf, Found, Version};
+use crate::version::{AsOf, Found, Version, total_of};
 use crate::view::{self, Tally, View};
 use crate::{Key, PageSelection, Selection, Stop, Store, key};
 
@@ -46,16 +46,45 @@ impl Comparison {
         if !self.earlier.saw_newer || later <= self.earlier.snapshot {
             return Ok(false);
         }
-        let later = self.later.get_or_insert_with(|| Reading::new(view.setup.store, query, later));
+        let (store, new_after) = (view.setup.store, self.earlier.snapshot);
+        let begin = || Reading { new_after, ..Reading::new(store, query, later) };
+        let later = self.later.get_or_insert_with(begin);
         // The client asked for one reading, so the second counts towards no limit.
         later.resume(view, &mut { Tally::UNLIMITED })?;
         Ok(later.answer != self.earlier.answer)
     }
 
-    /// If the newest answer is a page that ended before its partition did, the last key that it
-    /// depends on. That is the row which shows that there is more.
-    pub fn last_key(&self) -> Option<&Key> {
-        self.later.as_ref().unwrap_or(&self.earlier).ended_at.as_ref()
+    /// Whether any key that the answer at the snapshot depends on has been written since.
+    pub fn saw_newer(&self) -> bool {
+        self.earlier.saw_newer
+    }
+
+    /// Given that the answer has changed, whether no commit could ever change it back. A version
+    /// does not return, and an appended row does not go.
+    pub fn has_changed_for_good(&self, view: &View) -> bool {
+        matches!(self.earlier.selection, Selection::Page(PageSelection { is_appended: true, .. }))
+            || self.earlier.has_replaced_row && view.setup.store.shows_versions()
+    }
+
+    /// A row that the later answer has gained since the last call, if there is one that keeps the
+    /// answers apart for as long as it exists.
+    pub fn take_new_row(&mut self) -> Option<Key> {
+        let Reading { selection, total, cursor, ended_at, .. } = &self.earlier;
+        self.later.as_mut()?.new_row.take().filter(|key| match selection {
+            Selection::Key(_) => total.is_none(),
+            Selection::Page(_) => ended_at.is_none() || Some(key) <= cursor.as_ref(),
+        })
+    }
+
+    /// If the query is for one key, which existed at the snapshot, its total there.
+    pub fn total(&self) -> Option<i128> {
+        self.earlier.total
+    }
+
+    /// For the earlier answer and the newest, if it is a page that ended before its partition did,
+    /// the last key that it depends on. That is the row which shows that there is more.
+    pub fn last_keys(&self) -> [Option<&Key>; 2] {
+        [&self.earlier, self.later.as_ref().unwrap_or(&self.earlier)].map(|it| it.ended_at.as_ref())
     }
 
     /// What the rows in the answer count as.
@@ -77,6 +106,13 @@ struct Reading {
     is_complete: bool,
     /// Some key that it looked at has a version after the snapshot.
     saw_newer: bool,
+    /// So has one of the rows in its answer.
+    has_replaced_row: bool,
+    /// The first row in its answer whose version is after that timestamp, until it is taken.
+    new_after: Timestamp,
+    new_row: Option<Key>,
+    /// That of the one key that it selects, if that exists.
+    total: Option<i128>,
     /// The search among one key's versions, if it was paused.
     search: Option<(Key, AsOf)>,
     /// The rows examined for a page, and the last of them that the next page need not look at.
@@ -97,6 +133,10 @@ impl Reading {
             answer,
             is_complete: false,
             saw_newer: false,
+            has_replaced_row: false,
+            new_after: snapshot,
+            new_row: None,
+            total: None,
             search: None,
             page_bytes: 0,
             cursor: None,
@@ -125,9 +165,18 @@ impl Reading {
         };
         if let Some(found) = found {
             self.returned_bytes = tally.examine(key, &found.value)?;
-            view.setup.store.collect(&mut self.answer, key::split(key).1, found);
+            (self.total, self.has_replaced_row) =
+                (Some(total_of(Some(&found.value))), self.saw_newer);
+            self.collect(key, found, view);
         }
         Ok(())
+    }
+
+    fn collect(&mut self, key: &Key, found: Found, view: &View) {
+        if found.version > self.new_after && self.new_row.is_none() {
+            self.new_row = Some(key.clone());
+        }
+        view.setup.store.collect(&mut self.answer, key::split(key).1, found);
     }
 
     fn scan(&mut self, start: &Key, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
@@ -145,7 +194,8 @@ impl Reading {
                 view.pause_if_due().inspect_err(|_| probe!("a scan is paused"))?;
             }
             let newest = view::decode(row);
-            let found = if newest.latest <= self.snapshot {
+            let is_replaced = newest.latest > self.snapshot;
+            let found = if !is_replaced {
                 newest.found()
             } else if self.page().is_appended {
                 self.saw_newer = true;
@@ -154,7 +204,7 @@ impl Reading {
                 self.search_older(&key, view)?
             };
             if let Some(found) = found
-                && self.take_row(&key, found, view, tally)?.is_break()
+                && self.take_row(&key, found, is_replaced, view, tally)?.is_break()
             {
                 if let Some(cursor) = &self.cursor {
                     view.setup.store.continue_after(&mut self.answer, key::split(cursor).1);
@@ -176,6 +226,7 @@ impl Reading {
         &mut self,
         key: &Key,
         found: Found,
+        is_replaced: bool,
         view: &View,
         tally: &mut Tally,
     ) -> Result<ControlFlow<()>, Stop> {
@@ -194,7 +245,8 @@ impl Reading {
         if matches {
             page.limit -= 1;
             self.returned_bytes += bytes;
-            view.setup.store.collect(&mut self.answer, key::split(key).1, found);
+            self.has_replaced_row |= is_replaced;
+            self.collect(key, found, view);
         }
         self.cursor = Some(key.clone());
         Ok(ControlFlow::Continue(()))

@@ -14,11 +14,8 @@ use ledgerline_storage::{Fault, Miss};
 use crate::locks::{Locks, Ticket};
 use crate::query::Comparison;
 use crate::view::{Tally, View};
-use crate::{Key, Selection, Span, Stop};
+use crate::{Key, Selection, Stop};
 
-/// A read looks at this many of a span's locks at a time, and waits for the one that is likely to
-/// be decided last. More would make each look dearer, and fewer would make for more waits.
-const LOCKS_AT_A_TIME: usize = 256;
 /// A read that misses the cache looks so far ahead. Guessed: so many misses take about a slice.
 const QUERIES_AHEAD: usize = 16;
 /// The estimated cost of finding a span in the lock table.
@@ -127,18 +124,8 @@ impl SnapshotRead {
     fn find_blocker(&mut self, view: &View, locks: &Locks) -> Result<Option<Ticket>, Stop> {
         while let Some(query) = self.queries.get(self.settled) {
             work::charge(SPAN_WORK);
-            let (blocker, rest) = match view.setup.store.span(query) {
-                Span::Only(key) => {
-                    (locks.changer(&key).and_then(|it| it.last_owner_before(self.now)), None)
-                }
-                Span::From(start) => {
-                    let mut all =
-                        locks.changers_from(self.settled_until.as_ref().unwrap_or(&start));
-                    let some = all.by_ref().take(LOCKS_AT_A_TIME);
-                    let blocker = some.filter_map(|(_, it)| it.last_owner_before(self.now)).max();
-                    (blocker, all.next().map(|(key, _)| key.clone()))
-                }
-            };
+            let (span, from) = (view.setup.store.span(query), self.settled_until.as_ref());
+            let (blocker, rest) = locks.last_owner_before(self.now, &span, from);
             if let Some(owner) = blocker {
                 return Ok(Some(owner.ticket));
             }

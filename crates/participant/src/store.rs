@@ -24,6 +24,9 @@ pub trait Store: Sync {
     /// Puts one of those rows into the answer. `name` is the row's name within its partition.
     fn collect(&self, answer: &mut Answer, name: &[u8], found: Found);
 
+    /// Whether an answer has each row's version, and so differs for good once a row is written.
+    fn shows_versions(&self) -> bool;
+
     /// Notes in a page that there is more after the row of this name.
     fn continue_after(&self, answer: &mut Answer, name: &[u8]);
 }

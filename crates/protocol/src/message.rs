@@ -72,6 +72,8 @@ pub struct Stage {
     pub feed_end: Place,
     /// The attempt holds nothing that could close a cycle, so the branch may queue for its keys.
     pub may_wait: bool,
+    /// If an operation fails, the answer is to be [`Reply::Failed`].
+    pub holds_failure: bool,
     pub body: Bytes,
 }
 
@@ -159,6 +161,11 @@ pub enum Reply {
         reason: Reason,
         op: Option<u16>,
     },
+    /// Its reads are good and an operation fails. This leader keeps both so until it hears of the abort.
+    Failed {
+        reason: Reason,
+        op: Option<u16>,
+    },
     /// Its reads cannot be checked, because the versions at their snapshot are gone. Nothing is held.
     Expired,
     /// It would have to wait and may not, or it was turned away before. Nothing is held.
@@ -183,6 +190,8 @@ pub struct Vote {
     /// The commit's timestamp must be one that was asked for after that arrival. The abort of a
     /// branch that had confirmed reads counts as such an arrival.
     pub observer: u64,
+    /// Its reads are good now, but may not have been all the time since their snapshot.
+    pub has_rewritten_reads: bool,
 }
 
 /// What became of these attempts?

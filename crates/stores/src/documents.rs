@@ -66,6 +66,10 @@ impl Store for Documents {
         }
     }
 
+    fn shows_versions(&self) -> bool {
+        true
+    }
+
     fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
         let Answer::Documents(page) = answer else { unreachable!("{OWN_ANSWER}") };
         page.next = Some(text(name));

@@ -58,6 +58,10 @@ impl Store for Kv {
         }
     }
 
+    fn shows_versions(&self) -> bool {
+        true
+    }
+
     fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
         let Answer::Values(page) = answer else { unreachable!("{OWN_ANSWER}") };
         page.next = Some(text(name));

@@ -84,6 +84,10 @@ impl Store for Ledger {
         }
     }
 
+    fn shows_versions(&self) -> bool {
+        false
+    }
+
     fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
         let Answer::Entries(page) = answer else { unreachable!("{OWN_ANSWER}") };
         page.next = Some(cursor(name));

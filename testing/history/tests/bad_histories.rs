@@ -1,7 +1,7 @@
 //! For each promise, a history that breaks it and the checker that must say so.
 
 use ledgerline_client::{Kv, Ledger};
-use ledgerline_history::{Ask, Script, Terms, check};
+use ledgerline_history::{Ask, Script, Terms, Time, check};
 use ledgerline_model::{
     Answer, Basis, Invalid, Op, Outcome, Page, Read, ReadRequest, ReadResponse, Reason, Rejection,
     Timestamp, Transaction, TxnId, Versioned, kv, limits,
@@ -178,6 +178,40 @@ fn an_operation_blamed_though_the_reads_were_stale() {
     assert_breaks("true refusals", |script, _| {
         let basis = Basis::new(Timestamp(1), vec![takings(0).0]);
         script.send(Transaction { basis: Some(basis), ..checkout("1") }, TAKEN);
+    });
+}
+
+#[test]
+fn a_conflict_though_a_read_had_changed_back() {
+    assert_breaks("true refusals", |script, _| {
+        script.send(checkout("2"), committed(3));
+        let refund = Ledger::new("payments").transfer("gala", "buyer", 10);
+        script.send(Transaction::new(vec![refund.into()]), committed(4));
+        let basis = Basis::new(Timestamp(2), vec![takings(10).0]);
+        let conflict = Outcome::Aborted { reason: Reason::Conflict, op: None };
+        script.send(Transaction { basis: Some(basis), ..checkout("3") }, conflict);
+    });
+}
+
+#[test]
+fn an_operation_that_failed_only_once_the_reads_were_stale() {
+    assert_breaks("true refusals", |script, _| {
+        let basis = Some(Basis::new(Timestamp(2), vec![takings(10).0]));
+        let ask = script.history.add(Transaction { basis, ..checkout("2") });
+        let call = script.history.sent(ask, None, Time::ZERO);
+        script.send(checkout("2"), committed(3));
+        script.history.answered(call, Response::Decided(TAKEN), Time::ZERO);
+    });
+}
+
+#[test]
+fn a_read_that_misses_a_sale_which_a_refusal_had_seen() {
+    assert_breaks("true refusals", |script, _| {
+        let ask = script.history.add(checkout("2"));
+        let sale = script.history.sent(ask, None, Time::ZERO);
+        script.send(checkout("2"), TAKEN);
+        script.read(2, [takings(10)]);
+        script.history.answered(sale, Response::Decided(committed(3)), Time::ZERO);
     });
 }
 

@@ -173,7 +173,13 @@ impl Rig {
         match message {
             ToShard::Stage(stage) => {
                 let (writes, above) = (WritesHash([0; 8]), Timestamp::default());
-                let vote = Reply::Voted(protocol::Vote { writes, above, arrival: 1, observer: 1 });
+                let vote = Reply::Voted(protocol::Vote {
+                    writes,
+                    above,
+                    arrival: 1,
+                    observer: 1,
+                    has_rewritten_reads: false,
+                });
                 if let Some(reply) = if shard == HOT { self.hot_reply } else { Some(vote) } {
                     self.tell(shard, from, ToCoordinator::Reply(stage.attempt, reply));
                 }

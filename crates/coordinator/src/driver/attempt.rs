@@ -17,6 +17,7 @@ use ledgerline_protocol::{
 };
 use smallvec::{SmallVec, smallvec};
 
+use super::blame::{self, Blame};
 use super::{Context, Driver, admission::Admission, stamping::Stamping};
 use crate::budget::cost;
 use crate::stamper::Bounds;
@@ -31,9 +32,7 @@ pub struct Attempt {
     order: Order,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
-    /// An interactive transaction has been refused for a reason that another shard's might outrank.
-    /// That branch counts as having voted until the others have replied.
-    failure: Option<(Reason, Option<u16>)>,
+    blame: Blame,
     /// What the votes so far demand of its timestamp.
     bounds: Bounds,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
@@ -62,7 +61,7 @@ enum Progress {
     /// To or by the shard's leader of that term, and lost if that leader is. With the latest of
     /// that leader's [arrivals](ledgerline_protocol::Vote::arrival) that had been heard of by then.
     Sent(Term, u64),
-    /// The hash is `None` for a branch whose `failure` counts as a vote.
+    /// The hash is `None` for a branch whose failure counts as a vote.
     Voted(Term, Option<WritesHash>),
 }
 
@@ -92,7 +91,7 @@ impl Attempt {
             deadline,
             order: first.map_or(Order::Together, Order::Guessed),
             progress: SmallVec::new(),
-            failure: None,
+            blame: Blame::default(),
             bounds: Bounds::default(),
             has_met_conflict: false,
             phase: Phase::Validating,
@@ -146,14 +145,6 @@ impl Attempt {
         shards.find(|(shard, it)| it.term().is_some_and(|it| it < term_of(*shard))).map(|it| it.0)
     }
 
-    /// By default a stale read goes before a failed operation. `conditions_first` reverses that.
-    fn may_be_outranked(&self, reason: Reason) -> bool {
-        match self.plan.conditions_first {
-            true => reason == Reason::Conflict,
-            false => self.plan.snapshot.is_some() && !reason.is_transient(),
-        }
-    }
-
     /// Returns the reply, unless it counts as a vote.
     fn note_reply(
         &mut self,
@@ -163,13 +154,14 @@ impl Attempt {
         cx: &mut Context,
     ) -> Option<Reply> {
         self.progress[at] = match reply {
-            Reply::Voted(vote) => Progress::Voted(term, Some(vote.writes)),
-            Reply::Refused { reason, op } if self.may_be_outranked(reason) => {
-                // A branch that is too large may have left reads unchecked, and then no operation
-                // can be blamed for what it found.
-                if self.failure.is_none() || reason == Reason::TooLarge {
-                    self.failure = Some((reason, op));
-                }
+            Reply::Voted(vote) => {
+                self.blame.note_vote(vote);
+                Progress::Voted(term, Some(vote.writes))
+            }
+            Reply::Refused { reason, op } | Reply::Failed { reason, op }
+                if blame::may_be_outranked(reason, &self.plan) =>
+            {
+                self.blame.note_failure(reason, op);
                 Progress::Voted(term, None)
             }
             _ => Progress::Idle,
@@ -235,6 +227,7 @@ impl Attempt {
                 shard_term,
                 feed_end: cx.state.feeds.of(branch.shard).end,
                 may_wait: front == Some(at),
+                holds_failure: self.blame.holds_failures(),
                 body: branch.body.clone(),
             };
             cx.shared.send(leader.node, ToShard::Stage(stage));
@@ -247,7 +240,7 @@ impl Driver {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.next_sequence;
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
-        (attempt.failure, attempt.bounds) = (None, Bounds::default());
+        (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
         work::charge(cost::STEP);
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
@@ -317,14 +310,32 @@ impl Driver {
             _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(..))) => {
                 attempt.send((id, floor), false, (&mut self.admission, &self.stamping), cx);
             }
-            _ => match attempt.failure {
+            _ => match attempt.blame.failure() {
                 None => {
                     self.admission.sent(Topology::CATALOG, sequence, 0, cx.now);
                     attempt.enter(Phase::Stamping, cx);
                     self.try_to_commit(sequence, cx);
                 }
-                Some((reason, op)) => self.abort(sequence, reason, op, cx),
+                Some((reason, op)) => self.try_to_blame(sequence, reason, op, cx),
             },
+        }
+    }
+
+    /// Every branch has replied, and one has failed.
+    fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
+        let attempt = self.attempts.get_mut(&sequence).expect("it is live");
+        if !blame::implies_good_reads(reason, &attempt.plan) {
+            self.abort(sequence, reason, op, cx);
+        } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
+            probe!("a confirmed read is fenced before an operation is blamed");
+            cx.shared.directory.doubt(shard);
+            self.restart(sequence, cx);
+        } else if attempt.blame.is_at_one_instant() {
+            self.abort(sequence, reason, op, cx);
+        } else {
+            probe!("a failure and the reads may not have been true together");
+            attempt.blame.hold_failures();
+            self.restart(sequence, cx);
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! This file takes requests and gives answers. `attempt` deals with the shards in between,
 //! `admission` and `load` say when it may, `contention` in what order, and `stamping` gives it its
-//! timestamp. `proposals` has what waits for the log, `cold` what waits for the disk, and `collect` lets old
+//! timestamp, or `blame` its reason. `proposals` has what waits for the log, `cold` what waits for the disk, and `collect` lets old
 //! records go.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
@@ -10,6 +10,7 @@
 
 mod admission;
 mod attempt;
+mod blame;
 mod cold;
 mod collect;
 mod contention;

@@ -114,6 +114,7 @@ impl Rig {
             txn: TxnKey { id: txn(branch), app: AppId::default() },
             shard_term: self.leader.1,
             feed_end: Place(self.feed.len() as u64),
+            holds_failure: false,
             may_wait: true,
             body,
         }));

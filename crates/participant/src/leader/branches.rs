@@ -17,6 +17,7 @@ pub struct Branch {
     /// As in [`Stage`](ledgerline_protocol::Stage).
     pub feed_end: Place,
     pub may_wait: bool,
+    pub holds_failure: bool,
     pub body: BranchBody,
     /// Of the body when it was encoded.
     pub body_bytes: usize,

@@ -60,7 +60,7 @@ impl Leader {
                 self.issued = self.issued.max(at);
             }
             Decision::Abort => {
-                if holder.intent.has_reads {
+                if holder.intent.grounds.has_reads {
                     let now = self.take_ticket();
                     holder.intent.observe_reads(now, &mut self.keys.locks.observers);
                 }

@@ -142,7 +142,7 @@ pub mod tests {
                 txn,
                 owner: Owner::REPLAY,
                 observer: 0,
-                has_reads: false,
+                grounds: Default::default(),
                 work: 7,
                 effects: Vec::new(),
             };

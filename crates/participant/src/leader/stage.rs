@@ -29,7 +29,7 @@ impl Leader {
         if !self.is_new(from, &stage, cx) {
             return Ok(());
         }
-        let Stage { attempt, txn, feed_end, may_wait, body: encoded, .. } = stage;
+        let Stage { attempt, txn, feed_end, may_wait, holds_failure, body: encoded, .. } = stage;
         work::charge(BYTE_WORK * encoded.len() as Work);
         let Ok(body) = codec::decode::<BranchBody>(&encoded) else { return Ok(()) };
         let partition = branches::first_partition(&body);
@@ -42,6 +42,7 @@ impl Leader {
             txn: txn.id,
             feed_end,
             may_wait,
+            holds_failure,
             body,
             body_bytes: encoded.len(),
             since: cx.now,
@@ -74,7 +75,7 @@ impl Leader {
                 reply(cx.out, from, attempt, Reply::Blocked);
             }
             AttemptState::Open => match self.holders.get(attempt) {
-                Some(it) => reply(cx.out, from, attempt, Reply::Voted(it.intent.vote(self.issued))),
+                Some(it) => reply(cx.out, from, attempt, it.intent.reply(self.issued)),
                 None => return self.branches.ticket_of(attempt).is_none(),
             },
         }
@@ -96,7 +97,7 @@ impl Leader {
         let before = work::spent();
         match self.evaluate(&mut branch, cx)? {
             Verdict::Valid(intent) => {
-                let vote = Reply::Voted(intent.vote(self.issued));
+                let vote = intent.reply(self.issued);
                 self.holders.insert(branch.attempt, intent, cx.now);
                 self.answer(branch, vote, cx);
             }
@@ -127,6 +128,7 @@ impl Leader {
                 }
                 let owner = Owner { above: self.issued, ticket: branch.ticket };
                 Evaluation::new(branch.txn, owner, cx.setup.topology.limits())
+                    .holding_failure(branch.holds_failure)
             }
         };
         let verdict = self.keys.resume(&mut evaluation, &branch.body, cx)?;
@@ -186,7 +188,7 @@ impl Leader {
             cx.stats.waited.record(cx.now - branch.since);
         }
         self.forget(&mut branch, cx.now);
-        if matches!(answer, Reply::Voted(_)) {
+        if matches!(answer, Reply::Voted(_) | Reply::Failed { .. }) {
             cx.stats.staged += 1;
         } else {
             cx.stats.refused += u64::from(matches!(answer, Reply::Refused { .. }));

@@ -15,12 +15,16 @@ use ledgerline_protocol::work::{self, Work};
 pub use self::queues::{Lane, Obstacle, Urgency, WaitQueues};
 pub use self::{escrow::Escrow, observers::Observers};
 use crate::effect::Reservation;
-use crate::key::{Key, KeyMap, partition_prefix};
+use crate::key::{Key, KeyMap, Span, partition_prefix};
 use crate::version::Counter;
 
 /// The estimated cost of taking or releasing a lock, and of looking at one on the way to another.
 const LOCK_WORK: Work = 150;
 const GLANCE_WORK: Work = 20;
+
+/// A reader looks at this many of a span's locks at a time, and waits for the one that is likely to
+/// be decided last. More would make each look dearer, and fewer would make for more waits.
+const LOCKS_AT_A_TIME: usize = 256;
 
 /// A branch's or a read's number in the order of arrival.
 pub type Ticket = u64;
@@ -87,6 +91,25 @@ impl Locks {
         start: &'a [u8],
     ) -> impl Iterator<Item = (&'a Key, &'a Changer)> {
         self.changers.iter_from(start).inspect(|_| work::charge(GLANCE_WORK))
+    }
+
+    /// A branch that holds a key of the span and might commit at or before `at`. Of a range it looks
+    /// only at some locks, from the key given, and also returns the key at which to go on.
+    pub fn last_owner_before(
+        &self,
+        at: Timestamp,
+        span: &Span,
+        from: Option<&Key>,
+    ) -> (Option<Owner>, Option<Key>) {
+        match span {
+            Span::Only(key) => (self.changer(key).and_then(|it| it.last_owner_before(at)), None),
+            Span::From(start) => {
+                let mut all = self.changers_from(from.unwrap_or(start));
+                let some = all.by_ref().take(LOCKS_AT_A_TIME);
+                let owner = some.filter_map(|(_, it)| it.last_owner_before(at)).max();
+                (owner, all.next().map(|(key, _)| key.clone()))
+            }
+        }
     }
 
     /// Whether some branch needs the key to stay as it is. `asker`'s own ranges do not count.

@@ -8,6 +8,7 @@ mod everyday;
 mod extremes;
 mod oddities;
 pub mod ops;
+mod tiny;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{RequestId, Response};
 
-pub use self::{crowd::Crowd, everyday::Everyday, extremes::Extremes};
+pub use self::{crowd::Crowd, everyday::Everyday, extremes::Extremes, tiny::Tiny};
 use crate::{Agenda, Dice, Sim, Time, ms, us};
 
 /// What clients ask for. When and how they ask is up to [`Clients`].

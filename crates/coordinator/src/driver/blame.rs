@@ -1,0 +1,70 @@
+//! Which reason an interactive transaction is given, when its shards each see only a part of it.
+//!
+//! An operation is blamed only if it failed while all the reads were good. A shard that votes keeps
+//! its reads good from then on. If nobody had written their keys since the snapshot, they were good
+//! before too, and so whenever another shard refused. That is the usual case, and costs nothing.
+//!
+//! But a read may be good *again*. And of two shards that refuse, neither keeps its reads. Then the
+//! transaction has another attempt, in which a branch that fails holds its keys like one that votes.
+//! Once all have replied, everything that they said is true at once.
+
+use ledgerline_model::Reason;
+use ledgerline_protocol::{CommitPlan, Vote};
+
+#[derive(Default)]
+pub struct Blame {
+    /// Its branch counts as having voted until the others have replied.
+    failure: Option<(Reason, Option<u16>)>,
+    /// Some reads are not known to have been good at the time of that failure.
+    is_doubtful: bool,
+    holds_failures: bool,
+}
+
+/// By default a stale read goes before a failed operation. `conditions_first` reverses that.
+pub fn may_be_outranked(reason: Reason, plan: &CommitPlan) -> bool {
+    match plan.conditions_first {
+        true => reason == Reason::Conflict,
+        false => plan.snapshot.is_some() && !reason.is_transient(),
+    }
+}
+
+/// Of a reason that has not been outranked.
+pub fn implies_good_reads(reason: Reason, plan: &CommitPlan) -> bool {
+    !plan.conditions_first && reason != Reason::TooLarge
+}
+
+impl Blame {
+    pub fn next_attempt(&self) -> Self {
+        Self { holds_failures: self.holds_failures, ..Self::default() }
+    }
+
+    pub fn note_vote(&mut self, vote: Vote) {
+        self.is_doubtful |= vote.has_rewritten_reads;
+    }
+
+    pub fn note_failure(&mut self, reason: Reason, op: Option<u16>) {
+        self.is_doubtful |= self.failure.is_some();
+        // A branch that is too large may have left reads unchecked, and then no operation can be
+        // blamed for what it found.
+        if self.failure.is_none() || reason == Reason::TooLarge {
+            self.failure = Some((reason, op));
+        }
+    }
+
+    pub fn failure(&self) -> Option<(Reason, Option<u16>)> {
+        self.failure
+    }
+
+    /// Whether the failure and all the reads were true together, unless a shard has been fenced.
+    pub fn is_at_one_instant(&self) -> bool {
+        self.holds_failures || !self.is_doubtful
+    }
+
+    pub fn holds_failures(&self) -> bool {
+        self.holds_failures
+    }
+
+    pub fn hold_failures(&mut self) {
+        self.holds_failures = true;
+    }
+}
