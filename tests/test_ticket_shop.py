@@ -1,10 +1,12 @@
 """The example shop. Its `main` is run from the Python client's README."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
 from harness import payments, seats
+from ledgerline import Aborted, OutcomeUnknown, new_id
 from ticket_shop import Refused, Shop
 
 BUYERS = [f"buyer-{number}" for number in range(12)]
@@ -71,3 +73,43 @@ def test_a_buyer_who_checks_out_again_pays_once_and_is_never_told_that_it_failed
         shop.refund(buyer, hold.order)
     with pytest.raises(Refused, match="was paid and has been refunded"):
         shop.checkout(hold, buyer)
+
+
+class Delayed:
+    """A client whose commits stay in the network until they are told to arrive."""
+
+    def __init__(self, client):
+        self.read, self._client, self._commits = client.read, client, []
+
+    def commit(self, *ops, id=None):
+        self._commits.append((ops, id or new_id()))
+        raise OutcomeUnknown(self._commits[-1][1], "no answer came")
+
+    def arrive(self):
+        for ops, id in self._commits:
+            with suppress(Aborted):
+                self._client.commit(*ops, id=id)
+
+
+def test_a_buyer_who_is_refused_is_not_charged_by_an_earlier_try_but_may_try_again(shop, client):
+    hold, network = shop.hold("A", ["1"], seconds=600), Delayed(client)
+    with pytest.raises(OutcomeUnknown):
+        Shop(network, "gala", price=10).checkout(hold, "pauper")
+    assert race(lambda _: shop.checkout(hold, "pauper"), range(4)) == []
+    client.commit(payments.transfer("bank", "pauper", 10))
+    network.arrive()
+    assert client.read(payments.balance("pauper")) == 10
+
+    shop.checkout(hold, "pauper")
+    assert client.read_all(payments.balance("pauper"), payments.balance("gala")) == [0, 10]
+
+
+def test_one_events_shop_neither_sells_nor_refunds_anothers_seats(shop, client):
+    client.commit(payments.open("jazz"), payments.transfer("bank", "jazz", 100))
+    hold, jazz = shop.hold("A", ["1"], seconds=600), Shop(client, "jazz", price=1)
+    with pytest.raises(Refused, match="another event"):
+        jazz.checkout(hold, BUYERS[0])
+    shop.checkout(hold, BUYERS[0])
+    with pytest.raises(Refused, match="no such order"):
+        jazz.refund(BUYERS[0], hold.order)
+    assert client.read_all(payments.balance("jazz"), payments.balance("gala")) == [100, 10]

@@ -79,3 +79,21 @@ def test_an_id_that_was_aborted_or_cancelled_never_commits(client):
         with pytest.raises(Aborted, match=reason):
             client.transact(count, id=id)
     assert client.read(seats.get("A", "sold")) is None
+
+
+def test_only_one_call_gets_the_value_of_a_body_that_only_writes(cluster, client):
+    def sell(txn):
+        txn.write(seats.add("A", "sold", 1))
+        return "receipt"
+
+    async def race(id):
+        async def body(txn):
+            return sell(txn)
+
+        async with AsyncClient(cluster.urls, timeout=PATIENCE) as racer:
+            return await asyncio.gather(*(racer.transact(body, id=id) for _ in range(8)))
+
+    id = new_id()
+    assert [client.transact(sell, id=id) for _ in range(2)] == ["receipt", None]
+    assert asyncio.run(race(new_id())).count("receipt") == 1
+    assert client.read(seats.get("A", "sold")).value == 2

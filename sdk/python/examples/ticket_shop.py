@@ -13,18 +13,35 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from ledgerline import ABSENT, Aborted, Client, Documents, Equals, Kv, Ledger, Transaction
+from ledgerline import (
+    ABSENT,
+    Aborted,
+    Client,
+    Documents,
+    Equals,
+    Kv,
+    Ledger,
+    Transaction,
+    Unavailable,
+)
 
 seats, payments, orders = Kv("seats"), Ledger("payments"), Documents("orders")
 
+EXCUSES = {
+    "condition_failed": "the seats are no longer on hold",
+    "insufficient_funds": "there is not enough money",
+    "unknown_account": "there is no such account",
+}
+
 
 class Refused(Exception):
-    """Something to tell the buyer. Nothing has changed."""
+    """Something to tell the buyer. No seat and no money has moved."""
 
 
 @dataclass(frozen=True)
 class Hold:
     order: str
+    event: str
     block: str
     numbers: Sequence[str]
     until: float
@@ -43,10 +60,13 @@ class Shop:
 
     def __init__(self, client: Client, event: str, price: int) -> None:
         self.client, self.event, self.price = client, event, price
+        # The partition that counts how often each hold's checkout has been refused.
+        self.refusals = f"refusals of {event}"
 
     def hold(self, block: str, numbers: Sequence[str], seconds: float) -> Hold:
         """Takes all of the seats or none."""
-        hold = Hold(secrets.token_hex(8), f"{self.event}/{block}", numbers, time.time() + seconds)
+        order, until = secrets.token_hex(8), time.time() + seconds
+        hold = Hold(order, self.event, f"{self.event}/{block}", tuple(numbers), until)
 
         def take(txn: Transaction) -> None:
             for seat in txn.read_all(*(seats.get(hold.block, number) for number in numbers)):
@@ -60,35 +80,53 @@ class Shop:
     def checkout(self, hold: Hold, buyer: str) -> None:
         """Seats, payment and order in one request. A late buyer succeeds if nobody else came.
 
-        It is safe to call again, after a double click, a crash or `OutcomeUnknown`.
+        It is safe to call again, after a double click or a crash. Only a return or `Refused` says
+        whether the buyer has paid. After any other exception say "pending", and call it again.
         """
-        total, sold = self.price * len(hold.numbers), f"sold {hold.order}"
-        order = {"state": "paid", "block": hold.block, "seats": hold.numbers, "total": total}
+        if hold.event != self.event:
+            raise Refused("the seats are for another event")
         try:
-            self.client.commit(
-                *(seats.put(hold.block, n, sold, if_=Equals(hold.mark)) for n in hold.numbers),
-                payments.transfer(buyer, self.event, total, memo=hold.order),
-                orders.put(buyer, hold.order, order, if_=ABSENT),
-            )
+            return self._pay(hold, buyer)
         except Aborted as abort:
-            # The abort speaks only of this call. An earlier one may be what took the hold, and
-            # the money, and the order says whether it did.
-            if earlier := self.client.read(orders.get(buyer, hold.order)):
-                if earlier.value["state"] == "paid":
-                    return
-                raise Refused("this order was paid and has been refunded") from abort
-            if abort.reason == "condition_failed":
-                raise Refused("the seats are no longer on hold") from abort
-            if abort.reason == "insufficient_funds":
-                raise Refused("there is not enough money") from abort
-            raise
+            reason = abort.reason
+        # The abort speaks only of this call. An earlier one may have paid, or be on its way to.
+        # Counting this refusal stops any that is on its way, and then the order says which.
+        try:
+            self.client.commit(seats.add(self.refusals, hold.order, 1))
+        except Aborted as abort:
+            raise Unavailable(f"an earlier checkout could not be stopped: {abort}") from abort
+        if earlier := self.client.read(orders.get(buyer, hold.order)):
+            if earlier.value["state"] != "paid":
+                raise Refused("this order was paid and has been refunded")
+        else:
+            raise Refused(EXCUSES.get(reason, "the shop could not take the payment: try again"))
+
+    def _pay(self, hold: Hold, buyer: str) -> None:
+        total, sold = self.price * len(hold.numbers), f"sold {hold.order}"
+        order = {"event": self.event, "block": hold.block, "seats": hold.numbers, "total": total}
+        refused = None
+        while True:
+            no_refusal_since = Equals(refused.value) if refused else ABSENT
+            try:
+                self.client.commit(
+                    *(seats.put(hold.block, n, sold, if_=Equals(hold.mark)) for n in hold.numbers),
+                    seats.check(self.refusals, hold.order, if_=no_refusal_since),
+                    payments.transfer(buyer, self.event, total, memo=hold.order),
+                    orders.put(buyer, hold.order, order | {"state": "paid"}, if_=ABSENT),
+                )
+                return
+            except Aborted as abort:
+                if abort.op != len(hold.numbers):
+                    raise
+            # Another call was refused. This one's buyer is still waiting, and may have money now.
+            refused = self.client.read(seats.get(self.refusals, hold.order))
 
     def refund(self, buyer: str, order_id: str) -> int:
         """Frees the seats and pays back. Of two refunds at once, one finds the order changed."""
 
         def undo(txn: Transaction) -> int:
             found = txn.read(orders.get(buyer, order_id))
-            if found is None:
+            if found is None or found.value["event"] != self.event:
                 raise Refused("there is no such order")
             if found.value["state"] != "paid":
                 raise Refused("this order has already been refunded")

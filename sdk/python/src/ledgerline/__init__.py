@@ -8,7 +8,17 @@ sends them. A commit returns `Committed`, or raises an `Error` if it changed not
 from ._async import AsyncClient, AsyncTransaction
 from ._calls import Results
 from ._ids import new_id
-from ._outcomes import Aborted, Committed, Error, OutcomeUnknown, Reason, Rejected, Unavailable
+from ._json import Number
+from ._outcomes import (
+    Aborted,
+    Committed,
+    Error,
+    OutcomeUnknown,
+    Reason,
+    Rejected,
+    Unavailable,
+    Unresolvable,
+)
 from ._stores import (
     ABSENT,
     PRESENT,
@@ -44,6 +54,7 @@ __all__ = [
     "Json",
     "Kv",
     "Ledger",
+    "Number",
     "Op",
     "OutcomeUnknown",
     "Page",
@@ -53,6 +64,7 @@ __all__ = [
     "Results",
     "Transaction",
     "Unavailable",
+    "Unresolvable",
     "Version",
     "new_id",
 ]

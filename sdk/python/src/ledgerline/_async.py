@@ -5,16 +5,12 @@ import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any, TypeVar, cast, overload
 
-import httpx
-
-from ._calls import Call, Cluster, Interactive, Pages, Reply, Results, Retries, Send
+from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
+from ._connections import AsyncConnections, Local, Reply, Send, this_process
 from ._outcomes import Aborted, Committed
 from ._stores import Op, Page, Read
 
 T = TypeVar("T")
-
-# Further requests queue here, because the pool's own queue takes quadratic time.
-CONNECTIONS = 20
 
 
 class AsyncClient:
@@ -31,9 +27,11 @@ class AsyncClient:
         ca_file: str | os.PathLike[str] | None = None,
         timeout: float = 10.0,
     ) -> None:
-        self._cluster = Cluster(urls, token, ca_file, timeout)
-        self._http = httpx.AsyncClient(**self._cluster.http_options)
-        self._places = asyncio.Semaphore(CONNECTIONS)
+        self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
+        self._connections = Local(
+            lambda: (this_process(), asyncio.get_running_loop()),
+            lambda: AsyncConnections(cluster.http_options),
+        )
 
     def new_id(self) -> str:
         """A fresh id, of a decision group that was up when this client last heard."""
@@ -56,12 +54,12 @@ class AsyncClient:
         try:
             value, has_written = await self._transact(body, id)
         except Exception as failure:
-            if id is not None and await self._run(self._cluster.was_committed_earlier(id, failure)):
+            if id is not None and await self._ask(self._cluster.was_committed_earlier(id, failure)):
                 return None
             raise
         if id is None or has_written:
             return value
-        return None if await self._run(self._cluster.was_committed_earlier(id, None)) else value
+        return None if await self._ask(self._cluster.was_committed_earlier(id, None)) else value
 
     async def read(self, read: Read[T], *, snapshot: str | None = None) -> T:
         return cast(T, (await self.read_all(read, snapshot=snapshot))[0])
@@ -76,13 +74,13 @@ class AsyncClient:
                 yield item
 
     async def lookup(self, id: str) -> Committed:
-        return await self._run(self._cluster.lookup(id))
+        return await self._ask(self._cluster.lookup(id))
 
     async def resolve(self, id: str) -> Committed:
-        return await self._run(self._cluster.resolve(id))
+        return await self._ask(self._cluster.resolve(id))
 
     async def close(self) -> None:
-        await self._http.aclose()
+        await self._connections.get().close()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -101,22 +99,23 @@ class AsyncClient:
             except Aborted as abort:
                 await asyncio.sleep(retries.pause_after(abort))
 
-    async def _run(self, call: Call[T]) -> T:
-        reply: Reply = None
+    async def _ask(self, question: Call[T]) -> T:
+        return await self._run(question, is_question=True)
+
+    async def _run(self, call: Call[T], is_question: bool = False) -> T:
+        connections = self._connections.get()
+        reply: Reply | None = None
         # A call's time starts with its first step, so none is lost in this queue.
-        async with self._places:
+        async with connections.place(is_question):
             while True:
                 try:
                     step = call.send(reply)
                 except StopIteration as end:
                     return cast(T, end.value)
-                if not isinstance(step, Send):
+                if isinstance(step, Send):
+                    reply = await connections.send(step)
+                else:
                     await asyncio.sleep(step)
-                    continue
-                try:
-                    reply = await self._http.request(**vars(step))
-                except httpx.RequestError as failure:
-                    reply = failure
 
 
 class AsyncTransaction(Interactive):

@@ -1,10 +1,9 @@
 """What each call does, without any I/O, so that both clients follow the same rules.
 
-A call is a generator. It yields a `Send` and is given the response or the failure, or it yields
-a number of seconds to sleep.
+A call is a generator. It yields a `Send` and is given the `Reply`, or it yields a number of
+seconds to sleep.
 """
 
-import copy
 import math
 import os
 import random
@@ -12,19 +11,27 @@ import ssl
 import time
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
 from urllib.parse import quote
 
 import httpx
 
-from ._ids import DECIDING_HEADER, new_id_among
-from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable
+from ._connections import Answer, Send, Silence
+from ._ids import DECIDING_HEADER, is_same_id, new_id_among
+from ._json import encode
+from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from ._stores import Json, Op, Page, Read
 
 T = TypeVar("T")
 
 # How long the first coordinator has before the next is asked. It doubles with each silence.
 PATIENCE = 1.0
+# The cluster goes on with an id whoever is listening, so asking elsewhere loses nothing. With this
+# limit, frozen coordinators are passed within the five seconds that an outcome may take.
+LONGEST_PATIENCE = 1.5
+# In bytes a second. A large commit has the time that it would take at this rate, too.
+SLOW_UPLOAD = 400_000
 # A coordinator is left after this many answers on end that took twice as long as the quickest, and
 # this much more. The margin is the one at which the cluster itself moves a leader.
 SLOW_ANSWERS = 5
@@ -32,22 +39,14 @@ SLOW_MARGIN = 0.04
 LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
+ABORTED = 409
 EXPIRED = 410
 ID_REUSED = 422
 # The request's body came too slowly, or there was no room for it. It was not acted on.
 NOT_TAKEN = (408, 429)
 
 
-@dataclass(frozen=True)
-class Send:
-    method: str
-    url: str
-    json: Json
-    timeout: float
-
-
-Reply: TypeAlias = httpx.Response | httpx.RequestError | None
-Call: TypeAlias = Generator[Send | float, Reply, T]
+Call: TypeAlias = Generator[Send | float, Any, T]
 
 
 class Results(list[Any]):
@@ -109,7 +108,7 @@ class Exchange:
     failure: str = "no answer came before the timeout"
 
     def rejection(self) -> Rejected | None:
-        if self.status is None or self.status in (200, 409):
+        if self.status is None or self.status in (200, ABORTED):
             return None
         return Rejected(self.status, self.body["detail"], self.body.get("field"))
 
@@ -150,8 +149,10 @@ class Cluster:
         self._favourite = Favourite(len(self._urls))
         self._deciding = ""
         self.timeout = timeout
+        bearer = {"Authorization": f"Bearer {token}"} if token else {}
         self.http_options: dict[str, Any] = {
-            "headers": {"Authorization": f"Bearer {token}"} if token else {},
+            "headers": {"Content-Type": "application/json"} | bearer,
+            "limits": httpx.Limits(max_connections=1),
             "verify": ssl.create_default_context(cafile=ca_file or None),
             "trust_env": False,
         }
@@ -175,8 +176,8 @@ class Cluster:
     ) -> Call[Committed]:
         id = self.new_id() if given_id is None else given_id
         # Every resend must have the same content, whatever the caller does to its documents.
-        body = copy.deepcopy({"id": id, "ops": [op.json for op in ops], **basis})
-        exchange = yield from self._exchange("POST", "/v1/transactions", body)
+        body = encode({"id": id, "ops": [op.json for op in ops], **basis})
+        exchange = yield from self._exchange("POST", "/v1/transactions", body, id)
         rejection = exchange.rejection()
         if rejection:
             # A rejection speaks only of the send that it answers. An earlier one, ours or the
@@ -185,6 +186,8 @@ class Cluster:
             earlier = exchange.unanswered or (given_id is not None and rejection.status == EXPIRED)
             if not earlier or rejection.status == ID_REUSED:
                 raise rejection
+            if rejection.status == EXPIRED and rejection.field == "id":
+                raise Unresolvable(id, rejection.detail, rejection.status)
         if exchange.status is None and not exchange.unanswered and given_id is None:
             raise Unavailable(exchange.failure)
         return exchange.outcome(id)
@@ -214,11 +217,14 @@ class Cluster:
     def _ask_about(self, id: str, method: str, verb: str) -> Call[Committed]:
         # Even a rejection leaves the outcome unknown: an `Error` would be taken for an abort.
         path = f"/v1/transactions/{quote(id, safe='')}{verb}"
-        return (yield from self._exchange(method, path, None)).outcome(id)
+        exchange = yield from self._exchange(method, path, None, id)
+        if rejection := exchange.rejection():
+            raise Unresolvable(id, rejection.detail, rejection.status)
+        return exchange.outcome(id)
 
     def read(self, reads: Sequence[Read[Any]], snapshot: str | None) -> Call[Results]:
-        body = {"snapshot": snapshot, "reads": [read.json for read in reads]}
-        exchange = yield from self._exchange("POST", "/v1/reads", body)
+        body = encode({"snapshot": snapshot, "reads": [read.json for read in reads]})
+        exchange = yield from self._exchange("POST", "/v1/reads", body, None, len(reads))
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         answers = zip(reads, exchange.body["results"], strict=True)
@@ -226,50 +232,64 @@ class Cluster:
         results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]
         return results
 
-    def _exchange(self, method: str, path: str, body: Json) -> Call[Exchange]:
+    def _exchange(
+        self, method: str, path: str, body: str | None, id: str | None, results: int = 0
+    ) -> Call[Exchange]:
+        """The answer must be about `id`, or if that is None have so many `results`."""
         exchange, deadline = Exchange(), time.monotonic() + self.timeout
+        accepts = partial(_is_answer, id, results)
+        # A read starts afresh with each send, so a long one must be given its time.
+        longest = LONGEST_PATIENCE + len(body or "") / SLOW_UPLOAD if id is not None else math.inf
         patience, tries, first = PATIENCE, 0, self._favourite.index
         while (left := deadline - time.monotonic()) > 0:
             index = (first + tries) % len(self._urls)
-            url, wait = self._urls[index], min(left, patience)
-            timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
-            sent = time.monotonic()
-            if body is None:
-                reply = yield Send(method, f"{url}{path}?timeout_ms={timeout_ms}", None, wait)
-            else:
-                reply = yield Send(method, url + path, body | {"timeout_ms": timeout_ms}, wait)
+            url, reply = self._urls[index], None
+            if id is None and patience > LONGEST_PATIENCE:
+                # But so long a wait is only for a coordinator that has just shown life.
+                reply = yield Send("GET", f"{url}/healthz", None, min(left, PATIENCE), _is_up, True)
+                left = max(deadline - time.monotonic(), 0.001)
+            if not isinstance(reply, Silence):
+                timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
+                if body is None:
+                    target, content = f"{url}{path}?timeout_ms={timeout_ms}", None
+                else:
+                    target, content = (
+                        url + path,
+                        f'{body[:-1]},"timeout_ms":{timeout_ms}}}'.encode(),
+                    )
+                sent = time.monotonic()
+                reply = yield Send(method, target, content, min(left, patience), accepts, tries > 0)
+                if isinstance(reply, Silence) and reply.timed_out:
+                    patience = min(2 * patience, longest)
 
-            if isinstance(reply, httpx.Response):
-                exchange.body = _answer_in(reply)
-                was_not_taken = exchange.body is not None and reply.status_code in NOT_TAKEN
-                if exchange.body and reply.status_code < 500 and not was_not_taken:
-                    exchange.status = reply.status_code
+            if isinstance(reply, Answer):
+                if reply.status < 500 and reply.status not in NOT_TAKEN:
+                    exchange.status, exchange.body = reply.status, reply.body
                     self._favourite.note_answer(index, time.monotonic() - sent)
                     if body is not None:
                         self._deciding = reply.headers.get(DECIDING_HEADER, "")
                     return exchange
-                failure = (exchange.body or {}).get("detail", f"HTTP {reply.status_code}")
-            else:
-                failure = f"{type(reply).__name__} {reply}".strip()
-                unsent = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-                was_not_taken = isinstance(reply, unsent)
-            exchange.unanswered |= not was_not_taken
-            exchange.failure = f"{url}: {failure}"
-            if isinstance(reply, httpx.TimeoutException):
-                patience *= 2
+                reply = Silence(reply.body["detail"], reply.status not in NOT_TAKEN)
+            exchange.unanswered |= reply.may_have_arrived
+            exchange.failure = f"{url}: {reply.why}"
             tries += 1
             yield back_off(tries)
         return exchange
 
 
-def _answer_in(response: httpx.Response) -> dict[str, Json] | None:
-    """None for what a proxy may have written, which says nothing about the request's fate."""
-    try:
-        body = response.json()
-    except ValueError:
-        return None
-    ours = isinstance(body, dict) and body.keys() & {"outcome", "results", "detail"}
-    return body if ours else None
+def _is_answer(id: str | None, results: int, status: int, body: Json) -> bool:
+    """False for what a proxy may have written, and for the answer to any other request."""
+    if not isinstance(body, dict):
+        return False
+    if "outcome" in body:
+        return id is not None and is_same_id(body.get("id"), id)
+    if "results" in body:
+        return id is None and len(body["results"]) == results
+    return "detail" in body and status >= 400 and status != ABORTED
+
+
+def _is_up(status: int, _: Json) -> bool:
+    return status < 500
 
 
 class Pages(Generic[T]):
@@ -327,6 +347,10 @@ class Interactive:
         if self._doomed:
             self._stop()
         if self._ops:
+            # The cluster takes the same content for a resend, and tells both calls "committed".
+            # No two reads get the same snapshot, so with one this run's content is its own.
+            if id is not None and self._snapshot is None:
+                yield from self._read([])
             basis = {"snapshot": self._snapshot, "reads": [read.json for read in self._reads]}
             try:
                 yield from self._cluster.commit_once(self._ops, {**basis, **self._options}, id)

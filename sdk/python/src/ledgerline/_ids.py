@@ -30,6 +30,14 @@ def new_id_among(deciding: str) -> str:
             return id
 
 
+def is_same_id(told: object, asked: str) -> bool:
+    """The cluster takes any spelling of a UUID, and answers with the usual one."""
+    try:
+        return told == str(uuid.UUID(asked))
+    except ValueError:
+        return False
+
+
 def _xxh3(sixteen_bytes: bytes) -> int:
     """XXH3-64 for this one length, which is not worth a compiled dependency."""
     low = int.from_bytes(sixteen_bytes[:8], "little") ^ 0x6782737BEA4239B9

@@ -65,7 +65,8 @@ class Unavailable(Error):
 
 
 class OutcomeUnknown(Exception):
-    """The transaction may have committed, or may yet. `resolve(id)` settles it.
+    """The transaction may have committed, or may yet. `resolve(id)` settles it, unless this is
+    an `Unresolvable`.
 
     This is not an `Error`, so that no handler of failures can take it for one.
     """
@@ -76,3 +77,18 @@ class OutcomeUnknown(Exception):
 
     def __str__(self) -> str:
         return f"transaction {self.id} may have committed, so resolve it: {self.detail}"
+
+
+class Unresolvable(OutcomeUnknown):
+    """The cluster refuses to say what became of the transaction, so asking again would not help.
+
+    With `status` 410 the id has expired, and only the data can tell. With any other, put right the
+    token or the id first.
+    """
+
+    def __init__(self, id: str, detail: str, status: int) -> None:
+        super().__init__(id, detail)
+        self.args, self.status = (id, detail, status), status
+
+    def __str__(self) -> str:
+        return f"transaction {self.id} may have committed, and cannot be resolved: {self.detail}"

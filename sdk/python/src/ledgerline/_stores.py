@@ -1,13 +1,14 @@
 """Descriptions of operations and reads. Nothing here talks to a cluster."""
 
 from collections.abc import Callable, Mapping
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
 T = TypeVar("T")
 
 Json: TypeAlias = Any
-"""Whatever the `json` module can write."""
+"""Whatever the `json` module can write, or a `Decimal`."""
 
 ABSENT: Literal["absent"] = "absent"
 PRESENT: Literal["present"] = "present"
@@ -89,7 +90,8 @@ class _Store:
             json["if"] = {"version": if_.timestamp}
         elif if_ is not None:
             json["if"] = if_
-        return Op(json)
+        # The caller may go on changing its document before the operation is sent.
+        return Op(deepcopy(json))
 
 
 def _item(key: str, field: str) -> Callable[[Json], Item[Any] | None]:
@@ -197,4 +199,4 @@ class Documents(_Store):
     ) -> Read[Page[Item[Json]]]:
         """A document matches `where` if each of those top-level fields is equal in it."""
         json = self._json("doc.scan", partition=partition, where=where, after=after, limit=limit)
-        return Read(json, _items("body"))
+        return Read(deepcopy(json), _items("body"))

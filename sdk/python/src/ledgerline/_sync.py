@@ -6,9 +6,8 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar, cast, overload
 
-import httpx
-
-from ._calls import Call, Cluster, Interactive, Pages, Reply, Results, Retries, Send
+from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
+from ._connections import Connections, Local, Reply, Send, this_process
 from ._outcomes import Aborted, Committed
 from ._stores import Op, Page, Read
 
@@ -16,7 +15,7 @@ T = TypeVar("T")
 
 
 class Client:
-    """Make one and share it between threads.
+    """Make one and share it between threads. A forked process may use it too.
 
     `urls` are the coordinators: give them all, and any one may be down. `token` and `ca_file` are
     for a secure cluster. The defaults are LEDGERLINE_URLS (or LEDGERLINE_URL), LEDGERLINE_TOKEN
@@ -34,8 +33,8 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout: float = 10.0,
     ) -> None:
-        self._cluster = Cluster(urls, token, ca_file, timeout)
-        self._http = httpx.Client(**self._cluster.http_options)
+        self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
+        self._connections = Local(this_process, lambda: Connections(cluster.http_options))
 
     def new_id(self) -> str:
         """A fresh id, of a decision group that was up when this client last heard."""
@@ -62,9 +61,9 @@ class Client:
         If it raises, nothing is written.
 
         With an `id`, saved beforehand, it takes effect at most once however often it is called,
-        and `resolve(id)` tells what became of it. A call that finds the id committed by an earlier
-        one returns None. An id has one outcome, so `conflict` is raised and not tried again, and
-        a call that writes nothing uses the id up too.
+        and `resolve(id)` tells what became of it. Only the call whose writes committed returns a
+        value, and any other that finds the id committed returns None. An id has one outcome, so
+        `conflict` is raised and not tried again, and a call that writes nothing uses the id up too.
         """
         try:
             value, has_written = self._transact(body, id)
@@ -97,12 +96,13 @@ class Client:
     def resolve(self, id: str) -> Committed:
         """The final outcome: an id that had none is cancelled, and can never commit.
 
-        Raises `Aborted`, or `OutcomeUnknown` if the cluster cannot say.
+        Raises `Aborted`, or `OutcomeUnknown` if the cluster cannot say. Ask again after that,
+        unless it is an `Unresolvable`.
         """
         return self._run(self._cluster.resolve(id))
 
     def close(self) -> None:
-        self._http.close()
+        self._connections.get().close()
 
     def __enter__(self) -> "Client":
         return self
@@ -120,19 +120,16 @@ class Client:
                 time.sleep(retries.pause_after(abort))
 
     def _run(self, call: Call[T]) -> T:
-        reply: Reply = None
+        reply: Reply | None = None
         while True:
             try:
                 step = call.send(reply)
             except StopIteration as end:
                 return cast(T, end.value)
-            if not isinstance(step, Send):
+            if isinstance(step, Send):
+                reply = self._connections.get().send(step)
+            else:
                 time.sleep(step)
-                continue
-            try:
-                reply = self._http.request(**vars(step))
-            except httpx.RequestError as failure:
-                reply = failure
 
 
 class Transaction(Interactive):
