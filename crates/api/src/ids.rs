@@ -28,10 +28,14 @@ impl Ids {
         Self { topology, avoided: watch::Sender::default() }
     }
 
-    pub fn draw(&self) -> TxnId {
+    /// It has the node's date, since the other coordinators would refuse or soon forget an id that
+    /// was dated by a wrong clock.
+    pub fn draw(&self, node: &NodeHandle) -> TxnId {
+        let date_ms = node.date_ms();
+        let generate = || date_ms.map_or_else(TxnId::generate, TxnId::generate_at);
         let avoided = self.avoided.borrow();
         let is_decidable = |&id: &TxnId| !avoided.contains(&self.topology.decision_group_of(id));
-        iter::repeat_with(TxnId::generate).find(is_decidable).expect("ids never end")
+        iter::repeat_with(generate).find(is_decidable).expect("ids never end")
     }
 
     pub fn header(&self) -> Option<[(&'static str, String); 1]> {

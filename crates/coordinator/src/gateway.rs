@@ -13,14 +13,15 @@ use ledgerline_model::status::Histogram;
 use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE};
 use ledgerline_protocol::{
-    CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPlan, Readings, Request,
-    RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable, probe, work,
+    CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPart, ReadPlan, Readings,
+    Request, RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable, probe,
+    work,
 };
 
 use crate::forwarding::{Forwarding, Kind};
 use crate::occupancy::{self, Occupancy};
 use crate::timers::{Timers, Walk};
-use crate::{Shared, budget::cost, stamper::Purpose};
+use crate::{Shared, budget::cost, dates, stamper::Purpose};
 
 /// At most this many calls go again in each period. After an outage there may be a hundred times as
 /// many, and a new leader that got them all at once could only turn most of them away.
@@ -74,9 +75,10 @@ enum Work {
     /// Waiting for a timestamp to read at, or to hold the client's snapshot against, and to tell
     /// whether that is stale.
     Stamp(ReadPlan),
-    /// The plan has only the parts that are still unanswered.
     Read {
         plan: ReadPlan,
+        /// Those of the plan's parts that have not been answered.
+        awaited: Vec<ReadPart>,
         fresh: Timestamp,
         gathered: Gathered,
     },
@@ -94,17 +96,8 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
 
 fn is_oddly_dated(id: TxnId, shared: &Shared) -> bool {
     let half_retention_ms = shared.topology.file().retention.outcomes_s.saturating_mul(500);
-    shared.clock.unix_ms.saturating_sub(id.unix_ms()) > half_retention_ms
-        || is_from_the_future(id, shared)
-}
-
-/// The outcome of such an id would be kept for too long.
-pub fn is_from_the_future(id: TxnId, shared: &Shared) -> bool {
-    id.unix_ms() > shared.clock.unix_ms + limits::ID_AHEAD.as_millis() as u64
-}
-
-pub fn from_the_future() -> Response {
-    Response::Rejected(Invalid::new("id", "is dated hours ahead of the coordinator's clock").into())
+    let date_ms = shared.dates.best_ms();
+    date_ms.saturating_sub(id.unix_ms()) > half_retention_ms || dates::is_far_ahead(id, date_ms)
 }
 
 impl Gateway {
@@ -174,15 +167,14 @@ impl Gateway {
             (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
             (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _) => return,
             _ if !shared.topology.is_coordinator(from) => return,
-            (Work::Vet(plan), Response::Undecided) if is_from_the_future(plan.key.id, shared) => {
-                from_the_future()
+            (Work::Vet(plan), Response::Undecided)
+                if let Some(refusal) = shared.dates.refusal_of(plan.key.id) =>
+            {
+                refusal
             }
             (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {
-                // Under a new number, so that no answer to the lookup is taken for its own.
                 let work = Work::Forward(Request::Commit(plan.clone()));
-                let mut call = self.remove(id.0, &shared.topology);
-                call.work = work;
-                return self.begin(call, shared);
+                return self.begin_again(id.0, work, shared);
             }
             // It has expired since it was taken on, perhaps after another copy had committed.
             (Work::Forward(Request::Commit(_)), Response::Rejected(Rejection::IdExpired)) => {
@@ -196,7 +188,7 @@ impl Gateway {
 
     pub fn handle_stamp(&mut self, number: u64, fresh: Timestamp, shared: &mut Shared) {
         let Some(call) = self.calls.get_mut(&number) else { return };
-        let Work::Stamp(plan) = &call.work else { return };
+        let Work::Stamp(plan) = &mut call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);
         if call.deadline <= shared.clock.now {
             self.time_out(number, shared);
@@ -209,7 +201,9 @@ impl Gateway {
         } else {
             self.occupancy.stop_awaiting(Topology::CATALOG, call.places);
             plan.parts.iter().for_each(|it| self.occupancy.start_awaiting(it.shard, call.places));
-            call.work = Work::Read { plan: plan.clone(), fresh, gathered: Gathered::new(snapshot) };
+            let plan = ReadPlan { parts: mem::take(&mut plan.parts), ..*plan };
+            let awaited = plan.parts.clone();
+            call.work = Work::Read { plan, awaited, fresh, gathered: Gathered::new(snapshot) };
             call.send(number, self.elections, shared);
         }
     }
@@ -219,23 +213,28 @@ impl Gateway {
         number: u64,
         shard: GroupId,
         result: Result<Readings, ReadFailure>,
-        shared: &Shared,
+        shared: &mut Shared,
     ) {
         let Some(call) = self.calls.get_mut(&number) else { return };
-        let Work::Read { plan, gathered, .. } = &mut call.work else { return };
-        let Some(at) = plan.parts.iter().position(|part| part.shard == shard) else { return };
+        let Work::Read { plan, awaited, gathered, .. } = &mut call.work else { return };
+        let Some(at) = awaited.iter().position(|part| part.shard == shard) else { return };
         let response = match result {
             Ok(readings) => {
                 let more = occupancy::places_for(readings.answers.len()) - 1;
-                gathered.add(plan.parts.swap_remove(at).indexes, readings);
+                gathered.add(awaited.swap_remove(at).indexes, readings);
                 self.occupancy.stop_awaiting(shard, call.places);
-                if plan.parts.is_empty() {
+                if awaited.is_empty() {
                     Response::Gathered(mem::replace(gathered, Gathered::new(Timestamp::default())))
                 } else if self.occupancy.take_for_answer(more, call.places + call.answer_places) {
                     return call.answer_places += more;
                 } else {
                     Response::Unavailable(Unavailable::Overloaded)
                 }
+            }
+            Err(ReadFailure::SnapshotExpired) if plan.snapshot.is_none() => {
+                probe!("a read outlasts the snapshot that was chosen for it");
+                let work = Work::Stamp(plan.clone());
+                return self.begin_again(number, work, shared);
             }
             Err(ReadFailure::SnapshotExpired) => Response::Rejected(Rejection::SnapshotExpired),
             Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Stalled),
@@ -358,6 +357,16 @@ impl Gateway {
         self.calls.insert(self.next_number, call);
     }
 
+    /// Under a new number, so that no answer to its earlier work is taken for one to this.
+    fn begin_again(&mut self, number: u64, work: Work, shared: &mut Shared) {
+        let (mut call, topology) = (self.remove(number, &shared.topology), &shared.topology);
+        call.work.groups(topology).for_each(|it| self.occupancy.stop_awaiting(it, call.places));
+        work.groups(topology).for_each(|it| self.occupancy.start_awaiting(it, call.places));
+        self.occupancy.give_back(mem::take(&mut call.answer_places));
+        call.work = work;
+        self.begin(call, shared);
+    }
+
     fn remove(&mut self, number: u64, topology: &Topology) -> Box<Call> {
         let call = self.calls.remove(&number).expect("it is under way");
         if let Some((group, kind)) = call.work.forwarded_as(topology) {
@@ -393,7 +402,7 @@ impl Work {
             Self::Forward(request) => (group_for(request, topology), &[][..]),
             Self::Vet(plan) => (Some(topology.decision_group_of(plan.key.id)), &[][..]),
             Self::Stamp(_) => (Some(Topology::CATALOG), &[][..]),
-            Self::Read { plan, .. } => (None, &plan.parts[..]),
+            Self::Read { awaited, .. } => (None, &awaited[..]),
         };
         group.into_iter().chain(parts.iter().map(|part| part.shard))
     }
@@ -477,9 +486,9 @@ impl Call {
                 shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
             Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
-            &Work::Read { ref plan, fresh, ref gathered } => {
+            &Work::Read { ref awaited, fresh, ref gathered, .. } => {
                 let (snapshot, patience) = (gathered.snapshot(), self.deadline - now);
-                for part in &plan.parts {
+                for part in awaited {
                     let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
                     let (fence, queries) =
                         (shared.stamper.fence_of(part.shard), part.queries.clone());

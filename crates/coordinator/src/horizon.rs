@@ -1,14 +1,16 @@
-//! The date before which ids have expired. It follows the leaders' clocks, and trusts none of them.
+//! The date before which ids have expired. It follows the [`dates`](crate::dates) that a majority of
+//! the coordinators agree on, so no minority of clocks has any say.
 //!
-//! It advances no faster than time passes, so a clock that jumps ahead expires nothing. Only its
-//! start has to be taken from a clock. If that one was so far ahead that even new ids are expired,
-//! a leader with a better clock takes the horizon back. That is safe for as long as no outcome has
-//! expired, because only one that is forgotten could be decided a second time.
+//! Even a majority is not simply trusted. The horizon advances no faster than time passes, so clocks
+//! that jump ahead expire nothing. Only its start has to be taken from them. If they were so far
+//! ahead that even new ids are expired, it is taken back once they know better. That is safe for as
+//! long as no outcome has expired, because only one that is forgotten could be decided a second time.
 //!
 //! Time passes for it only while a leader counts, so an outage leaves it behind, as does a shorter retention.
 //! It makes that up once in each *period* of the retention's length, by moving to the date at which
 //! the period began. Each id that was decided in it gives an estimate of that, and the earliest counts.
-//! The ids and the clock can be wrong together, so it gains at most half of the retention each time.
+
+use std::ops::RangeInclusive;
 
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
@@ -36,7 +38,8 @@ struct Period {
 /// A leader's word on the time.
 #[derive(Serialize, Deserialize)]
 pub struct Tick {
-    pub clock_ms: u64,
+    /// The bounds on the date, if it has heard enough clocks to know any.
+    pub date_ms: Option<RangeInclusive<u64>>,
     /// Since its last, by its monotonic clock.
     pub elapsed_ms: u64,
     pub retention_ms: u64,
@@ -53,26 +56,30 @@ impl Horizon {
         *oldest = id_ms.min(*oldest);
     }
 
-    /// Whether a tick with this clock would set the horizon afresh.
-    pub fn needs_setting(&self, clock_ms: u64) -> bool {
-        self.before_ms == 0 || clock_ms < self.before_ms && self.before_ms <= self.oldest_outcome_ms
+    /// Whether a tick with this date would set the horizon afresh.
+    pub fn needs_setting(&self, date_ms: &Option<RangeInclusive<u64>>) -> bool {
+        let Some(latest_ms) = date_ms.as_ref().map(|it| *it.end()) else { return false };
+        self.before_ms == 0
+            || latest_ms < self.before_ms && self.before_ms <= self.oldest_outcome_ms
     }
 
-    pub fn apply(&mut self, Tick { clock_ms, elapsed_ms, retention_ms }: Tick) {
-        let by_clock = clock_ms.saturating_sub(retention_ms).max(1);
-        if self.needs_setting(clock_ms) {
+    pub fn apply(&mut self, Tick { date_ms, elapsed_ms, retention_ms }: Tick) {
+        let needs_setting = self.needs_setting(&date_ms);
+        let (earliest_ms, latest_ms) = date_ms.unwrap_or(0..=u64::MAX).into_inner();
+        // Where it should be by now: certainly at the first, and certainly not beyond the second.
+        let [least, most] = [earliest_ms, latest_ms].map(|it| it.saturating_sub(retention_ms));
+        if needs_setting {
             if self.before_ms > 0 {
                 probe!("the horizon is taken back");
             }
-            self.before_ms = by_clock;
-        } else {
-            // The clock that took it back may have been the wrong one. It may return at once, but
+            self.before_ms = least.max(1);
+        } else if self.before_ms > 0 {
+            // The clocks that took it back may have been the wrong ones. It may return at once, but
             // not so far that any outcome would be kept for less than its time.
             let regained = self.highest_ms.min(self.oldest_outcome_ms.saturating_sub(retention_ms));
             let made_up = self.period.advance(elapsed_ms, retention_ms).unwrap_or(0);
-            let made_up = made_up.min(self.before_ms + retention_ms / 2);
-            let limit = regained.max(made_up).max(self.before_ms + elapsed_ms);
-            self.before_ms = by_clock.clamp(self.before_ms, limit);
+            let (leap, step) = (regained.max(made_up), self.before_ms + elapsed_ms);
+            self.before_ms = self.before_ms.max(leap.min(least)).max(step.min(most));
         }
         self.highest_ms = self.highest_ms.max(self.before_ms);
     }
@@ -97,14 +104,14 @@ mod tests {
         horizon: Horizon,
         now_ms: u64,
         retention_ms: u64,
-        leader_ahead_ms: u64,
+        clocks_ahead_ms: u64,
     }
 
     impl Group {
         fn new() -> Self {
             let horizon = Horizon::new();
             let mut it =
-                Self { horizon, now_ms: 1_000_000, retention_ms: 1_000, leader_ahead_ms: 0 };
+                Self { horizon, now_ms: 1_000_000, retention_ms: 1_000, clocks_ahead_ms: 0 };
             assert_eq!(it.kept_after(1_500), 1_000);
             it
         }
@@ -115,8 +122,12 @@ mod tests {
                 self.horizon.note_outcome(self.now_ms);
                 self.now_ms += 10;
                 let (clock_ms, retention_ms) =
-                    (self.now_ms + self.leader_ahead_ms, self.retention_ms);
-                self.horizon.apply(Tick { clock_ms, elapsed_ms: 10, retention_ms });
+                    (self.now_ms + self.clocks_ahead_ms, self.retention_ms);
+                self.horizon.apply(Tick {
+                    date_ms: Some(clock_ms..=clock_ms),
+                    elapsed_ms: 10,
+                    retention_ms,
+                });
                 assert!(self.horizon.before_ms + retention_ms <= self.now_ms);
             }
             self.now_ms - self.horizon.before_ms
@@ -124,40 +135,52 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_is_made_up_by_half_a_period_in_each() {
+    fn an_outage_is_made_up_within_two_periods() {
         let mut group = Group::new();
         group.now_ms += 50_000;
-        let kept = [100, 1_900, 102_000].map(|more_ms| group.kept_after(more_ms));
-        assert_eq!(kept, [51_000, 50_510, 1_010]);
+        assert_eq!([group.kept_after(100), group.kept_after(1_900)], [51_000, 1_010]);
     }
 
     #[test]
-    fn a_shorter_retention_takes_effect_likewise() {
+    fn a_shorter_retention_takes_effect_within_two_of_its_periods() {
         let mut group = Group::new();
         group.retention_ms = 100;
-        assert_eq!(group.kept_after(2_400), 110);
+        assert_eq!(group.kept_after(200), 110);
     }
 
+    /// That clock is one of a bare majority, which is the most say that it can have.
     #[test]
-    fn a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out() {
+    fn a_clock_and_ids_that_are_wrong_together_expire_nothing_early_however_long_that_lasts() {
         let Group { mut horizon, mut now_ms, .. } = Group::new();
-        for _ in 0..150 {
+        for _ in 0..10_000 {
             now_ms += 10;
             let clock_ms = now_ms + (1 << 30);
             horizon.note_outcome(clock_ms);
-            horizon.apply(Tick { clock_ms, elapsed_ms: 10, retention_ms: 1_000 });
+            let date_ms = Some(now_ms..=clock_ms);
+            horizon.apply(Tick { date_ms, elapsed_ms: 10, retention_ms: 1_000 });
+            assert!(horizon.before_ms + 1_000 <= now_ms);
         }
-        assert!(horizon.before_ms + 500 <= now_ms);
+    }
+
+    #[test]
+    fn it_keeps_pace_though_a_bare_majority_has_a_slow_clock_or_there_is_no_majority() {
+        let Group { mut horizon, mut now_ms, .. } = Group::new();
+        for tick in 0..1_000 {
+            now_ms += 10;
+            let date_ms = (tick < 500).then_some(1..=now_ms);
+            horizon.apply(Tick { date_ms, elapsed_ms: 10, retention_ms: 1_000 });
+            assert_eq!(horizon.before_ms + 1_000, now_ms);
+        }
     }
 
     #[test]
     fn a_clock_that_is_ahead_expires_nothing_early_after_a_quiet_spell() {
         let mut group = Group::new();
-        group.leader_ahead_ms = 1 << 30;
+        group.clocks_ahead_ms = 1 << 30;
         for _ in 0..130 {
             group.now_ms += 10;
             group.horizon.apply(Tick {
-                clock_ms: group.now_ms,
+                date_ms: Some(group.now_ms..=group.now_ms),
                 elapsed_ms: 10,
                 retention_ms: 1_000,
             });
@@ -168,9 +191,9 @@ mod tests {
     #[test]
     fn a_clock_that_is_ahead_expires_nothing_early_though_some_ids_agree_with_it() {
         let mut group = Group::new();
-        group.leader_ahead_ms = 1 << 30;
+        group.clocks_ahead_ms = 1 << 30;
         for _ in 0..50 {
-            group.horizon.note_outcome(group.now_ms + group.leader_ahead_ms);
+            group.horizon.note_outcome(group.now_ms + group.clocks_ahead_ms);
             assert_eq!(group.kept_after(100), 1_000);
         }
     }

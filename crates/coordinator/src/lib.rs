@@ -5,13 +5,14 @@
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `driver` runs
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
-//! - The `directory` remembers who leads each group.
+//! - The `directory` remembers who leads each group, and `dates` what the other clocks say.
 //!
 //! These parts talk by messages even within a node, so there is one path whoever leads what. They
 //! share the thread by a `budget`, so that a turn is short however much is waiting.
 
 mod budget;
 mod catalog;
+mod dates;
 mod decider;
 mod directory;
 mod driver;
@@ -38,6 +39,7 @@ use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
 
 use self::budget::Budget;
+use self::dates::Dates;
 use self::driver::{Context, Driver};
 use self::questions::Question;
 use self::stamper::{Purpose, Stamper};
@@ -61,6 +63,7 @@ struct Shared {
     tuning: Tuning,
     clock: Clock,
     budget: Budget,
+    dates: Dates,
     directory: Directory,
     stamper: Stamper,
     out: Outbox,
@@ -103,6 +106,7 @@ impl Coordinator {
             gateway: Gateway::new(first_number, &topology, &tuning),
             shared: Shared {
                 budget: Budget::new(&tuning),
+                dates: Dates::new(&topology),
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
                 clock: Clock::default(),
@@ -119,6 +123,7 @@ impl Coordinator {
     pub fn set_clock(&mut self, clock: Clock) {
         self.shared.budget = Budget::new(&self.shared.tuning);
         self.shared.clock = clock;
+        self.shared.dates.set_clock(clock);
         self.replicas().for_each(|replica| replica.set_clock(clock));
     }
 
@@ -208,7 +213,7 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
-                self.gateway.handle_readings(read, shard, result, &self.shared);
+                self.gateway.handle_readings(read, shard, result, &mut self.shared);
             }
             (ToCoordinator::Stamp { batch, count }, None) => {
                 if let Some(catalog) = &mut self.catalog {
@@ -218,8 +223,14 @@ impl Coordinator {
             (ToCoordinator::Stamped { batch, term, stamps }, None) => {
                 self.handle_stamped(from, batch, term, stamps);
             }
-            (ToCoordinator::Issued(issued), None) => {
+            (ToCoordinator::Reminder { issued, unix_ms }, None) => {
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
+                if self.shared.topology.is_coordinator(from) {
+                    self.shared.dates.hear(from, unix_ms);
+                } else {
+                    // A gateway that is in no group hears the date only by asking.
+                    self.shared.send(from, self.reminder());
+                }
             }
             (ToCoordinator::Halted(group, halt), None) => {
                 find(&mut self.deciders, group).into_iter().for_each(|it| it.handle_halted(halt));
@@ -247,7 +258,7 @@ impl Coordinator {
         let attempts = self.deciders.iter().map(Decider::attempts).sum();
         shared.stamper.turn(&shared.topology, attempts, shared.clock.now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
-        self.remind_catalog();
+        self.remind();
         Ok(())
     }
 
@@ -270,6 +281,11 @@ impl Coordinator {
     pub fn is_held_up(&self, group: GroupId) -> bool {
         let now = self.shared.clock.now;
         self.deciders.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
+    }
+
+    /// The date to put in a new id, which this node's own clock may not know.
+    pub fn date_ms(&self) -> u64 {
+        self.shared.dates.best_ms()
     }
 
     pub fn parked(&self) -> usize {
@@ -301,14 +317,17 @@ impl Coordinator {
         }
     }
 
-    fn remind_catalog(&mut self) {
-        let Shared { topology, clock, stamper, out, .. } = &mut self.shared;
-        if self.reminding.is_due(clock.now) {
-            let commits = self.deciders.iter().map(Decider::newest_commit);
-            let reminder = ToCoordinator::Issued(commits.fold(stamper.issued(), Timestamp::max));
-            let members = topology.group(Topology::CATALOG).members;
-            out.extend(members.map(|member| (member, reminder.clone().into())));
+    fn remind(&mut self) {
+        if self.reminding.is_due(self.shared.clock.now) {
+            let (reminder, Shared { topology, out, .. }) = (self.reminder(), &mut self.shared);
+            out.extend(topology.coordinators().iter().map(|&node| (node, reminder.clone().into())));
         }
+    }
+
+    fn reminder(&self) -> ToCoordinator {
+        let commits = self.deciders.iter().map(Decider::newest_commit);
+        let issued = commits.fold(self.shared.stamper.issued(), Timestamp::max);
+        ToCoordinator::Reminder { issued, unix_ms: self.shared.clock.unix_ms }
     }
 
     /// A store node speaks only for itself and its own shard. A coordinator may pass that on.

@@ -126,6 +126,15 @@ impl TxnId {
         Self(Uuid::now_v7().as_u128())
     }
 
+    /// A new id for a date other than this machine's.
+    pub fn generate_at(unix_ms: u64) -> Self {
+        let random = Self::generate().0 & ((1 << 80) - 1);
+        Self(u128::from(unix_ms.min(Self::LAST_UNIX_MS)) << 80 | random)
+    }
+
+    /// The latest date that an id has room for.
+    pub const LAST_UNIX_MS: u64 = (1 << 48) - 1;
+
     /// The id made at `unix_ms` from the low 74 bits of `random`.
     pub fn from_parts(unix_ms: u64, random: u128) -> Self {
         let (high, low) = ((random >> 62) & 0xfff, random & ((1 << 62) - 1));

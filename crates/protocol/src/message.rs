@@ -127,8 +127,13 @@ pub enum ToCoordinator {
         term: Term,
         stamps: Option<Stamps>,
     },
-    /// To the catalog's replicas now and then, in case all their disks have gone back to before this.
-    Issued(Timestamp),
+    /// To every coordinator now and then.
+    Reminder {
+        /// For the catalog's replicas, in case all their disks have gone back to before this.
+        issued: Timestamp,
+        /// What the sender's wall clock says.
+        unix_ms: u64,
+    },
     /// From a decision group's leader to its followers, now and then, in place of [`Message::Leads`].
     Halted(GroupId, Halt),
     /// From a gateway, behind the first `count` requests that it has forwarded to the group.

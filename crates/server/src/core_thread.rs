@@ -74,6 +74,7 @@ impl CoreThread {
         }
         edge.count(taken, output.responses.len());
         edge.inbox.set_parked(node.parked());
+        edge.inbox.set_date(node.date_ms());
         edge.inbox.respond(output.responses.drain(..));
         let network_due = network.flush(clock.now);
 

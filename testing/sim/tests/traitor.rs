@@ -63,7 +63,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: [].into() });
             vec![
                 ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps }.into(),
-                ToCoordinator::Issued(Timestamp::MAX).into(),
+                ToCoordinator::Reminder { issued: Timestamp::MAX, unix_ms: u64::MAX }.into(),
             ]
         }
         Request(id, _, timeout) => {

@@ -36,6 +36,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
     let shared = Arc::new(Shared {
         queue: Mutex::default(),
         last_turn: Mutex::new(Instant::now()),
+        date: Mutex::default(),
         windows: Mutex::default(),
         began: Instant::now(),
         answers: Account::default(),
@@ -55,6 +56,8 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
 struct Shared {
     queue: Mutex<Queue>,
     last_turn: Mutex<Instant>,
+    /// The date as the node last knew it, and when that was.
+    date: Mutex<Option<(u64, Instant)>>,
     windows: Mutex<ClientWindows>,
     began: Instant,
     /// What all clients have yet to collect.
@@ -187,6 +190,11 @@ impl NodeHandle {
         }
     }
 
+    /// The date by most coordinators' clocks, once the node has taken a turn.
+    pub(crate) fn date_ms(&self) -> Option<u64> {
+        lock(&self.0.date).map(|(unix_ms, then)| unix_ms + then.elapsed().as_millis() as u64)
+    }
+
     pub(crate) fn answers(&self) -> &Account {
         &self.0.answers
     }
@@ -253,6 +261,10 @@ impl Inbox {
     /// So many of the node's transactions wait for a key.
     pub fn set_parked(&mut self, parked: usize) {
         lock(&self.shared.windows).set_parked(parked);
+    }
+
+    pub fn set_date(&mut self, unix_ms: Option<u64>) {
+        *lock(&self.shared.date) = unix_ms.map(|it| (it, Instant::now()));
     }
 
     /// Delivers one turn's responses. A read's answer for which there is no room is dropped.

@@ -59,7 +59,7 @@ impl Ledgerline for Api {
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let (caller, mut request) = self.admit(request)?;
         if request.id.is_empty() {
-            request.id = self.ids.draw().to_bytes().into();
+            request.id = self.ids.draw(&self.node).to_bytes().into();
         }
         let (id, timeout) = (request.id.clone(), timeout(request.timeout_ms).map_err(rejected)?);
         let (bytes, topology) = (request.encoded_len(), self.topology.clone());

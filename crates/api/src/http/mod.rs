@@ -93,9 +93,10 @@ async fn commit(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (bytes, topology, ids) = (body.0.len(), api.topology.clone(), api.ids.clone());
+    let (bytes, topology) = (body.0.len(), api.topology.clone());
+    let (ids, node) = (api.ids.clone(), api.node.clone());
     let decode = move || {
-        let (transaction, timeout) = requests::commit_with(&body.0, || ids.draw())?;
+        let (transaction, timeout) = requests::commit_with(&body.0, || ids.draw(&node))?;
         Ok::<_, Invalid>((transaction.id, caller.commit(&topology, &transaction), timeout))
     };
     let (id, plan, timeout) = api.costly.decode(bytes, decode).await??;

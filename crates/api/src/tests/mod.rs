@@ -81,6 +81,18 @@ async fn post_to(node: NodeHandle, path: &str, body: impl Into<Body>) -> (u16, S
 }
 
 #[tokio::test]
+async fn an_id_that_the_server_makes_has_the_clusters_date_and_not_this_machines() {
+    let (node, mut inbox) = channel(|| ());
+    let date_ms = TxnId::generate().unix_ms() + 365 * 24 * 3_600_000;
+    inbox.set_date(Some(date_ms));
+    let op = json!({"op": "ledger.open", "store": "payments", "account": "a"});
+    let body = json!({"timeout_ms": 1, "ops": [op]}).to_string();
+    let (.., unknown) = post_to(node, "/v1/transactions", body).await;
+    let id: TxnId = unknown["id"].as_str().unwrap().parse().unwrap();
+    assert!((date_ms..date_ms + 60_000).contains(&id.unix_ms()));
+}
+
+#[tokio::test]
 async fn bad_input_gets_a_problem_that_names_the_field() {
     let long = |bytes: usize| format!("\"{}\"", "x".repeat(bytes + 1));
     let deep = "[".repeat(100_000) + &"]".repeat(100_000);

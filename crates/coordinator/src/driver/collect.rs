@@ -36,14 +36,14 @@ impl Collector {
 impl Driver {
     pub(super) fn move_horizon(&mut self, cx: &mut Context) {
         let Collector { retention, last_step, .. } = &mut self.collector;
-        let (elapsed, clock_ms) = (cx.now - *last_step, cx.shared.clock.unix_ms);
-        let is_urgent = cx.state.horizon.needs_setting(clock_ms) && self.proposals.is_empty();
+        let (elapsed, date_ms) = (cx.now - *last_step, cx.shared.dates.bounds_ms());
+        let is_urgent = cx.state.horizon.needs_setting(&date_ms) && self.proposals.is_empty();
         if elapsed < LONGEST_PERIOD.min(*retention / 8) && !is_urgent {
             return;
         }
         *last_step = cx.now;
         let [elapsed_ms, retention_ms] = [elapsed, *retention].map(|it| it.as_millis() as u64);
-        let tick = Tick { clock_ms, elapsed_ms, retention_ms };
+        let tick = Tick { date_ms, elapsed_ms, retention_ms };
         self.proposals.push(&Record::Expire(tick), cost::VISIT);
     }
 

@@ -39,7 +39,7 @@ use crate::budget::cost;
 use crate::feeds::{self, Room};
 use crate::outcomes::{self, Decided, Record, State};
 use crate::timers::{Timers, Walk};
-use crate::{Caller, Shared, gateway};
+use crate::{Caller, Shared};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
 const ASKERS: usize = 16;
@@ -362,8 +362,8 @@ impl Driver {
     fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
         let asker = Asker { caller, digest: None };
         if !self.join(txn, asker) {
-            if gateway::is_from_the_future(txn.id, cx.shared) {
-                return Err(gateway::from_the_future());
+            if let Some(refusal) = cx.shared.dates.refusal_of(txn.id) {
+                return Err(refusal);
             } else if self.pending.len() >= cx.shared.tuning.transactions {
                 return Err(shed(Unavailable::Overloaded, cx));
             }

@@ -71,12 +71,10 @@ pub fn check(
                 let latest_unix_ms = terms.fastest_start_unix_ms + heard.at.as_millis() as u64;
                 id.unix_ms() + terms.retention.outcomes_s * 1000 <= latest_unix_ms
             }),
-            Rejection::SnapshotExpired => match snapshot {
-                Some(snapshot) => snapshots.may_have_expired(snapshot, heard.at),
-                // A read can be so slow that the snapshot taken for it expires.
-                None => call.sent.at + snapshots.kept <= heard.at,
-            },
-            // To a coordinator whose clock has jumped back, any id is from the future.
+            Rejection::SnapshotExpired => {
+                snapshot.is_some_and(|it| snapshots.may_have_expired(it, heard.at))
+            }
+            // If most coordinators' clocks have jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
             Rejection::Invalid(invalid) if invalid.field == "snapshot" => {
                 snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent))

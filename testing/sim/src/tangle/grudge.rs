@@ -25,7 +25,7 @@ pub enum Kind {
     Leads,
     Request,
     Response,
-    Issued,
+    Reminder,
     Raft,
 }
 
@@ -37,7 +37,7 @@ impl Kind {
         [
             Stage, Stage, Stage, Finish, Finish, Read, Page, Superseded, Survey, Reply, Reply,
             Inquiry, Fence, Fence, Surveyed, Readings, Stamp, Stamped, Stamped, Leads, Request,
-            Response, Issued, Raft, Raft,
+            Response, Reminder, Raft, Raft,
         ]
     };
 
@@ -62,7 +62,7 @@ impl Kind {
             Coordinator(ToCoordinator::Readings { .. }) => Self::Readings,
             Coordinator(ToCoordinator::Stamp { .. }) => Self::Stamp,
             Coordinator(ToCoordinator::Stamped { .. }) => Self::Stamped,
-            Coordinator(ToCoordinator::Issued(_)) => Self::Issued,
+            Coordinator(ToCoordinator::Reminder { .. }) => Self::Reminder,
             Leads(..) | WhoLeads(_) => Self::Leads,
             Request(..) => Self::Request,
             Response(..) => Self::Response,

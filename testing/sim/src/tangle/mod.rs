@@ -251,7 +251,7 @@ impl Tangle {
             let late = until + self.dice.within(ms(500));
             let deaf = self.dice.pick(topology.coordinators());
             self.hold([Grudge::new(Kind::Leads, late).to(deaf)]);
-            self.hold([Kind::Superseded, Kind::Issued].map(|it| Grudge::new(it, late).to(node)));
+            self.hold([Kind::Superseded, Kind::Reminder].map(|it| Grudge::new(it, late).to(node)));
         }
         match self.dice.u32(..6) {
             0 => {

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
+use ledgerline_model::cluster::Retention;
 use ledgerline_model::{
     Basis, Op, Outcome, Query, Read, ReadRequest, Reason, Rejection, Transaction, ledger,
 };
@@ -71,6 +72,29 @@ fn a_read_at_an_expired_snapshot_does_not_wait_for_a_decision() -> Result<()> {
     let is_rejected = matches!(response, Some(Response::Rejected(Rejection::SnapshotExpired)));
     ensure!(is_rejected, "{response:?}");
     script.release();
+    script.finish()
+}
+
+/// It waits for a key in one store, after the other has answered.
+#[test]
+fn a_read_that_outlasts_the_snapshot_chosen_for_it_gets_another() -> Result<()> {
+    let retention = Retention { versions_s: 1, ..Retention::default() };
+    let shape = Shape { decision_groups: 2, retention, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    script.hold(|_, text| text.contains("Finish(") && text.contains("group: GroupId(2)"));
+    let ask = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
+    script.decide(C0, ask)?;
+    let balance = ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() }));
+    let reads = vec![ops::get("block", "1"), balance];
+    let call = script.send(C0, Ask::Read(ReadRequest { snapshot: None, reads }), ms(10_000));
+    script.run_for(ms(15));
+    let ask = script.led_by(C2, vec![ops::put("block", "2", ""), ops::open("ann", false)]);
+    script.decide(C2, ask)?;
+    script.run_for(ms(2_000));
+    script.release();
+    script.run_for(ms(100));
+    let response = script.response(call);
+    ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
     script.finish()
 }
 
