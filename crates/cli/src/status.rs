@@ -9,6 +9,7 @@ use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
 use crate::table::table;
+use crate::vouch::rebooted::Members;
 
 /// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down. Exits with 3 if
 /// some group has no leader, or no majority of it answers
@@ -88,17 +89,13 @@ impl View<'_> {
             let why = self.why_waiting(group, status);
             lines.extend(why.map(|why| format!("{} waits: {why}", group.name)));
         }
-        let has_rebooted = |(group, status): (&Group, &GroupStatus)| {
-            let mut replicas = group.members.into_iter().filter_map(|it| self.replica(group, it));
-            status.leader.is_none()
-                && status.term.0 > 0
-                && replicas.any(|it| matches!(it.standing, Standing::Suspect { lost: false, .. }))
-        };
-        if self.groups().any(has_rebooted) {
-            lines.push(
-                "After a power cut, `ledgerline vouch --rebooted` deals with every group at once."
-                    .into(),
-            );
+        let waiting = self.groups().filter(|(_, it)| it.leader.is_none() && it.term.0 > 0);
+        // The longer command does all that the shorter does.
+        if let Some(cure) = waiting.filter_map(|(group, _)| self.members(group).cure()).max() {
+            lines.push(format!(
+                "After a power cut, if no disk was restored from a backup or a snapshot, `{cure}` \
+                 deals with every group at once. Without --yes it only says what that risks."
+            ));
         }
         lines.join("\n")
     }
@@ -110,6 +107,9 @@ impl View<'_> {
             Some(Standing::Sound) => return None,
             None => "does not answer".into(),
             Some(Standing::Suspect { lost: true, .. }) => "has an empty or incomplete disk".into(),
+            Some(Standing::Suspect { .. }) if replica.is_some_and(ReplicaStatus::is_torn) => {
+                "has a disk that may be old, and whose last write is torn or damaged".into()
+            }
             Some(Standing::Suspect { lost: false, .. }) => "has a disk that may be old".into(),
             Some(Standing::Copying) => {
                 "is copying a table, and counts for a majority meanwhile".into()
@@ -139,6 +139,14 @@ impl View<'_> {
             let name = &self.topology.group(awaited).name;
             return Some(format!("its new leader needs {name}, to fence the leaders before it."));
         }
+        if let Some((leader, shards)) = self.members(group).roll_call() {
+            let shards = Vec::from_iter(shards.iter().map(|&it| &*self.topology.group(it).name));
+            let (shards, leader) = (shards.join(" and "), self.name(leader));
+            return Some(format!(
+                "its roll call needs {shards}, to confirm that its disks are not old. Bring back \
+                 {shards}, or risk wrong outcomes with `ledgerline vouch --name {leader}`."
+            ));
+        }
         Some(self.why_no_election(group))
     }
 
@@ -152,6 +160,7 @@ impl View<'_> {
         let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
         let behind = those(|standing| matches!(standing, Some(Standing::CatchingUp { .. })));
         let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
+        let cure = self.members(group).cure();
         match (&down[..], &lost[..], &suspect[..]) {
             (_, [_, ..], _) if is_new => {
                 "it has not been formed. Start every node, then run `ledgerline bootstrap`.".into()
@@ -168,6 +177,14 @@ impl View<'_> {
                 lost.join(" and "),
                 if lost.len() == 2 { "both" } else { "all" }
             ),
+            ([down, ..], _, [suspect, ..]) if let Some(cure) = cure => format!(
+                "{suspect} cannot tell whether its disk is current until {down} answers. Start \
+                 {down}, or risk losing commits with `{cure}`."
+            ),
+            ([down, ..], [], []) if let Some(cure) = cure => format!(
+                "its replicas have heard of a log entry that only {down} may have. If this lasts, \
+                 start {down}, or risk losing commits with `{cure}`."
+            ),
             ([down, ..], _, [suspect, ..]) => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
                  {down}, or risk losing commits with `ledgerline vouch --name {suspect}`."
@@ -177,11 +194,19 @@ impl View<'_> {
                  lasts and you know that {suspect} only rebooted, run `ledgerline vouch --name {suspect}`.",
                 behind[0]
             ),
-            ([], [], []) if behind.len() > group.members.minority() => format!(
-                "{} have heard of a log entry that nobody has. If this lasts, release the one that \
-                 only rebooted with `ledgerline vouch --even-if-behind --name NAME`.",
-                behind.join(" and ")
+            ([], [lost, ..], _) if let Some(cure) = cure => format!(
+                "{lost} has lost data, and too few of the others can tell that their disks are \
+                 current. If this lasts and you know that they only rebooted, run `{cure}`."
             ),
+            (_, [], [])
+                if !behind.is_empty() && behind.len() + down.len() > group.members.minority() =>
+            {
+                format!(
+                    "{} have heard of a log entry that nobody has. If this lasts, release the one that \
+                 only rebooted with `ledgerline vouch --even-if-behind --name NAME`.",
+                    behind.join(" and ")
+                )
+            }
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         }
     }
@@ -221,6 +246,10 @@ impl View<'_> {
 
     fn groups(&self) -> impl Iterator<Item = (&Group, &GroupStatus)> {
         self.topology.groups().iter().zip(&self.status.groups)
+    }
+
+    fn members(&self, group: &Group) -> Members<'_> {
+        Members(group.members.map(|node| (node, self.replica(group, node))))
     }
 
     fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaStatus> {

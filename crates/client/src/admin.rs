@@ -201,6 +201,11 @@ impl NodeClient {
         self.order(&self.path(group, "vouch-rebooted")).await
     }
 
+    /// As [`Self::vouch_rebooted`], though the log may end in a broken write. That can lose its commits.
+    pub async fn vouch_torn(&self, group: GroupId) -> Result<(), Error> {
+        self.order(&self.path(group, "vouch-torn")).await
+    }
+
     /// Makes the node hand over every leadership, and take none until it restarts.
     pub async fn drain(&self) -> Result<(), Error> {
         self.order("/v1/node/drain").await

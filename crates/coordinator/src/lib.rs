@@ -212,11 +212,17 @@ impl Coordinator {
                     decider.handle_surveyed(shard, logged, &mut self.shared);
                 }
             }
+            (ToCoordinator::SurveyedAlone { group, logged }, Some(_)) => {
+                if let Some(decider) = find(&mut self.deciders, group) {
+                    decider.handle_surveyed_alone(from, logged);
+                }
+            }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
             }
-            (ToCoordinator::Stamp { batch, count }, None) => {
+            (ToCoordinator::Stamp { batch, count, above }, None) => {
                 if let Some(catalog) = &mut self.catalog {
+                    catalog.hear_of(above);
                     catalog.stamp(from, batch, count, &mut self.shared);
                 }
             }
@@ -294,6 +300,12 @@ impl Coordinator {
 
     pub fn vouch(&mut self, group: GroupId) {
         find(&mut self.deciders, group).into_iter().for_each(Decider::vouch);
+    }
+
+    /// An operator's word that the group's disks are not old, so that its leader need not wait for
+    /// silent shards to say so. Returns whether it was waiting for just that.
+    pub fn excuse_silent_shards(&mut self, group: GroupId) -> bool {
+        find(&mut self.deciders, group).is_some_and(Decider::excuse_silent_shards)
     }
 
     pub fn knows_every_leader(&self) -> bool {

@@ -63,6 +63,8 @@ struct Batch {
     purposes: Vec<Purpose>,
     /// One timestamp for each purpose, and then the spares.
     count: u32,
+    /// The highest timestamp seen when it was closed.
+    above: Timestamp,
     closed: Moment,
     resend_at: Moment,
     /// Each replica's latest.
@@ -141,13 +143,15 @@ impl Stamper {
                 number,
                 purposes,
                 count,
+                above: self.issued,
                 closed: now,
                 resend_at: now,
                 answers,
             });
         }
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
-            let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.count };
+            let (number, count, above) = (batch.number, batch.count, batch.above);
+            let ask = ToCoordinator::Stamp { batch: number, count, above };
             let unasked = mem::take(&mut self.unasked);
             let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(unasked);
             let asked = replicas.filter(|(_, is_unasked)| !is_unasked);

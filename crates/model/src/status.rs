@@ -90,7 +90,7 @@ impl ReplicaStatus {
         }
         let mut groups = match &self.work {
             Work::Shard(stats) => stats.awaited.clone(),
-            _ => Vec::new(),
+            _ => self.awaited_shards().to_vec(),
         };
         match self.halt() {
             Some(Halt::LogBehind { group, .. } | Halt::FeedBehind { group, .. }) => {
@@ -101,6 +101,16 @@ impl ReplicaStatus {
         }
         nodes.iter().all(|node| topology.group(self.group).members.contains(node))
             && groups.iter().all(|group| usize::from(group.0) < topology.groups().len())
+    }
+
+    /// Those that a decision group's new leader waits to hear from.
+    pub fn awaited_shards(&self) -> &[GroupId] {
+        if let Work::Decision(stats) = &self.work { &stats.awaited } else { &[] }
+    }
+
+    /// Its log ends in a broken write, and nothing worse is known of its disk.
+    pub fn is_torn(&self) -> bool {
+        self.storage.has_broken_end && !self.storage.has_lost_data
     }
 }
 
@@ -162,6 +172,13 @@ pub struct StorageStats {
     pub disk_short: bool,
     /// Every byte of the table has been written, or read and found intact, within this time.
     pub scrub_age_s: u64,
+    /// By seat: the index up to which this replica's disk records that the member has had the log.
+    pub marks: Vec<u64>,
+    /// The disk is known to be old, empty or damaged, and has not caught up yet.
+    pub has_lost_data: bool,
+    /// After a reboot, the log ended in a write that is not intact. It was torn by the power cut, or
+    /// else it was damaged later and may have been acknowledged. This ends when the replica is sound.
+    pub has_broken_end: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,6 +194,8 @@ pub enum Work {
 pub struct DecisionStats {
     /// Why the leader serves nobody until an operator vouches.
     pub halt: Option<Halt>,
+    /// The shards that a new leader has yet to hear from before it may serve.
+    pub awaited: Vec<GroupId>,
     /// Transactions being driven now.
     pub in_flight: u64,
     /// The groups whose windows are shut now, so that new transactions which need them must wait.

@@ -48,7 +48,7 @@ pub enum ToShard {
     /// Likewise. They pass the [`Page`] on.
     Fence(Fence),
     /// Asks how much of the group's feed is in the shard's log. Answered with
-    /// [`ToCoordinator::Surveyed`].
+    /// [`ToCoordinator::Surveyed`], or [`ToCoordinator::SurveyedAlone`].
     Survey(GroupId),
     /// The answer to a [`Fence`].
     Page(Page),
@@ -113,6 +113,11 @@ pub enum ToCoordinator {
         group: GroupId,
         logged: Place,
     },
+    /// The same from a replica that has no leader, of all that its own log holds.
+    SurveyedAlone {
+        group: GroupId,
+        logged: Place,
+    },
     Readings {
         read: u64,
         result: Result<Readings, ReadFailure>,
@@ -121,6 +126,8 @@ pub enum ToCoordinator {
     Stamp {
         batch: u64,
         count: u32,
+        /// As [`Self::Issued`], which would come too late for a leader that has gone back.
+        above: Timestamp,
     },
     Stamped {
         batch: u64,

@@ -56,8 +56,10 @@ pub enum Admin {
     /// Answered with [`Response::Digest`]. Reads the whole table: for tests, on a quiet cluster.
     Digest(GroupId),
     /// An operator's word that the machine has only rebooted. It is rejected unless the replica is
-    /// suspect and has found nothing wrong with its disk, so it never accepts a known loss.
+    /// waiting and has found nothing wrong with its disk, so it never accepts a known loss.
     VouchRebooted(GroupId),
+    /// The same, and that a broken write at the end of its log was torn rather than damaged.
+    VouchTorn(GroupId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -85,6 +85,14 @@ impl ElectionTimer {
         silent_ticks >= LEASE_TICKS.max(self.caution / FORGETTING_TICKS)
     }
 
+    /// The elections that it took to get here say nothing about the next ones.
+    pub fn tick_as_leader(&mut self, term: u64) {
+        if term != self.term || self.elections > 0 {
+            (self.term, self.elections) = (term, 0);
+            self.ticks_left = self.rng.usize(FIRST_ELECTION_TICKS);
+        }
+    }
+
     /// `rank` is how many of the other followers stand before this one.
     pub fn lose_leader(&mut self, term: u64, rank: usize) {
         (self.term, self.elections) = (term, 0);
@@ -107,6 +115,11 @@ impl ElectionTimer {
         self.abstained_term = Some(term);
     }
 
+    /// Whether elections have failed so often that the next will be given no longer than this one.
+    pub fn is_at_its_limit(&self) -> bool {
+        self.elections > MOST_EXTENSIONS
+    }
+
     /// A tick without a leader. Returns whether it is time to stand.
     pub fn tick(&mut self, term: u64) -> bool {
         if term != self.term {
@@ -120,8 +133,11 @@ impl ElectionTimer {
             // The preferred leader tries again first, which saves handing the group back to it.
             // But a candidate that keeps failing sets every timer back. So from its second try, one that
             // would not vote for it goes before it, or might never get to stand.
-            let goes_first = self.elections > 0 && self.abstained_term == Some(term);
+            let has_abstained = self.abstained_term == Some(term);
+            let goes_first = self.elections > 0 && has_abstained;
             self.ticks_left = match self.is_preferred {
+                // It has missed whole elections, and cannot tell for how long this one has dragged on.
+                _ if has_abstained && term > self.term + 1 => self.rng.usize(RETRY_TICKS),
                 _ if goes_first => allowed.start - STAGGER_TICKS,
                 true => allowed.start,
                 false => self.rng.usize(allowed.start + STAGGER_TICKS..allowed.end),

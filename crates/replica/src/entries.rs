@@ -6,7 +6,7 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::Position;
+use crate::{Position, forks::Print};
 
 #[derive(Default)]
 pub struct Entries {
@@ -19,6 +19,8 @@ pub struct Entries {
     base: Position,
     /// Each with the frame of the write-ahead log that it was written in.
     held: VecDeque<(Entry, u64)>,
+    /// Of the last entries, up to the end. The base has one too if it was once held.
+    prints: VecDeque<Print>,
     bytes: usize,
 }
 
@@ -68,14 +70,21 @@ impl Entries {
         assert!((self.base.index + 1..=self.end().index + 1).contains(&entry.index));
         for (replaced, _) in self.held.drain((entry.index - self.base.index - 1) as usize..) {
             self.bytes -= weight(&replaced);
+            self.prints.pop_back();
             probe!("an entry is replaced by a later leader");
         }
         self.bytes += weight(&entry);
+        self.prints.push_back(Print::of(&entry));
         self.held.push_back((entry, frame));
     }
 
     pub fn entry(&self, index: u64) -> Option<&Entry> {
         self.get(index).map(|(entry, _)| entry)
+    }
+
+    pub fn print(&self, index: u64) -> Option<Print> {
+        let first = self.prints.front()?.position.index;
+        self.prints.get(index.checked_sub(first)? as usize).copied()
     }
 
     pub fn position_of(&self, index: u64) -> Position {
@@ -103,6 +112,7 @@ impl Entries {
             let (entry, _) = self.held.pop_front().expect("it is within the log");
             self.bytes -= weight(&entry);
             self.base = Position { term: entry.term, index: entry.index };
+            self.prints.pop_front_if(|it| it.position.index < entry.index);
         }
     }
 

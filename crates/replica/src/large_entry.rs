@@ -12,6 +12,7 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{self, Entry};
 use serde::{Deserialize, Serialize};
 
+use crate::forks::Print;
 use crate::message::{Message, RaftMessage};
 use crate::{Position, Replica, Seat};
 
@@ -24,8 +25,8 @@ const RETRY_TICKS: u64 = 10;
 /// An append without its one entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announcement {
-    append: RaftMessage,
-    entry: Position,
+    pub append: RaftMessage,
+    pub entry: Print,
     bytes: usize,
 }
 
@@ -39,20 +40,24 @@ pub struct Assembly {
 impl Replica {
     /// What to send for one of Raft's messages.
     pub(crate) fn wrap(&self, mut message: eraftpb::Message) -> Option<Message> {
+        let print = self.print_for(&message);
         match message.entries.as_slice() {
             [it] if it.data.len() > self.piece_bytes() => {
-                let (entry, bytes) = (Position { term: it.term, index: it.index }, it.data.len());
+                let (entry, bytes) = (self.raft.store().print(it.index), it.data.len());
+                let entry = entry
+                    .filter(|own| own.position.term == it.term)
+                    .unwrap_or_else(|| Print::of(it));
                 message.entries.clear();
-                let append = RaftMessage::from_raft(message)?;
+                let append = RaftMessage::from_raft(message, print)?;
                 Some(Message::Announce(Announcement { append, entry, bytes }))
             }
-            _ => RaftMessage::from_raft(message).map(Message::Raft),
+            _ => RaftMessage::from_raft(message, print).map(Message::Raft),
         }
     }
 
     pub(crate) fn handle_announcement(&mut self, from: Seat, announcement: Announcement) {
         let mut append = announcement.append.clone().into_raft(from, self.me, self.links.len());
-        let entry = announcement.entry;
+        let entry = announcement.entry.position;
         if self.raft.raft.raft_log.match_term(entry.index, entry.term) {
             // The leader has missed the acknowledgment, and gets another.
             (append.index, append.log_term) = (entry.index, entry.term);
@@ -65,7 +70,7 @@ impl Replica {
             return;
         }
         let assembly = &mut self.links[from.0].assembly;
-        match assembly.as_mut().filter(|it| it.announcement.entry == entry) {
+        match assembly.as_mut().filter(|it| it.announcement.entry == announcement.entry) {
             Some(it) if self.ticks < it.asked_tick + RETRY_TICKS => return,
             Some(it) => it.announcement = announcement,
             None => *assembly = Some(Assembly { announcement, data: Vec::new(), asked_tick: 0 }),
@@ -90,7 +95,7 @@ impl Replica {
     ) {
         let slot = &mut self.links[from.0].assembly;
         let is_awaited =
-            |it: &&mut Assembly| (it.announcement.entry, it.data.len()) == (entry, offset);
+            |it: &&mut Assembly| (it.announcement.entry.position, it.data.len()) == (entry, offset);
         let Some(assembly) = slot.as_mut().filter(is_awaited) else { return };
         assembly.data.extend_from_slice(&bytes);
         let Some(whole) = slot.take_if(|it| it.data.len() == it.announcement.bytes) else {
@@ -100,7 +105,10 @@ impl Replica {
         let mut append = whole.announcement.append.into_raft(from, self.me, self.links.len());
         let (Position { term, index }, data) = (entry, whole.data.into());
         append.entries.push(Entry { term, index, data, ..Entry::default() });
-        self.step(from, append);
+        // A leader that has gone back may have sent pieces of another entry.
+        if Print::of(&append.entries[0]) == whole.announcement.entry {
+            self.step(from, append);
+        }
     }
 
     fn piece_bytes(&self) -> usize {
@@ -110,7 +118,7 @@ impl Replica {
     fn ask_for_piece(&mut self, leader: Seat) {
         let assembly = self.links[leader.0].assembly.as_mut().expect("it has begun");
         assembly.asked_tick = self.ticks;
-        let (entry, offset) = (assembly.announcement.entry, assembly.data.len());
+        let (entry, offset) = (assembly.announcement.entry.position, assembly.data.len());
         self.send(leader, Message::WantPiece { entry, offset });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! When to stand is decided in `election`. Whether to hand over, and to whom, is up to the owner.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use ledgerline_model::{NodeId, Term};
 use ledgerline_protocol::probe;
@@ -23,6 +23,8 @@ const STALL: Duration = Duration::from_millis(500);
 /// A checkpoint or a step of a merge that takes this long has hung. It is a guess, on the safe side:
 /// a checkpoint writes tens of megabytes, and a step a few hundred at most.
 const HUNG: Duration = Duration::from_secs(3);
+/// A request for a pre-vote that arrives this soon after the replica's own has crossed it.
+const CROSSING_TICKS: u64 = 2;
 
 pub struct Leadership {
     timer: ElectionTimer,
@@ -38,6 +40,9 @@ pub struct Leadership {
     heard_late: Option<u64>,
     /// The term that the owner wants to see ended.
     unwanted_term: Option<u64>,
+    /// The tick at which it last stood, and the better candidate that stood at the same moment.
+    stood: u64,
+    rival: Option<Seat>,
     /// This replica's latest request for a vote.
     vote_request: Option<eraftpb::Message>,
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
@@ -58,6 +63,8 @@ impl Leadership {
             draining: false,
             heard_late: None,
             unwanted_term: None,
+            stood: 0,
+            rival: None,
             vote_request: None,
             wanted,
             sent,
@@ -260,8 +267,16 @@ impl Replica {
         if !self.standing.admits(&message) || self.has_no_room_for(&message) {
             return;
         }
+        match message.msg_type {
+            MessageType::MsgRequestPreVote => self.note_rival(from, &message),
+            MessageType::MsgRequestVoteResponse => self.reopen_election(&message),
+            _ => {}
+        }
+        if message.msg_type == MessageType::MsgTimeoutNow && self.lacks_a_marked_entry() {
+            return;
+        }
         let lateness = self.links[from.0].lateness;
-        let Leadership { heard_late, .. } = &mut self.leadership;
+        let Leadership { heard_late, rival, .. } = &mut self.leadership;
         let raft = &mut self.raft.raft;
         let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);
         let is_late_leader = lateness > TIMELY_TICKS && follows && message.term == raft.term;
@@ -280,9 +295,42 @@ impl Replica {
             {
                 probe!("a follower would lead as late as its leader does");
             }
+            MessageType::MsgRequestPreVoteResponse if *rival == Some(from) && !message.reject => {
+                probe!("a follower gives way to one that stood at the same moment");
+            }
             MessageType::MsgTimeoutNow if raft.raft_log.last_index() < message.index => {}
             // An error means only that Raft had no use for the message.
             _ => drop(self.raft.step(message)),
+        }
+    }
+
+    /// Two that stand at once grant each other's pre-votes, and then split the vote. So the one with the
+    /// shorter log, or else the later seat, makes no use of the other's grant.
+    fn note_rival(&mut self, from: Seat, request: &eraftpb::Message) {
+        let raft = &self.raft.raft;
+        let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me.0));
+        if request.term == raft.term + 1
+            && self.ticks < self.leadership.stood + CROSSING_TICKS
+            && (request.log_term, request.index, Reverse(from.0)) > mine
+        {
+            self.leadership.rival = Some(from);
+        }
+    }
+
+    /// Raft drops a vote that comes after its candidate has begun the next pre-vote. If the voters' syncs
+    /// outlast the longest election, then so does every vote. It is still good, since the term is the same.
+    fn reopen_election(&mut self, vote: &eraftpb::Message) {
+        let (raft, Leadership { timer, vote_request, .. }) =
+            (&mut self.raft.raft, &self.leadership);
+        if raft.state == StateRole::PreCandidate
+            && timer.is_at_its_limit()
+            && !vote.reject
+            && vote.term == raft.term
+            && vote_request.as_ref().is_some_and(|it| it.term == raft.term)
+        {
+            raft.state = StateRole::Candidate;
+            raft.mut_prs().reset_votes();
+            raft.mut_prs().record_vote(self.me.raft_id(), true);
         }
     }
 
@@ -348,7 +396,9 @@ impl Replica {
             }
         } else if is_syncing_vote {
             // No vote leaves before it is synced, so the election has yet to begin.
-        } else if timer.tick(raft.term) && self.standing.is_sound() {
+        } else if timer.tick(raft.term) && self.standing.is_sound() && !self.lacks_a_marked_entry()
+        {
+            (self.leadership.stood, self.leadership.rival) = (self.ticks, None);
             self.raft.campaign().expect("a member may stand");
         } else if self.may_go_unasked() {
             self.ask_again_for_votes();
@@ -387,6 +437,7 @@ impl Replica {
     }
 
     fn tick_as_leader(&mut self, is_late: bool) {
+        self.leadership.timer.tick_as_leader(self.raft.raft.term);
         self.raft.tick();
         if !self.is_raft_leader() {
             return;

@@ -26,6 +26,10 @@ pub trait Disk: Send + Sync {
     /// A few bytes kept *outside* the directory, that outlive the process but not the boot.
     /// They are how a replica knows that its directory was not replaced by an older one.
     fn witness(&self) -> io::Result<Option<Vec<u8>>>;
+    /// Whether the witness is known to have been put back from a copy, perhaps with the directory.
+    fn is_witness_a_copy(&self) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Called after every sync of the log, so it must be cheap. It is never synced.
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()>;
 }

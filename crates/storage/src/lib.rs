@@ -21,7 +21,7 @@ pub use table::{Miss, Table};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 
-fn checksum(bytes: &[u8]) -> u32 {
+pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 

@@ -38,6 +38,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::new(Admin, "/v1/node/groups/{group}/bootstrap", post(operate::bootstrap)),
         Route::new(Admin, "/v1/node/groups/{group}/vouch", post(operate::vouch)),
         Route::new(Admin, "/v1/node/groups/{group}/vouch-rebooted", post(operate::vouch_rebooted)),
+        Route::new(Admin, "/v1/node/groups/{group}/vouch-torn", post(operate::vouch_torn)),
         Route::new(Admin, "/v1/node/groups/{group}/digest", get(operate::digest)),
     ];
     if api.is_coordinator() {

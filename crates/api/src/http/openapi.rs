@@ -25,6 +25,7 @@ use super::{metrics, operate, problem, tokens};
         operate::bootstrap,
         operate::vouch,
         operate::vouch_rebooted,
+        operate::vouch_torn,
         operate::digest,
         tokens::create,
         tokens::list,

@@ -159,6 +159,18 @@ pub async fn vouch_rebooted(State(api): State<Api>, group: Segment) -> Result<Js
     done(api.ask_me(Admin::VouchRebooted(api.my_group(group)?)).await)
 }
 
+/// Vouch for a rebooted replica whose last write is broken
+///
+/// As for one that has only rebooted, but its log may end in a write that is not intact. If the power
+/// cut tore that write, nothing is lost. If it was damaged later, its commits can be.
+#[utoipa::path(post, path = "/v1/node/groups/{group}/vouch-torn",
+    params(("group" = String, Path, example = "catalog")),
+    responses((status = 200, description = "Done.", body = Done)),
+)]
+pub async fn vouch_torn(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+    done(api.ask_me(Admin::VouchTorn(api.my_group(group)?)).await)
+}
+
 /// A digest of a replica's data
 ///
 /// Replicas at the same index have the same digest. This reads all of the data in the background.

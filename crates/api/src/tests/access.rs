@@ -25,7 +25,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 34] = [
+const RULES: [(&str, &str); 35] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -56,6 +56,7 @@ const RULES: [(&str, &str); 34] = [
     ("POST /v1/node/groups/{group}/bootstrap", "aR"),
     ("POST /v1/node/groups/{group}/vouch", "aR"),
     ("POST /v1/node/groups/{group}/vouch-rebooted", "aR"),
+    ("POST /v1/node/groups/{group}/vouch-torn", "aR"),
     ("GET /v1/node/groups/{group}/digest", "aR"),
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),

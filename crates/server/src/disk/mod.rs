@@ -116,6 +116,10 @@ impl Disk for ReplicaDir {
         self.witness.get()
     }
 
+    fn is_witness_a_copy(&self) -> io::Result<bool> {
+        self.witness.is_a_copy()
+    }
+
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
         self.witness.set(witness)
     }

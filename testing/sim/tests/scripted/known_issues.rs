@@ -156,7 +156,7 @@ fn a_shard_serves_through_a_healthy_decision_group_after_losing_one_node() {
 #[test]
 #[should_panic(expected = "the outcome took")]
 fn an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read() {
-    each(10, &[2_000], |disk_delay_ms| {
+    each(10, &[2_000, 3_000], |disk_delay_ms| {
         let setup = Setup::steady(Shape::default());
         let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
         let mut script = Script::with(Setup { tuning, ..setup });

@@ -1,0 +1,1 @@
+# A replaced machine came back and voted

@@ -1,0 +1,1 @@
+# A restored decision group answered before the shards had
