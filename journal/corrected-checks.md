@@ -614,3 +614,13 @@ Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are
 | `a_roll_call_waits_for_a_shard_only_briefly_and_still_hears_it_later` is replaced | It demanded a commit from a group that had been restored from a backup while a shard was down, which is [the bug](restored-group-answers-too-soon.md). One test now demands the wait after a reboot, one the brief wait after a restart, and one that a shard is still heard after the wait was ended by hand. | None yet. |
 | `counts_no_forgotten_acknowledgment` gives its replica an old disk, and not an empty one | The script stalls the log of one of the three that must answer. A replica on an empty disk now waits until they have logged [its new generation](replaced-machine-returns.md), so it could not rejoin. The acknowledgment is forgotten all the same, and the assertion is unchanged. | None yet. |
 | The expected failure `an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read` also tries reads of 3 s | With another layout of the table it needs only two reads, and at 2 s each it passed though the bug is open. | None yet. |
+## True reasons, and a majority's date
+
+| change | why | as strict? |
+|---|---|---|
+| The checker of refusals demands one instant for a failure and all the reads, in real-time order, and for a `conflict` an instant at which a read differs | It let each read be good at its own instant, and took any write to a read's keys for a conflict. [Both](blamed-on-a-stale-read.md) [hid](conflict-before-finish.md) wrong answers. | Stricter. Three bad histories that it used to pass show it. |
+| A read without a snapshot may never get 410 | [That was a defect](fresh-read-expires.md). | Stricter. |
+| The two tests of expiry that were [eased](#making-up-an-outage-more-slowly) are as they first were | [A majority's date](fast-clock-expires-outcomes.md) removes the reason. | Stricter. |
+| `a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out` is replaced | A tick no longer carries one clock, but a majority's bounds. | For one wrong clock it is stricter: a hundred periods, not one and a half, and nothing may expire early at all. It no longer covers most clocks being wrong with every id, which the old code survived for about three periods and the new for one. |
+| The planted `horizon-revives-ids` is caught by a new script, in which all the clocks jump back | One clock no longer reaches that code. | The old script stays. |
+| Four planted bugs follow renamed code | | They plant the same bugs. |

@@ -17,7 +17,6 @@ clock can still only hold the horizon back.
 `6d97618` subtracts from each id's date the time that the period had already lasted.
 
 **A second mistake.** An independent attack put the leader's clock and the period's only id a year ahead together. The horizon followed them, and locked the group out for a year.
-So a period now makes up at most half of the retention.
+For a while a period therefore made up at most half of the retention, which only slowed that down. Now [no single clock has a say](fast-clock-expires-outcomes.md), and a lag is made up at once again.
 
-**What is left.** An idle group makes up nothing, but stores nothing either. If the leader's clock and the id of every transaction are ahead for
-about three periods, ids from correct clocks are rejected as expired until time has caught up.
+**What is left.** An idle group makes up nothing, but stores nothing either.
