@@ -45,7 +45,11 @@ impl AuthorityArg {
         let authority = self.authority.as_ref().map(read).transpose()?;
         let keys = Keys::beside(path);
         let dir = keys.0.display();
-        ensure!(!keys.0.exists(), "{dir} exists, and keys are never overwritten: move it aside");
+        ensure!(
+            !keys.0.exists(),
+            "{dir} exists, and keys are never overwritten: move it aside, also if an earlier run \
+             was cut short"
+        );
         let signing = match authority {
             Some(_) => format!("Have your authority sign each {dir}/NAME.csr, giving NAME.crt.\n"),
             None => String::new(),

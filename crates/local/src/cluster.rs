@@ -69,6 +69,11 @@ impl LocalCluster {
     pub fn secure(mut self) -> Result<Self> {
         let mut file = self.topology.file().clone();
         if file.security.is_none() {
+            // A start that was cut short may have left keys, which the file does not name.
+            if self.keys().0.exists() {
+                let aside = self.dir.join(format!("keys.unused-{:08x}", fastrand::u32(..)));
+                fs::rename(self.keys().0, aside)?;
+            }
             file.security = Some(ledgerline_security::issue(&self.topology, &self.keys(), None)?);
             replace_file(&self.cluster_file(), &file.to_toml())?;
             self.topology = Arc::new(Topology::new(file)?);
@@ -401,11 +406,13 @@ fn assign_ports(
     Ok(())
 }
 
-/// Whoever reads the file meanwhile sees all of the old text or all of the new.
+/// Whoever reads the file meanwhile, or after a power cut, sees all of the old text or all of the new.
 fn replace_file(path: &Path, text: &str) -> Result<()> {
     let draft = path.with_extension("new");
     fs::write(&draft, text)?;
-    Ok(fs::rename(draft, path)?)
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, path)?;
+    Ok(File::open(path.with_file_name("."))?.sync_all()?)
 }
 
 /// A panic elsewhere must not keep the nodes from being killed.

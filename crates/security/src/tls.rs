@@ -3,14 +3,15 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustls::client::{Resumption, verify_server_name};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
 
-use crate::{Keys, keys::read_secret};
+use crate::{Keys, chain::Short, keys::read_secret};
 
 /// The name in a node's certificate. It is never looked up. An authority may serve many clusters,
 /// so it includes the cluster's id.
@@ -54,6 +55,7 @@ impl NodeTls {
         let roots = roots(authority)?;
         let peers =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+        let peers: Arc<dyn ClientCertVerifier> = Arc::new(Short(peers));
         peers
             .verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
             .with_context(|| format!("checking {path:?} against the cluster file's authority"))?;
@@ -82,7 +84,9 @@ fn client_builder(
     roots: Arc<RootCertStore>,
 ) -> Result<rustls::ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>> {
     let builder = ClientConfig::builder_with_provider(provider());
-    Ok(builder.with_protocol_versions(&[&TLS13])?.with_root_certificates(roots))
+    let servers = Short(WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?);
+    let builder = builder.with_protocol_versions(&[&TLS13])?.dangerous();
+    Ok(builder.with_custom_certificate_verifier(Arc::new(servers)))
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]

@@ -16,9 +16,14 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// TLS may hold back most of one record, and give it up along with the next read's.
 const RECORD_BYTES: usize = 32 << 10;
 
+/// All that the other end may send before it has proved who it is. That is room for a handshake with
+/// the longest chain that is allowed, and it bounds the records that a stranger can have us parse.
+const HANDSHAKE_BYTES: usize = 24 << 10;
+
 pub struct Stream {
     socket: Socket,
     tls: Option<Box<rustls::Connection>>,
+    handshake_bytes: usize,
 }
 
 struct Socket {
@@ -35,7 +40,11 @@ impl Stream {
     pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         os::limit_unacknowledged((&tcp).into(), UNACKNOWLEDGED_TIMEOUT)?;
-        Ok(Self { socket: Socket { tcp, blocked: true }, tls: tls.map(Box::new) })
+        Ok(Self {
+            socket: Socket { tcp, blocked: true },
+            tls: tls.map(Box::new),
+            handshake_bytes: 0,
+        })
     }
 
     /// Events are edge-triggered, and end when the stream is dropped.
@@ -77,8 +86,15 @@ impl Stream {
         let (count, more) = fill(sealed)?;
         let (mut sealed, mut opened) = (&sealed[..count], 0);
         while !sealed.is_empty() {
-            if tls.read_tls(&mut sealed)? == 0 {
+            let taken = tls.read_tls(&mut sealed)?;
+            if taken == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
+            } else if tls.is_handshaking() {
+                self.handshake_bytes += taken;
+                if self.handshake_bytes > HANDSHAKE_BYTES {
+                    let problem = "its handshake is too long";
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+                }
             }
             let state = tls.process_new_packets().map_err(|error| {
                 // The alert lets the other end tell its operator why.
@@ -95,7 +111,7 @@ impl Stream {
     /// Takes less than everything only if an event will come. Call it after every event, even with
     /// no bytes, because TLS may have some of its own to send.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Self { socket, tls } = self;
+        let Self { socket, tls, .. } = self;
         let mut taken = 0;
         while !socket.blocked {
             match tls {

@@ -83,3 +83,19 @@ fn idle_strangers_are_bounded_and_keep_no_peer_out() {
         a.heard_from(B) == ["vote"]
     });
 }
+
+#[test]
+fn a_handshake_in_crumbs_is_cut_off_long_before_the_library_would() {
+    let (file, [a, ..]) = cluster();
+    let mut a = end(&file, A, a, &certify(&file).0[0]);
+    let mut stranger = TcpStream::connect(&file.nodes[0].peer).unwrap();
+    // A greeting that promises 60,000 bytes, with each byte in a record of its own.
+    let greeting = [1, 0, 0xea, 0x60].into_iter().chain([0; 5_000]);
+    let records = Vec::from_iter(greeting.flat_map(|byte| [0x16, 3, 1, 0, 1, byte]));
+    stranger.write_all(&records).unwrap();
+    run_until([&mut a], |[a]| a.network.connections.iter().any(|(_, it)| it.peer.is_none()));
+    let key = a.network.connections.iter().find(|(_, it)| it.peer.is_none()).unwrap().0;
+    a.sleeper.sleep_until(os::monotonic(), |event| a.network.handle_event(event)).unwrap();
+    let refusal = a.network.serve(key, &mut Intake::TURN.clone()).unwrap_err();
+    assert_eq!(refusal.to_string(), "its handshake is too long");
+}

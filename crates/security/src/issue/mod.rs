@@ -2,7 +2,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::{collections::BTreeSet, io::Write, path::Path};
+use std::{collections::BTreeSet, io, io::Write, path, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::Topology;
@@ -23,7 +23,20 @@ const BACKDATED: Duration = Duration::days(7);
 ///
 /// Given the operator's own `authority`, it writes a signing request in place of each certificate.
 /// Otherwise it makes an authority, whose key is never written down, and so can never be stolen.
+///
+/// Nothing can make the keys again, so they are durable before the cluster file can name them.
 pub fn issue(topology: &Topology, keys: &Keys, authority: Option<String>) -> Result<Security> {
+    issue_with(topology, keys, authority, |path| File::open(path)?.sync_all())
+}
+
+fn issue_with(
+    topology: &Topology,
+    keys: &Keys,
+    authority: Option<String>,
+    sync: impl Fn(&Path) -> io::Result<()>,
+) -> Result<Security> {
+    let sync = |path: &Path| sync(path).with_context(|| format!("syncing {}", path.display()));
+    let write = |path: &Path, text: &str| create(path, text).and_then(|()| sync(path));
     let (id, nodes) = (&topology.file().id, &topology.file().nodes);
     let names: BTreeSet<_> = nodes.iter().map(|node| node.name.to_lowercase()).collect();
     ensure!(names.len() == nodes.len(), "certificates cannot tell names apart by case alone");
@@ -59,6 +72,9 @@ pub fn issue(topology: &Topology, keys: &Keys, authority: Option<String>) -> Res
     let (root, metrics) = (Token::generate(), Token::generate());
     write(&keys.root_token(), &(root.reveal() + "\n"))?;
     write(&keys.metrics_token(), &(metrics.reveal() + "\n"))?;
+    // A file's own sync saves neither its name nor its directory's.
+    sync(&keys.0)?;
+    path::absolute(&keys.0)?.parent().map_or(Ok(()), sync)?;
     let stores = topology.nodes().filter(|&node| !topology.is_coordinator(node));
     let names = stores.map(|node| &topology.node(node).name);
     Ok(Security {
@@ -96,8 +112,11 @@ fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
-fn write(path: &Path, text: &str) -> Result<()> {
+fn create(path: &Path, text: &str) -> Result<()> {
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
         .with_context(|| format!("writing {}", path.display()))
 }
+
+#[cfg(test)]
+mod tests;
