@@ -3,7 +3,8 @@
 //! A connection is a [stranger](crate::stranger) until a request on it has shown an application's or
 //! an operator's token. Strangers have few places and little time, and the oldest gives way to a
 //! newcomer. So a flood costs bounded memory, displaces no caller, and cannot keep new ones out just
-//! by sitting there.
+//! by sitting there. Callers never take the strangers' places: when theirs are full, a newcomer is served
+//! as a stranger. So an application that leaks connections shuts out neither operators nor health checks.
 
 use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Duration};
 
@@ -23,10 +24,15 @@ use tower::ServiceExt;
 
 use crate::answers::{Account, Collection};
 use crate::stranger::{Sipped, Standing};
+use crate::unread::UNREAD_BYTES;
 use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
+/// Calls and streams that may be open, beyond the few places that each connection has to itself.
+const SHARED_CALLS: usize = 32_768;
+/// A connection whose token has been revoked has this long for the requests of any other token.
+const LAST_CALLS: Duration = Duration::from_secs(5);
 /// Time for a handshake and a request, during which a stranger is safe from newcomers.
 const STRANGER_GRACE: Duration = Duration::from_millis(500);
 const STRANGER_LIFE: Duration = Duration::from_secs(10);
@@ -47,14 +53,28 @@ struct Door {
     http: auto::Builder<TokioExecutor>,
     /// Wakes the oldest stranger that has had its grace.
     crowded: Notify,
+    /// Places for connections that are no longer strangers, for open calls, and for unread bytes.
+    callers: Arc<Semaphore>,
+    calls: Arc<Semaphore>,
+    unread: Semaphore,
 }
 
-pub async fn for_ever(listener: TcpListener, tls: Option<TlsAcceptor>, api: Api) {
+pub async fn for_ever(listener: TcpListener, files: usize, tls: Option<TlsAcceptor>, api: Api) {
+    let connections = CONNECTIONS.min(files);
+    let strangers = STRANGERS.min(connections / 4);
+    let door = Arc::new(Door {
+        router: router(api.clone()),
+        api,
+        tls,
+        http: http(),
+        crowded: Notify::new(),
+        callers: Arc::new(Semaphore::new(connections - strangers)),
+        calls: Arc::new(Semaphore::new(SHARED_CALLS)),
+        unread: Semaphore::new(UNREAD_BYTES),
+    });
     // Without tokens any request is welcome, so there is no reason to hurry anyone.
-    let strangers = Arc::new(Semaphore::new(if tls.is_some() { STRANGERS } else { CONNECTIONS }));
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
-    let router = router(api.clone());
-    let door = Arc::new(Door { api, router, tls, http: http(), crowded: Notify::new() });
+    let strangers = if door.tls.is_some() { strangers } else { connections };
+    let [strangers, places] = [strangers, connections].map(|it| Arc::new(Semaphore::new(it)));
     loop {
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
@@ -107,7 +127,7 @@ impl Door {
         let eviction = async {
             tokio::select! {
                 biased;
-                () = standing.welcomed() => drop(stranger),
+                _ = standing.welcomed() => drop(stranger),
                 () = self.outstay() => return,
             }
             pending().await
@@ -125,6 +145,7 @@ impl Door {
         tokio::select! {
             () = service => {}
             () = eviction => {}
+            () = standing.inflow.overflowed(&self.unread) => {}
         }
     }
 
@@ -145,29 +166,37 @@ impl Door {
         let stream = TokioIo::new(Sipped::new(stream, standing.clone()));
         let collection = Arc::new(Collection::default());
         let service = service_fn(|request| {
-            let (response, collection) = (self.respond(request, standing), collection.clone());
-            // A stranger's few places bound what it holds. On the callers' account, its unread
-            // answers would have their reads refused.
-            let account = match standing.is_stranger() {
-                true => Account::default(),
-                false => self.api.node.answers().clone(),
-            };
-            response.map(|response| {
-                Ok::<_, Infallible>(response.map(|body| collection.meter(body, account)))
-            })
+            self.respond(request, standing, collection.clone()).map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(self.http.serve_connection(stream, service));
         // However a connection ends, it is the client's affair.
         tokio::select! {
             _ = &mut connection => return,
-            () = sleep(self.stranger_life() - STRANGER_NOTICE) => {}
+            () = collection.abandoned() => return,
+            () = self.dismissal(standing) => connection.as_mut().graceful_shutdown(),
         }
-        if standing.is_stranger() {
-            connection.as_mut().graceful_shutdown();
-        }
+        let overstay = async {
+            standing.welcomed().await.revoked().await;
+            sleep(LAST_CALLS).await;
+        };
         tokio::select! {
             _ = connection => {}
             () = collection.abandoned() => {}
+            () = overstay => {}
+        }
+    }
+
+    /// Returns when the connection should finish its requests and close.
+    async fn dismissal(&self, standing: &Standing) {
+        let unwelcome = async {
+            let notice = self.stranger_life() - STRANGER_NOTICE;
+            if let Ok(lease) = tokio::time::timeout(notice, standing.welcomed()).await {
+                lease.revoked().await;
+            }
+        };
+        tokio::select! {
+            () = unwelcome => {}
+            () = self.api.node.leaving() => {}
         }
     }
 
@@ -176,24 +205,31 @@ impl Door {
         &self,
         mut request: Request<Incoming>,
         standing: &Standing,
+        collection: Arc<Collection>,
     ) -> BoxFuture<'static, Response> {
-        let call = |request| self.router.clone().oneshot(request).map(|Ok(response)| response);
-        // Every store node is shown the metrics token, so that one earns no welcome.
-        let is_welcome = || {
-            let caller = self.api.keyring.identify(&Bearer::of(request.headers()));
-            caller.is_ok_and(|caller| caller.may(Need::Member).is_ok())
+        // A stranger's few places bound what it holds. On the callers' account, its unread answers
+        // would have their reads refused.
+        let account = match !standing.is_stranger() || self.greet(&request, standing) {
+            true => self.api.node.answers().clone(),
+            false => Account::default(),
         };
-        if standing.is_stranger() && is_welcome() {
-            standing.welcome();
+        let place = match standing.admit(&mut request, &self.calls) {
+            Ok(place) => Arc::new(place),
+            Err(status) => return ready(status.into_response()).boxed(),
+        };
+        request.extensions_mut().insert(standing.inflow.clone());
+        let meter = |body| collection.meter(holding(body, move |_| place.clone()), account);
+        self.router.clone().oneshot(request).map(|Ok(response)| response.map(meter)).boxed()
+    }
+
+    /// Returns whether the request is a caller's. Its connection is then welcomed, if there is room.
+    fn greet(&self, request: &Request<Incoming>, standing: &Standing) -> bool {
+        let caller = self.api.keyring.identify(&Bearer::of(request.headers())).ok();
+        // Every store node is shown the metrics token, so that one earns no welcome.
+        let Some(caller) = caller.filter(|it| it.may(Need::Member).is_ok()) else { return false };
+        if let Ok(place) = self.callers.clone().try_acquire_owned() {
+            standing.welcome(place, caller.lease);
         }
-        if !standing.is_stranger() {
-            return call(request).boxed();
-        }
-        match standing.admit(&mut request).map(Arc::new) {
-            Ok(place) => call(request)
-                .map(|response| response.map(|body| holding(body, move |_| place.clone())))
-                .boxed(),
-            Err(status) => ready(status.into_response()).boxed(),
-        }
+        true
     }
 }

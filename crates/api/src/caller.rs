@@ -9,8 +9,9 @@ use ledgerline_model::{
     kv, ledger, limits,
 };
 use ledgerline_protocol::{CommitPlan, ReadPlan, Request, Response, TxnKey, Unavailable};
+use tokio::time::Instant;
 
-use crate::costly::NoRoom;
+use crate::{costly::NoRoom, lease::Lease};
 
 /// The default is every caller of a cluster without authentication.
 #[derive(Clone, Debug, Default)]
@@ -18,8 +19,9 @@ pub struct Caller {
     pub app: AppId,
     /// `None` allows everything.
     pub permissions: Option<Arc<[Permission]>>,
-    /// The token may have been revoked without this node hearing of it.
-    pub unverified: bool,
+    /// Of its token, if that is in the registry and so can be revoked.
+    pub hash: Option<Arc<str>>,
+    pub lease: Lease,
     /// An administrator has said whose ids the request means.
     pub names_its_app: bool,
 }
@@ -86,6 +88,7 @@ impl Caller {
 
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.
     pub fn may(&self, need: Need) -> Result<(), Denial> {
+        self.lease.is_unrevoked()?;
         if !self.has(|permission| need.is_met_by(permission)) {
             return Err(Rejection::Forbidden(Invalid::new("token", need.wanted())).into());
         }
@@ -93,7 +96,7 @@ impl Caller {
     }
 
     fn is_verified(&self) -> Result<(), Denial> {
-        if self.unverified { Err(Denial::Unverified) } else { Ok(()) }
+        self.lease.is_verified(Instant::now())
     }
 
     fn may_read(&self, reads: &[Read]) -> Result<(), Rejection> {
@@ -192,6 +195,12 @@ impl From<Denial> for Response {
             Denial::Unverified => Self::Unavailable(Unavailable::Unverified),
             Denial::Overloaded => Self::Unavailable(Unavailable::Overloaded),
         }
+    }
+}
+
+impl From<Denial> for tonic::Status {
+    fn from(denial: Denial) -> Self {
+        crate::grpc::failure(denial.into())
     }
 }
 

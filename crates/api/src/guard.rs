@@ -1,6 +1,6 @@
 //! What a request passes before any handler sees it.
 
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
 
 use crate::caller::{Denial, Need};
-use crate::{Api, grpc, http::Problem, keyring::Bearer};
+use crate::{Api, http::Problem, keyring::Bearer, unread::Inflow, uploads::Framing};
 
 /// Enough for a gRPC health check.
 const OPEN_BODY_BYTES: usize = 1_024;
@@ -22,7 +22,7 @@ const FETCH_DESTINATION: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
 /// For routes that need a caller. Nothing is kept of the body of one who may not use the route.
 pub async fn admit(
-    State((api, need)): State<(Api, Need)>,
+    State((api, need, framing)): State<(Api, Need, Framing)>,
     mut request: Request,
     next: Next,
 ) -> Response {
@@ -34,10 +34,11 @@ pub async fn admit(
             return deny(&request, denial);
         }
     };
+    let node = api.node.acting_for(&caller.lease);
     request.extensions_mut().insert(caller);
-    request.extensions_mut().insert(bearer);
-    let is_grpc = is_grpc(&request);
-    next.run(request.map(|body| api.uploads.meter(body, is_grpc))).await
+    let inflow = request.extensions().get::<Arc<Inflow>>();
+    let reader = inflow.filter(|_| matches!(framing, Framing::Stream(_))).map(|it| it.open());
+    next.run(request.map(|body| api.uploads.meter(body, framing, node, reader))).await
 }
 
 /// For routes that anyone may call. Their bodies take nothing from the callers' budget for uploads.
@@ -111,7 +112,7 @@ fn is_unmistakable(host: &str) -> bool {
 
 fn deny(request: &Request, denial: Denial) -> Response {
     if is_grpc(request) {
-        grpc::failure(denial.into()).into_http()
+        tonic::Status::from(denial).into_http()
     } else {
         Problem::from(ledgerline_protocol::Response::from(denial)).into_response()
     }

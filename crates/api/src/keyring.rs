@@ -15,8 +15,8 @@ use ledgerline_security::{APP_HEADER, ROOT_APP, Token, app_id};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::NodeHandle;
 use crate::caller::{Caller, Denial, Need};
+use crate::{NodeHandle, lease::Lease};
 
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";
@@ -121,7 +121,7 @@ impl Keyring {
         let copy = self.copy.as_ref().ok_or(Rejection::Unauthenticated)?.borrow();
         let age = copy.asked.map_or(Duration::MAX, |asked| asked.elapsed());
         match copy.callers.get(hash) {
-            Some(caller) => Ok(Caller { unverified: age >= LEASE, ..caller.clone() }),
+            Some(caller) => Ok(caller.clone()),
             None if age < SETTLING => Err(Rejection::Unauthenticated.into()),
             None => Err(Denial::Unverified),
         }
@@ -138,14 +138,23 @@ impl Keyring {
             let asked = Instant::now();
             if let Response::Registry(registry) = node.call(Request::Registry, FETCH_TIMEOUT).await
             {
-                let callers = grants(&registry).map(|(hash, Grant { app, permissions })| {
+                let (mut callers, end) = (HashMap::new(), asked + LEASE);
+                for (hash, Grant { app, permissions }) in grants(&registry) {
+                    let known = copy.borrow().callers.get(hash).map(|it| it.lease.clone());
+                    let lease = known.inspect(|it| it.renew(end)).unwrap_or(Lease::until(end));
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
-                    (hash.into(), Caller { app, permissions, ..Caller::default() })
-                });
-                let callers: HashMap<_, _> = callers.collect();
+                    let caller = Caller { app, permissions, lease, ..Caller::default() };
+                    callers.insert(hash.into(), Caller { hash: Some(hash.into()), ..caller });
+                }
                 let present = callers.values().map(|caller| caller.app);
                 let apps = present.chain(former_apps(&registry).map(app_id)).collect();
-                copy.send_replace(Copy { asked: Some(asked), callers, apps });
+                let before = copy.send_replace(Copy { asked: Some(asked), callers, apps });
+                let mut revoked = before.callers;
+                revoked.retain(|hash, _| !copy.borrow().callers.contains_key(hash));
+                if !revoked.is_empty() {
+                    revoked.values().for_each(|caller| caller.lease.revoke());
+                    node.review();
+                }
             }
             sleep_until(asked + FETCH_INTERVAL).await;
         }

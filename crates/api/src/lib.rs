@@ -6,8 +6,9 @@
 //! the API's threads, and the `channel` carries the plan to the node's own thread and the response
 //! back. Nothing here decides anything about a transaction.
 //!
-//! Three budgets bound what callers can make a node hold: `uploads` for requests that are still
+//! Budgets bound what callers can make a node hold: `unread` and `uploads` for requests that are still
 //! arriving, `costly` for large ones that are being decoded, and `answers` for what is on its way out.
+//! At every step a request asks its token's `lease` whether it may go on.
 
 mod accept;
 mod answers;
@@ -21,10 +22,12 @@ mod http;
 mod ids;
 mod keyring;
 mod latest;
+mod lease;
 mod routes;
 mod stranger;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod uploads;
 
 use std::{io, sync::Arc, time::Duration};
@@ -36,8 +39,8 @@ use tokio::{net::TcpListener, time::Instant};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 use self::{
-    caller::Denial, costly::Costly, ids::Ids, keyring::Keyring, latest::Latest, routes::router,
-    uploads::Uploads,
+    caller::Caller, caller::Denial, costly::Costly, ids::Ids, keyring::Keyring, latest::Latest,
+    routes::router, uploads::Uploads,
 };
 pub use channel::{Inbox, NodeHandle, channel};
 
@@ -56,8 +59,10 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Accepts connections until the future is dropped. Those that are open are served for as long
 /// as the runtime lives, so a node that is leaving can still answer what it has taken.
+/// They take no more than `files` file descriptors.
 pub async fn serve(
     listener: TcpListener,
+    files: usize,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
@@ -70,7 +75,7 @@ pub async fn serve(
     tokio::spawn(async move { ids.follow(me, &node).await });
     let Api { keyring, node, .. } = api.clone();
     tokio::spawn(async move { keyring.follow(&node).await });
-    accept::for_ever(listener, tls.map(TlsAcceptor::from), api).await;
+    accept::for_ever(listener, files, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }
 
@@ -108,6 +113,11 @@ impl Api {
             readiness,
             metrics,
         }
+    }
+
+    /// What the node is asked through this stops when the caller's token does.
+    fn acting_for(&self, caller: &Caller) -> Self {
+        Self { node: self.node.acting_for(&caller.lease), ..self.clone() }
     }
 
     /// The node's response, unless the request has been denied already.

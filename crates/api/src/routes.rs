@@ -7,22 +7,27 @@
 use axum::middleware::from_fn_with_state;
 use axum::{Router, routing::MethodRouter};
 
-use crate::{Api, caller::Need, grpc, guard, http};
+use crate::{Api, caller::Need, grpc, guard, http, uploads::Framing};
 
 pub struct Route {
     pub path: String,
     /// `None` if anyone may call it. Such a route tells nothing about anyone's data.
     need: Option<Need>,
+    framing: Framing,
     methods: MethodRouter<Api>,
 }
 
 impl Route {
     pub fn new(need: Need, path: impl Into<String>, methods: MethodRouter<Api>) -> Self {
-        Self { path: path.into(), need: Some(need), methods }
+        Self { path: path.into(), need: Some(need), framing: Framing::Plain, methods }
     }
 
     pub fn open(path: impl Into<String>, methods: MethodRouter<Api>) -> Self {
-        Self { path: path.into(), need: None, methods }
+        Self { path: path.into(), need: None, framing: Framing::Plain, methods }
+    }
+
+    pub fn framed(self, framing: Framing) -> Self {
+        Self { framing, ..self }
     }
 }
 
@@ -31,10 +36,10 @@ pub fn all(api: &Api) -> impl Iterator<Item = Route> {
 }
 
 pub fn router(api: Api) -> Router {
-    let router = all(&api).fold(Router::new(), |router, Route { path, need, methods }| {
+    let router = all(&api).fold(Router::new(), |router, Route { path, need, framing, methods }| {
         let guarded = match need {
             Some(need) => {
-                methods.route_layer(from_fn_with_state((api.clone(), need), guard::admit))
+                methods.route_layer(from_fn_with_state((api.clone(), need, framing), guard::admit))
             }
             None => methods.route_layer(axum::middleware::from_fn(guard::limit)),
         };

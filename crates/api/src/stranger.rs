@@ -5,9 +5,9 @@
 //! can name a header that takes some seventy to keep, and twelve bytes open a stream with a task of
 //! its own. So a stranger's bytes reach the HTTP library a little at a time. Each request in them
 //! is at once cut down to the headers that matter, and given one of a few places or turned away.
+//! Other callers' requests are cut down too, and may also take places that all connections share.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::{io, io::IoSlice, mem, pin::Pin};
 
@@ -16,16 +16,19 @@ use ledgerline_security::APP_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::{lease::Lease, unread::Inflow};
+
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
 /// How much of a stranger's input is parsed at a go. It holds an ordinary request's head.
 const SIP_BYTES: usize = 1_024;
 /// The longest URI, and the most that is kept of a header's value. A host name has up to 253 bytes.
 const FIELD_BYTES: usize = 512;
-/// All that the guards and the routes that are open to a stranger look at.
-const KEPT_HEADERS: [&str; 7] = [
+/// All that the guards and the routes look at.
+const KEPT_HEADERS: [&str; 8] = [
     "authorization",
     "content-type",
+    "grpc-encoding",
     "host",
     "origin",
     "sec-fetch-dest",
@@ -35,36 +38,50 @@ const KEPT_HEADERS: [&str; 7] = [
 
 /// Whether one connection is still a stranger, and what it has open as one.
 pub struct Standing {
-    is_stranger: AtomicBool,
+    /// Its place among the callers' connections, and the lease of the token that earned it that.
+    welcome: OnceLock<(OwnedSemaphorePermit, Lease)>,
     welcomed: Notify,
     places: Arc<Semaphore>,
+    pub inflow: Arc<Inflow>,
 }
 
 impl Default for Standing {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
-        Self { is_stranger: AtomicBool::new(true), welcomed: Notify::new(), places }
+        Self { welcome: OnceLock::new(), welcomed: Notify::new(), places, inflow: Arc::default() }
     }
 }
 
 impl Standing {
     pub fn is_stranger(&self) -> bool {
-        self.is_stranger.load(Relaxed)
+        self.welcome.get().is_none()
     }
 
-    pub fn welcome(&self) {
-        self.is_stranger.store(false, Relaxed);
-        self.welcomed.notify_one();
+    pub fn welcome(&self, place: OwnedSemaphorePermit, lease: Lease) {
+        let _ = self.welcome.set((place, lease));
+        self.welcomed.notify_waiters();
     }
 
-    /// For one waiter.
-    pub async fn welcomed(&self) {
-        self.welcomed.notified().await;
+    pub async fn welcomed(&self) -> &Lease {
+        loop {
+            let news = self.welcomed.notified();
+            match self.welcome.get() {
+                Some((_, lease)) => return lease,
+                None => news.await,
+            }
+        }
     }
 
-    /// Cuts a stranger's request down. Its place must be kept until the response has been written.
-    pub fn admit<B>(&self, request: &mut Request<B>) -> Result<OwnedSemaphorePermit, StatusCode> {
-        let place = self.places.clone().try_acquire_owned();
+    /// Cuts a request down. Its place must be kept until the response has been written.
+    pub fn admit<B>(
+        &self,
+        request: &mut Request<B>,
+        shared: &Arc<Semaphore>,
+    ) -> Result<OwnedSemaphorePermit, StatusCode> {
+        let mut place = self.places.clone().try_acquire_owned();
+        if !self.is_stranger() {
+            place = place.or_else(|_| shared.clone().try_acquire_owned());
+        }
         let place = place.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
         // Copies, since even a short value may share its buffer with a whole frame.
         let uri = Some(request.uri().to_string()).filter(|uri| uri.len() <= FIELD_BYTES);
@@ -100,7 +117,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         if !self.standing.is_stranger() {
-            return Pin::new(&mut self.stream).poll_read(context, buffer);
+            let room = buffer.remaining();
+            ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+            self.standing.inflow.count(room - buffer.remaining());
+            return Poll::Ready(Ok(()));
         }
         if mem::take(&mut self.has_just_read) {
             context.waker().wake_by_ref();
@@ -151,20 +171,30 @@ mod tests {
 
     use super::*;
 
+    fn welcome(standing: &Standing) {
+        standing
+            .welcome(Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(), Lease::default());
+    }
+
     #[test]
     fn a_request_keeps_a_few_short_headers_and_one_of_a_few_places() {
-        let standing = Standing::default();
+        let (standing, shared) = (Standing::default(), Arc::new(Semaphore::new(3)));
         let long = "x".repeat(10 * FIELD_BYTES);
         let request = (0..900).fold(Request::get("/healthz"), |it, _| it.header("age", "1"));
         let mut request = request.header("origin", &long).header("origin", "b").body(()).unwrap();
-        let places = Vec::from_iter(std::iter::from_fn(|| standing.admit(&mut request).ok()));
+        let places =
+            Vec::from_iter(std::iter::from_fn(|| standing.admit(&mut request, &shared).ok()));
         assert_eq!(places.len(), OPEN_REQUESTS);
         assert_eq!(Vec::from_iter(request.headers().values()), [&long[..FIELD_BYTES]]);
 
         drop(places);
-        assert!(standing.admit(&mut request).is_ok());
+        assert!(standing.admit(&mut request, &shared).is_ok());
         let mut request = Request::get(format!("/{long}")).body(()).unwrap();
-        assert_eq!(standing.admit(&mut request).err(), Some(StatusCode::URI_TOO_LONG));
+        assert_eq!(standing.admit(&mut request, &shared).err(), Some(StatusCode::URI_TOO_LONG));
+
+        welcome(&standing);
+        let admit = || standing.admit(&mut Request::new(()), &shared).ok();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(admit)).len(), OPEN_REQUESTS + 3);
     }
 
     #[test]
@@ -178,7 +208,7 @@ mod tests {
             polled.is_ready().then(|| buffer.filled().len())
         };
         assert_eq!([read(), read(), read()], [Some(SIP_BYTES), None, Some(SIP_BYTES)]);
-        standing.welcome();
+        welcome(&standing);
         assert_eq!(read(), Some(3 * SIP_BYTES));
     }
 }

@@ -6,7 +6,7 @@
 //! What the calls hold, reads' answers included, is bounded by an [`Occupancy`]. What is on its way
 //! to each decision leader is bounded by a [`Forwarding`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{mem, time::Duration};
 
 use ledgerline_model::status::Histogram;
@@ -153,6 +153,14 @@ impl Gateway {
             work,
         };
         self.begin(Box::new(call), shared);
+    }
+
+    /// Ends these clients' calls, so that nothing more is sent for them.
+    pub fn withdraw(&mut self, clients: &BTreeSet<RequestId>, shared: &Shared) {
+        let calls = self.calls.iter().filter(|(_, call)| clients.contains(&call.client));
+        for number in Vec::from_iter(calls.map(|(&number, _)| number)) {
+            self.time_out(number, shared);
+        }
     }
 
     pub fn handle_response(
@@ -460,9 +468,8 @@ impl Call {
         (self.resend_at, self.sent_after) = (Some(now + RESEND_AFTER), elections);
         match &self.work {
             Work::Forward(request) => {
-                // Some orders must not happen twice, and a second copy of a new token could come
-                // after its revocation. So silence is no reason to send these again.
-                if matches!(request, Request::Admin(..) | Request::Register { .. }) {
+                // Some orders must not happen twice, so silence is no reason to send one again.
+                if matches!(request, Request::Admin(..)) {
                     self.resend_at = Some(self.deadline);
                 }
                 let to = match (request, group_for(request, &shared.topology)) {

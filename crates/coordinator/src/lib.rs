@@ -27,7 +27,8 @@ mod roll_call;
 mod stamper;
 mod timers;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::collections::{BTreeSet, VecDeque};
+use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
@@ -135,6 +136,10 @@ impl Coordinator {
     /// A client's request, from the API layer.
     pub fn accept(&mut self, id: RequestId, request: Request, timeout: Duration) {
         self.gateway.accept(id, request, timeout, &mut self.shared);
+    }
+
+    pub fn withdraw(&mut self, ids: &BTreeSet<RequestId>) {
+        self.gateway.withdraw(ids, &self.shared);
     }
 
     /// A request that a gateway has passed on. If this node does not serve the group that it is for,

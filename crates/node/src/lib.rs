@@ -10,7 +10,7 @@ mod placement;
 mod role;
 mod turns;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
 use ledgerline_model::{Group, GroupId, GroupKind, Invalid, NodeId, Topology};
@@ -151,6 +151,13 @@ impl Node {
         };
         self.responses.push((id, response));
         Ok(())
+    }
+
+    /// These requests may not go on. Each still gets its response, and may have had its effect.
+    pub fn withdraw(&mut self, ids: &BTreeSet<RequestId>) {
+        if let (Role::Coordinator(coordinator), false) = (&mut self.role, ids.is_empty()) {
+            coordinator.withdraw(ids);
+        }
     }
 
     pub fn handle_done(&mut self, group: GroupId, done: Done) -> Result<(), Fault> {

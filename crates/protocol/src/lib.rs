@@ -28,7 +28,7 @@ pub use message::{
     ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
-pub use request::{Admin, Registry, Request, RequestId, Response, Unavailable};
+pub use request::{Admin, REMOVALS, Registry, Request, RequestId, Response, Unavailable, removals};
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
 pub use window::{ClientWindow, ClientWindows};

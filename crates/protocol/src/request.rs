@@ -8,7 +8,7 @@ use ledgerline_model::status::{LockHolder, NodeStatus};
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitPlan, Gathered, ReadPlan, TxnKey};
+use crate::{CommitPlan, Gathered, ReadPlan, TxnKey, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,7 +28,9 @@ pub enum Request {
     /// Answered with [`Response::Registry`], as of some instant after the request.
     Registry,
     /// Sets or removes one entry. Answered with [`Response::Done`] once that is replicated.
-    Register { name: String, value: Option<Bytes> },
+    /// It sets nothing unless the registry has had exactly so many [`removals`]. So a copy that
+    /// comes late undoes none, and neither does a request from someone who was removed meanwhile.
+    Register { name: String, value: Option<Bytes>, removals: u64 },
     /// Answered with [`Response::Leaders`], from what this coordinator has heard. A decision group
     /// whose leader has been silent for most of a second is said to have none.
     Leaders,
@@ -38,6 +40,14 @@ pub enum Request {
 
 /// The catalog's few cluster-wide settings, such as access tokens.
 pub type Registry = BTreeMap<String, Bytes>;
+
+/// The catalog's own entry in the registry.
+pub const REMOVALS: &str = "removals";
+
+/// How many entries have ever been removed.
+pub fn removals(registry: &Registry) -> u64 {
+    registry.get(REMOVALS).map_or(0, |count| codec::decode(count).expect("the catalog wrote it"))
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Admin {

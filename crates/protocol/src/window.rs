@@ -64,6 +64,10 @@ impl ClientWindows {
         own.max(share).max(LEAST) + parked
     }
 
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
     /// Nobody knows here whose they are, so they are shared out in proportion to the calls unanswered.
     pub fn set_parked(&mut self, parked: usize) {
         self.parked = parked;

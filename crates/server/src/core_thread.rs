@@ -47,6 +47,7 @@ impl CoreThread {
         let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
         node.set_clock(clock);
 
+        node.withdraw(&edge.inbox.withdraw());
         for (group, done, took) in lanes.finished() {
             node.handle_done(group, done.after(took))?;
         }

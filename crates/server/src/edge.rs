@@ -16,11 +16,13 @@ use tracing::{info, warn};
 use crate::sleep::Bell;
 
 /// Leaving is always safe, so a handover that takes longer than this is given up.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1000);
+/// For the last answers to be written to clients that are slow to take them.
+const FAREWELL_TIMEOUT: Duration = Duration::from_millis(100);
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
 /// An orderly exit needs the core thread, which may be stuck on a disk or a full log pipe. So this
 /// long after the signal the process ends regardless, which to the cluster is an ordinary crash.
-const EXIT_TIMEOUT: Duration = HANDOVER_TIMEOUT.saturating_add(Duration::from_millis(500));
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The core thread's end.
 pub struct Edge {
@@ -43,6 +45,7 @@ impl Edge {
 
 pub fn start(
     listener: TcpListener,
+    files: usize,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
@@ -61,7 +64,7 @@ pub fn start(
     });
     let (end, ended) = mpsc::sync_channel(1);
     let unanswered = Arc::<AtomicUsize>::default();
-    let serving = serve_until_signal(listener, tls, topology, me, node, unanswered.clone());
+    let serving = serve_until_signal(listener, files, tls, topology, me, node, unanswered.clone());
     runtime.spawn(async move {
         let _ = end.send(serving.await);
         bell.ring();
@@ -71,6 +74,7 @@ pub fn start(
 
 async fn serve_until_signal(
     listener: TcpListener,
+    files: usize,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
@@ -81,7 +85,9 @@ async fn serve_until_signal(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     tokio::select! {
-        result = ledgerline_api::serve(listener, tls, topology, me, node.clone()) => return result,
+        result = ledgerline_api::serve(listener, files, tls, topology, me, node.clone()) => {
+            return result;
+        }
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -90,11 +96,22 @@ async fn serve_until_signal(
         thread::sleep(EXIT_TIMEOUT);
         process::exit(1);
     })?;
-    // New connections are refused from here on. Those that are open are still served.
+    // New connections are refused from here on, and so is new work on those that are open.
+    node.leave();
     info!("handing over");
     if timeout(HANDOVER_TIMEOUT, hand_over(&node, me, &unanswered)).await.is_err() {
         warn!("leaving with the handover unfinished");
+        node.give_up();
     }
+    // The last responses, and the last votes for a successor, are still on their way out.
+    let farewell = async {
+        sleep(HANDOVER_POLL).await;
+        while node.has_unsent_answers() {
+            sleep(HANDOVER_POLL).await;
+        }
+    };
+    let _ = timeout(FAREWELL_TIMEOUT, farewell).await;
+    sleep(HANDOVER_POLL).await;
     Ok(())
 }
 
@@ -110,6 +127,4 @@ async fn hand_over(node: &NodeHandle, me: NodeId, unanswered: &AtomicUsize) {
         }
         sleep(HANDOVER_POLL).await;
     }
-    // The last responses, and the last votes for a successor, are still on their way out.
-    sleep(HANDOVER_POLL).await;
 }

@@ -13,6 +13,7 @@
 mod core_thread;
 mod disk;
 mod edge;
+mod files;
 mod lanes;
 mod memory;
 mod network;
@@ -36,7 +37,8 @@ pub use disk::witness_directory;
 pub use ledgerline_storage::Fault;
 
 use crate::{
-    core_thread::CoreThread, disk::DataDir, lanes::Lanes, network::Network, sleep::Sleeper,
+    core_thread::CoreThread, disk::DataDir, files::Files, lanes::Lanes, network::Network,
+    sleep::Sleeper,
 };
 
 pub struct Config {
@@ -77,7 +79,7 @@ pub fn run(config: Config) -> Result<()> {
              TLS and no tokens. Run `ledgerline rekey`, or pass --insecure"
         );
     }
-    os::raise_open_file_limit();
+    let files = Files::share(os::raise_open_file_limit(), topology.nodes().len())?;
     seed_hash_maps_at_random();
     let data = DataDir::open(&data_dir, &topology, me)
         .with_context(|| format!("data directory {}", data_dir.display()))?;
@@ -93,8 +95,9 @@ pub fn run(config: Config) -> Result<()> {
 
     let sleeper = Sleeper::new()?;
     let api_tls = tls.as_ref().map(|tls| tls.api.clone());
-    let edge = edge::start(clients, api_tls, topology.clone(), me, sleeper.bell())?;
-    let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?;
+    let edge = edge::start(clients, files.clients, api_tls, topology.clone(), me, sleeper.bell())?;
+    let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
+        .with_strangers(files.strangers);
     CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())

@@ -62,13 +62,15 @@ pub fn ignore_hangups() {
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
 }
 
-pub fn raise_open_file_limit() {
+/// Returns the limit that is now in force.
+pub fn raise_open_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // macOS reports no maximum, yet refuses to go without one.
     let current = maximum.or(Some(10_240));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
 #[cfg(target_os = "linux")]

@@ -7,29 +7,41 @@
 //! A turn takes only so many requests. Otherwise a flood of them would make each turn long, and the
 //! transactions under way, which need several turns each, would crawl. What does not fit waits in
 //! the `queue`, is turned away there, or times out there, at no cost to the node.
+//!
+//! A request needs its `warrant` as it leaves the queue, and for as long as the node works on it.
 
 mod queue;
+mod warrant;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64, Ordering::Acquire, Ordering::Relaxed, Ordering::Release,
+};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::{collections::VecDeque, future::poll_fn, time::Duration};
+use std::{future::poll_fn, mem, time::Duration};
 
 use ledgerline_model::TxnId;
+use ledgerline_protocol::timing::PROMISE;
 use ledgerline_protocol::{
     ClientWindow, ClientWindows, Moment, Request, RequestId, Response, Unavailable,
 };
 use slab::Slab;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::queue::{Queue, Waiting};
+use self::warrant::{Phase, Warrant};
 use crate::answers::{self, Account, Charge};
+use crate::lease::Lease;
 
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
 const GRACE: Duration = Duration::from_millis(250);
 /// The node's timers give it several turns a second. Its peers replace a leader that has taken none
 /// for about this long, so from here on it is of no use to them.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// Over all streams. A call counts until its reply is in a frame, and takes some 200 bytes by then.
+const UNANSWERED_CALLS: usize = 512 << 10;
 
 /// `wake` must make the node's thread call [`Inbox::drain`] again, even if it is awake just now.
 pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
@@ -41,6 +53,8 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         began: Instant::now(),
         answers: Account::default(),
         shed: Default::default(),
+        phase: watch::Sender::default(),
+        needs_review: AtomicBool::new(false),
         wake: Box::new(wake),
     });
     let inbox = Inbox {
@@ -48,9 +62,10 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         taken: Vec::new(),
         unanswered: Slab::new(),
         serial: 0,
+        first_lapse: None,
         to_wake: Vec::new(),
     };
-    (NodeHandle(shared), inbox)
+    (NodeHandle { shared, lease: Lease::default() }, inbox)
 }
 
 struct Shared {
@@ -64,6 +79,9 @@ struct Shared {
     answers: Account,
     /// By [`Shed`].
     shed: [AtomicU64; 3],
+    phase: watch::Sender<Phase>,
+    /// Some request that the node has taken may have lost its warrant.
+    needs_review: AtomicBool,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -116,32 +134,80 @@ impl Delivery {
 
 /// The API's end.
 #[derive(Clone)]
-pub struct NodeHandle(Arc<Shared>);
+pub struct NodeHandle {
+    shared: Arc<Shared>,
+    /// Of the token that its requests are made for.
+    lease: Lease,
+}
 
 impl NodeHandle {
+    pub(crate) fn acting_for(&self, lease: &Lease) -> Self {
+        Self { shared: self.shared.clone(), lease: lease.clone() }
+    }
+
+    pub(crate) fn lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    pub(crate) fn mailbox(&self) -> Mailbox {
+        Mailbox(Arc::new(Slot { lease: self.lease.clone(), ..Slot::default() }))
+    }
+
+    /// From now on no commit, read or question about an id is begun. Each connection is asked to
+    /// close once it has had its answers.
+    pub fn leave(&self) {
+        self.shared.phase.send_replace(Phase::Leaving);
+    }
+
+    /// Answers those that are still under way, as if they had timed out.
+    pub fn give_up(&self) {
+        self.shared.phase.send_replace(Phase::GivingUp);
+        self.review();
+    }
+
+    pub(crate) async fn leaving(&self) {
+        let _ = self.shared.phase.subscribe().wait_for(|&phase| phase >= Phase::Leaving).await;
+    }
+
+    /// Whether some answer has yet to be written to its connection.
+    pub fn has_unsent_answers(&self) -> bool {
+        self.shared.answers.bytes() > 0
+    }
+
+    /// Has the node stop working on the requests that have lost their warrants.
+    pub(crate) fn review(&self) {
+        self.shared.needs_review.store(true, Release);
+        (self.shared.wake)();
+    }
+
     /// Each letter gets one response in `mailbox`: at once, if the queue is full.
     pub(crate) fn submit(&self, mailbox: &Mailbox, letters: impl IntoIterator<Item = Letter>) {
-        let (mut queue, mut reader) = (lock(&self.0.queue), None);
+        let (mut queue, mut reader) = (lock(&self.shared.queue), None);
         let was_empty = queue.is_empty();
         queue.push(mailbox, letters, Instant::now(), |tag| {
-            reader = mailbox.deliver(self.0.shed(tag, Shed::QueueFull)).or(reader.take());
+            reader = mailbox.deliver(self.shared.shed(tag, Shed::QueueFull)).or(reader.take());
         });
         let needs_waking = was_empty && !queue.is_empty();
         drop(queue);
         reader.into_iter().for_each(Waker::wake);
         if needs_waking {
-            (self.0.wake)();
+            (self.shared.wake)();
         }
     }
 
     /// How many commits and reads it is worth decoding for this mailbox. Any more would be shed.
     pub(crate) fn room_for(&self, mailbox: &Mailbox) -> usize {
-        lock(&self.0.queue).room_for(mailbox)
+        lock(&self.shared.queue).room_for(mailbox)
+    }
+
+    /// Whether the streams have so many replies to come that no call of any kind is taken.
+    pub(crate) fn is_swamped(&self) -> bool {
+        lock(&self.shared.windows).unanswered() > UNANSWERED_CALLS
     }
 
     /// The response to a request that is beyond [`Self::room_for`].
     pub(crate) fn turn_away(&self, tag: u64) -> Delivery {
-        self.0.shed(tag, Shed::QueueFull)
+        self.shared.shed(tag, Shed::QueueFull)
     }
 
     /// See [`ClientWindows::update`].
@@ -151,17 +217,17 @@ impl NodeHandle {
         unanswered: usize,
         served: usize,
     ) -> usize {
-        let now = Moment::default() + self.0.began.elapsed();
-        lock(&self.0.windows).update(stream, unanswered, served, now)
+        let now = Moment::default() + self.shared.began.elapsed();
+        lock(&self.shared.windows).update(stream, unanswered, served, now)
     }
 
     /// The response in place of a read's answer for which there is no room.
     pub(crate) fn drop_answer(&self) -> Response {
-        self.0.shed(0, Shed::AnswersUncollected).response
+        self.shared.shed(0, Shed::AnswersUncollected).response
     }
 
     pub(crate) fn count_of(&self, why: Shed) -> u64 {
-        self.0.shed[why as usize].load(Relaxed)
+        self.shared.shed[why as usize].load(Relaxed)
     }
 
     /// One request on its own, other than a read.
@@ -170,7 +236,7 @@ impl NodeHandle {
     }
 
     pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
-        let (mailbox, mut deliveries) = (Mailbox::default(), VecDeque::new());
+        let (mailbox, mut deliveries) = (self.mailbox(), VecDeque::new());
         self.submit(&mailbox, [Letter { tag: 0, request, timeout }]);
         let arrival = poll_fn(|context| mailbox.poll_take(context, &mut deliveries));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
@@ -182,7 +248,7 @@ impl NodeHandle {
     /// Whether the node's thread is taking turns. This asks nothing of it, so neither a full queue
     /// nor a flood of such questions changes the answer.
     pub(crate) async fn is_turning(&self) -> bool {
-        let has_turned = || lock(&self.0.last_turn).elapsed() < STUCK_AFTER;
+        let has_turned = || lock(&self.shared.last_turn).elapsed() < STUCK_AFTER;
         // If the whole process was paused, this thread may merely have been the first to wake.
         has_turned() || {
             sleep(GRACE).await;
@@ -192,11 +258,11 @@ impl NodeHandle {
 
     /// The date by most coordinators' clocks, once the node has taken a turn.
     pub(crate) fn date_ms(&self) -> Option<u64> {
-        lock(&self.0.date).map(|(unix_ms, then)| unix_ms + then.elapsed().as_millis() as u64)
+        lock(&self.shared.date).map(|(unix_ms, then)| unix_ms + then.elapsed().as_millis() as u64)
     }
 
     pub(crate) fn answers(&self) -> &Account {
-        &self.0.answers
+        &self.shared.answers
     }
 }
 
@@ -222,11 +288,22 @@ impl Letter {
 pub struct Inbox {
     shared: Arc<Shared>,
     taken: Vec<Waiting>,
-    unanswered: Slab<(Mailbox, u64, Option<TxnId>)>,
+    /// `None` for one that has been withdrawn, until the node has answered it too.
+    unanswered: Slab<Option<Begun>>,
     /// A request's id is this, then its place in `unanswered`. Places are reused at once, and a
     /// late message about an earlier request must not be taken for the answer to a new one.
     serial: u64,
+    /// No warrant of the unanswered lapses before this.
+    first_lapse: Option<Instant>,
     to_wake: Vec<Waker>,
+}
+
+struct Begun {
+    id: RequestId,
+    mailbox: Mailbox,
+    tag: u64,
+    about: Option<TxnId>,
+    warrant: Warrant,
 }
 
 const PLACE_BITS: u32 = 24;
@@ -244,18 +321,60 @@ impl Inbox {
         }
         let now = Instant::now();
         *lock(&self.shared.last_turn) = now;
-        let Self { shared, taken, unanswered, serial, to_wake } = self;
+        let phase = *self.shared.phase.borrow();
+        let Self { shared, taken, unanswered, serial, first_lapse, to_wake } = self;
         taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
-            let timeout = letter.timeout.saturating_sub(now - since);
-            if timeout.is_zero() {
-                to_wake.extend(mailbox.deliver(shared.shed(letter.tag, Shed::TimedOutInQueue)));
+            let about = letter.about();
+            let (Letter { tag, request, timeout }, lease) = (letter, &mailbox.0.lease);
+            let (warrant, mut timeout) =
+                (Warrant::of(&request), timeout.saturating_sub(now - since));
+            let refusal = match warrant.may_begin(lease, phase, now) {
+                Err(refusal) => Some(Delivery::new(tag, refusal)),
+                Ok(()) => timeout.is_zero().then(|| shared.shed(tag, Shed::TimedOutInQueue)),
+            };
+            if let Some(refusal) = refusal {
+                to_wake.extend(mailbox.deliver(refusal));
                 return None;
             }
-            let place = unanswered.insert((mailbox, letter.tag, letter.about())) as u64;
+            if let Some(end) = warrant.end(lease) {
+                *first_lapse = Some(first_lapse.map_or(end, |first| first.min(end)));
+                // What has been passed on to a leader cannot be called back. It ends within the
+                // promised time, or by its timeout.
+                if end - now < PROMISE {
+                    timeout = timeout.min(end - now);
+                }
+            }
+            let place = unanswered.vacant_key() as u64;
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
             *serial += 1;
-            Some((RequestId(*serial << PLACE_BITS | place), letter.request, timeout))
+            let id = RequestId(*serial << PLACE_BITS | place);
+            unanswered.insert(Some(Begun { id, mailbox, tag, about, warrant }));
+            Some((id, request, timeout))
         })
+    }
+
+    /// Answers the requests that may not go on. The node must drop them before it does more work.
+    pub fn withdraw(&mut self) -> BTreeSet<RequestId> {
+        let (now, mut withdrawn) = (Instant::now(), BTreeSet::new());
+        let has_lapsed = self.first_lapse.is_some_and(|lapse| lapse <= now);
+        if !self.shared.needs_review.swap(false, Acquire) && !has_lapsed {
+            return withdrawn;
+        }
+        let phase = *self.shared.phase.borrow();
+        self.first_lapse = None;
+        for (_, place) in &mut self.unanswered {
+            let Some(Begun { id, mailbox, tag, warrant, .. }) = place else { continue };
+            let lease = &mailbox.0.lease;
+            if let Err(cause) = warrant.may_go_on(lease, phase, now) {
+                let delivery = Delivery::new(*tag, Response::Unavailable(cause));
+                self.to_wake.extend(mailbox.deliver(delivery));
+                withdrawn.insert(*id);
+                *place = None;
+            } else {
+                self.first_lapse = self.first_lapse.into_iter().chain(warrant.end(lease)).min();
+            }
+        }
+        withdrawn
     }
 
     /// So many of the node's transactions wait for a key.
@@ -270,7 +389,8 @@ impl Inbox {
     /// Delivers one turn's responses. A read's answer for which there is no room is dropped.
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {
-            let (mailbox, tag, about) = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
+            let begun = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
+            let Some(Begun { mailbox, tag, about, .. }) = begun else { continue };
             let mut delivery = Delivery { about, ..Delivery::new(tag, response) };
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, &mailbox.0.answers, bytes);
@@ -294,6 +414,7 @@ struct Slot {
     mail: Mutex<Mail>,
     /// What this mailbox's client has yet to collect.
     answers: Account,
+    lease: Lease,
 }
 
 #[derive(Default)]
@@ -310,7 +431,8 @@ impl Mailbox {
             mail.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        taken.extend(mail.deliveries.drain(..));
+        // With its buffer, which a stream that lasts would otherwise keep at its largest.
+        taken.extend(mem::take(&mut mail.deliveries));
         Poll::Ready(())
     }
 

@@ -5,8 +5,10 @@ pub(crate) mod stream;
 
 use std::time::Duration;
 
-use axum::{middleware::map_response, response, routing::post_service};
-use ledgerline_model::{Invalid, Rejection, TxnId, limits};
+use axum::routing::{post, post_service};
+use axum::{middleware::map_response, response};
+use futures_util::stream::Empty;
+use ledgerline_model::{Invalid, Rejection, TxnId};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
@@ -15,17 +17,20 @@ use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
 use crate::caller::{self, Caller, Denial, Need};
-use crate::{Api, UNDECIDED, routes::Route};
-use stream::Session;
+use crate::{Api, UNDECIDED, routes::Route, uploads::Framing};
 
 type Served<T> = Result<tonic::Response<T>, Status>;
+
+/// A question about the service's description names one file or symbol.
+const REFLECTION_BYTES: usize = 1_024;
 
 pub fn routes(api: &Api) -> Vec<Route> {
     use Need::{Data, Member, Resolve};
     let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
-    let rpc = |need, method: &str| {
-        let path = format!("/{}/{method}", ledgerline_server::SERVICE_NAME);
-        Route::new(need, path, post_service(service.clone()).layer(map_response(reject_unreadable)))
+    let path = |method: &str| format!("/{}/{method}", ledgerline_server::SERVICE_NAME);
+    let rpc = |need, method| {
+        let methods = post_service(service.clone()).layer(map_response(reject_unreadable));
+        Route::new(need, path(method), methods).framed(Framing::Call)
     };
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -35,16 +40,18 @@ pub fn routes(api: &Api) -> Vec<Route> {
     let current = reflection().build_v1().expect("the descriptors were made by the build");
     let older = reflection().build_v1alpha().expect("the descriptors were made by the build");
     let reflect = |version| format!("/grpc.reflection.{version}.ServerReflection/{{method}}");
+    let questions = Framing::Stream(REFLECTION_BYTES);
     vec![
         rpc(Data, "Commit"),
         rpc(Data, "Read"),
         rpc(Member, "Lookup"),
         rpc(Resolve, "Resolve"),
         // Each call on it is checked like the method of the same name.
-        rpc(Member, "Stream"),
+        Route::new(Member, path("Stream"), post(stream::open))
+            .framed(Framing::Stream(MESSAGE_BYTES)),
         rpc(Member, "Describe"),
-        Route::new(Member, reflect("v1"), post_service(current)),
-        Route::new(Member, reflect("v1alpha"), post_service(older)),
+        Route::new(Member, reflect("v1"), post_service(current)).framed(questions),
+        Route::new(Member, reflect("v1alpha"), post_service(older)).framed(questions),
         Route::open(
             "/grpc.health.v1.Health/{method}",
             post_service(HealthServer::new(api.clone())),
@@ -54,27 +61,29 @@ pub fn routes(api: &Api) -> Vec<Route> {
 
 #[tonic::async_trait]
 impl Ledgerline for Api {
-    type StreamStream = Session;
+    type StreamStream = Empty<Result<pb::Replies, Status>>;
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
-        let (caller, mut request) = self.admit(request)?;
+        let (api, caller, mut request) = self.admit(request)?;
         if request.id.is_empty() {
             request.id = self.ids.draw(&self.node).to_bytes().into();
         }
         let (id, timeout) = (request.id.clone(), timeout(request.timeout_ms).map_err(rejected)?);
-        let (bytes, topology) = (request.encoded_len(), self.topology.clone());
+        let bytes = request.encoded_len() + bytes_of(&request.ops) + bytes_of(&request.reads);
+        let topology = self.topology.clone();
         let decode = move || caller.commit(&topology, &request.try_into()?);
         let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
-        outcome(id, self.call(plan, timeout).await)
+        outcome(id, api.call(plan, timeout).await)
     }
 
     async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Served<pb::ReadResponse> {
-        let (caller, request) = self.admit(request)?;
+        let (api, caller, request) = self.admit(request)?;
         let timeout = timeout(request.timeout_ms).map_err(rejected)?;
-        let (bytes, topology) = (request.encoded_len(), self.topology.clone());
+        let bytes = request.encoded_len() + bytes_of(&request.reads);
+        let topology = self.topology.clone();
         let decode = move || caller.read(&topology, &request.try_into()?);
         let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
-        let answer = self.answer_read(plan, timeout, pb::ReadResponse::from).await;
+        let answer = api.answer_read(plan, timeout, pb::ReadResponse::from).await;
         answer.map(tonic::Response::new).map_err(failure)
     }
 
@@ -86,10 +95,8 @@ impl Ledgerline for Api {
         self.ask_about(request, Caller::resolve).await
     }
 
-    async fn stream(&self, request: tonic::Request<Streaming<pb::Calls>>) -> Served<Session> {
-        let bearer = request.extensions().get().cloned().expect("the route identifies its caller");
-        let (_, calls) = self.admit(request)?;
-        Ok(tonic::Response::new(Session::new(self.clone(), bearer, calls)))
+    async fn stream(&self, _: tonic::Request<Streaming<pb::Calls>>) -> Served<Self::StreamStream> {
+        unreachable!("its route goes to `stream::open`")
     }
 
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Served<pb::Cluster> {
@@ -98,12 +105,16 @@ impl Ledgerline for Api {
 }
 
 impl Api {
-    fn admit<T>(&self, request: tonic::Request<T>) -> Result<(Caller, T), Status> {
-        if !self.is_coordinator() {
-            return Err(Status::unimplemented("this is a store node: call a coordinator"));
-        }
+    fn admit<T>(&self, request: tonic::Request<T>) -> Result<(Self, Caller, T), Status> {
+        self.takes_calls()?;
         let (_, mut extensions, message) = request.into_parts();
-        Ok((extensions.remove().expect("the route identifies its caller"), message))
+        let caller = extensions.remove().expect("the route identifies its caller");
+        Ok((self.acting_for(&caller), caller, message))
+    }
+
+    fn takes_calls(&self) -> Result<(), Status> {
+        let refusal = || Status::unimplemented("this is a store node: call a coordinator");
+        self.is_coordinator().then_some(()).ok_or_else(refusal)
     }
 
     async fn ask_about(
@@ -111,26 +122,24 @@ impl Api {
         request: tonic::Request<pb::IdRequest>,
         question: fn(&Caller, TxnId) -> Result<Request, Denial>,
     ) -> Served<pb::Outcome> {
-        let (caller, pb::IdRequest { id, timeout_ms }) = self.admit(request)?;
+        let (api, caller, pb::IdRequest { id, timeout_ms }) = self.admit(request)?;
         let question = question(&caller, TxnId::from_bytes(&id).map_err(rejected)?);
-        outcome(id, self.call(question, timeout(timeout_ms).map_err(rejected)?).await)
+        outcome(id, api.call(question, timeout(timeout_ms).map_err(rejected)?).await)
     }
 }
 
-/// A request that cannot be decoded reaches no method. Tonic answers it with `OUT_OF_RANGE` if it is
-/// too large and otherwise with `INTERNAL`, which in this API mean "expired" and "send it again".
-/// Only a call that failed before its first reply has its status among the headers.
+/// A request that cannot be decoded reaches no method. Tonic answers it with `INTERNAL`, which in this
+/// API means "send it again". Only a call that failed before its first reply has its status among the
+/// headers.
 async fn reject_unreadable(response: response::Response) -> response::Response {
-    let Some(status) = Status::from_header_map(response.headers()) else { return response };
-    let expiries = [Rejection::IdExpired, Rejection::SnapshotExpired];
-    let invalid = match status.code() {
-        Code::OutOfRange if expiries.iter().all(|it| it.to_string() != status.message()) => {
-            Invalid::too_large("request", limits::REQUEST_BYTES, "bytes")
-        }
-        Code::Internal => Invalid::new("request", status.message().trim_start_matches("request: ")),
-        _ => return response,
-    };
-    rejected(invalid).into_http()
+    let status = Status::from_header_map(response.headers());
+    let Some(status) = status.filter(|it| it.code() == Code::Internal) else { return response };
+    rejected(Invalid::new("request", status.message().trim_start_matches("request: "))).into_http()
+}
+
+/// A decoded list's own memory. An empty element has two bytes on the wire, and hundreds here.
+fn bytes_of<T>(list: &Vec<T>) -> usize {
+    list.capacity() * size_of::<T>()
 }
 
 /// Protobuf has 0 for a number that was left out.

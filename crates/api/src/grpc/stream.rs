@@ -7,35 +7,42 @@
 //! it holds up neither its own stream nor any other.
 //!
 //! Each batch of replies names the stream's [window](ledgerline_protocol::ClientWindows).
+//!
+//! It reads and writes gRPC's framing itself. The library would keep the buffers of the largest
+//! message in each direction for as long as the stream lasts.
 
 use std::task::{Context, Poll};
-use std::{collections::VecDeque, pin::Pin};
+use std::{collections::VecDeque, convert::Infallible, pin::Pin};
 
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderMap, header::CONTENT_TYPE};
+use axum::{Extension, response, response::IntoResponse};
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt};
+use hyper::body::Frame;
 use ledgerline_model::{Invalid, Topology, TxnId};
 use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
 use ledgerline_protocol::{ClientWindow, Request, Response, Unavailable};
 use prost::Message;
 use tokio::task::JoinSet;
-use tonic::{Code, Status, Streaming};
+use tonic::Status;
 
 use super::timeout;
 use crate::caller::{Caller, Denial};
 use crate::channel::{Delivery, Letter, Mailbox};
 use crate::costly::{Costly, is_costly};
-use crate::{Api, UNDECIDED, answers::Charge, keyring::Bearer};
+use crate::{Api, UNDECIDED, answers::Charge, uploads::PREFIX_BYTES};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
 
-pub struct Session {
+struct Session {
     api: Api,
-    /// Looked up for each batch, so that a revoked token loses its open streams too.
-    bearer: Bearer,
-    /// `None` once the client has sent its last.
-    calls: Option<Streaming<pb::Calls>>,
+    caller: Caller,
+    /// Each of its frames is one batch. `None` once no more are read.
+    calls: Option<Body>,
+    /// What the stream ends with, after the replies to all the calls that were read.
+    ending: Option<Status>,
     mailbox: Mailbox,
     window: ClientWindow,
     /// Responses that have yet to be sent.
@@ -53,21 +60,34 @@ enum SetAside {
     },
 }
 
-impl Session {
-    pub(crate) fn new(api: Api, bearer: Bearer, calls: Streaming<pb::Calls>) -> Self {
-        let (mailbox, window, ready, aside) = Default::default();
-        Self { api, bearer, calls: Some(calls), mailbox, window, ready, aside }
+pub async fn open(
+    api: Api,
+    Extension(caller): Extension<Caller>,
+    calls: Body,
+) -> response::Response {
+    if let Err(status) = api.takes_calls() {
+        return status.into_http();
     }
+    let (mailbox, (ending, window, ready, aside)) = (api.node.mailbox(), Default::default());
+    let session =
+        Session { api, caller, calls: Some(calls), ending, mailbox, window, ready, aside };
+    ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
+}
 
+impl Session {
     /// Returns whether there may be more to read at once.
     fn read_calls(&mut self, context: &mut Context) -> Result<bool, Status> {
         let has_room = self.window.unanswered() < UNANSWERED_CALLS;
         let Some(stream) = self.calls.as_mut().filter(|_| has_room) else { return Ok(false) };
-        let Poll::Ready(batch) = stream.poll_next_unpin(context) else { return Ok(false) };
-        let Some(pb::Calls { calls }) = batch.transpose().map_err(never_a_rejection)? else {
-            self.calls = None;
-            return Ok(false);
-        };
+        let Poll::Ready(frame) = Pin::new(stream).poll_frame(context) else { return Ok(false) };
+        let frame = frame.ok_or_else(|| Status::ok(""))?;
+        let message = frame.map_err(|error| Status::from_error(error.into_inner()))?;
+        let message = message.into_data().expect("`uploads` passes on only messages");
+        if message[0] != 0 {
+            return Err(Status::unimplemented("compression is not supported"));
+        }
+        let malformed = |invalid: Invalid| Status::internal(invalid.to_string());
+        let pb::Calls { calls } = decode(message.slice(PREFIX_BYTES..)).map_err(malformed)?;
         if calls.len() > BATCH_CALLS {
             // Earlier calls are under way, so this must not read as "nothing was changed".
             let invalid = Invalid::too_large("calls", BATCH_CALLS, "elements");
@@ -75,27 +95,27 @@ impl Session {
         }
         self.set_unanswered(self.window.unanswered() + calls.len(), 0);
         let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
-        let (caller, room) =
-            (self.api.keyring.identify(&self.bearer), node.room_for(&self.mailbox));
-        for call in calls {
-            let work_bytes = match &call.request {
-                Some(Encoded::Commit(bytes) | Encoded::Read(bytes)) => Some(bytes.len()),
-                _ => None,
-            };
+        let (room, is_swamped) = (node.room_for(&self.mailbox), node.is_swamped());
+        for mut call in calls {
             let tag = call.tag;
-            let planned = match (&caller, work_bytes) {
-                (Err(denial), _) => Err(denial.clone()),
-                // Decoding and planning are most of a call's cost here, so overload skips them.
-                (_, Some(_)) if letters.len() >= room => {
-                    self.ready.push_back(node.turn_away(tag));
+            // Decoding and planning are most of a call's cost here, so overload skips them.
+            let is_work = matches!(call.request, Some(Encoded::Commit(_) | Encoded::Read(_)));
+            if is_swamped || is_work && letters.len() >= room {
+                self.ready.push_back(node.turn_away(tag));
+                continue;
+            }
+            let planned = match &mut call.request {
+                Some(Encoded::Commit(work) | Encoded::Read(work)) if is_costly(work.len()) => {
+                    // While it waits it is charged for its own size, so it must not keep much more.
+                    if work.len() < message.len() / 2 {
+                        *work = Bytes::copy_from_slice(work);
+                    }
+                    let (api, mailbox, bytes) =
+                        (self.api.clone(), self.mailbox.clone(), work.len());
+                    self.aside.spawn(submit_costly(api, mailbox, self.caller.clone(), call, bytes));
                     continue;
                 }
-                (Ok(caller), Some(bytes)) if is_costly(bytes) => {
-                    let (api, mailbox) = (self.api.clone(), self.mailbox.clone());
-                    self.aside.spawn(submit_costly(api, mailbox, caller.clone(), call, bytes));
-                    continue;
-                }
-                (Ok(caller), _) => plan(&self.api.topology, caller, call),
+                _ => plan(&self.api.topology, &self.caller, call),
             };
             match planned {
                 Ok(letter) => letters.push(letter),
@@ -126,6 +146,7 @@ impl Session {
             bytes += reply.encoded_len();
             replies.push(reply);
         }
+        self.ready.shrink_to(4 * self.ready.len());
         replies
     }
 
@@ -138,14 +159,6 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.set_unanswered(0, 0);
-    }
-}
-
-/// Tonic's status for a message that is too large would say "expired" of the calls under way.
-fn never_a_rejection(status: Status) -> Status {
-    match status.code() {
-        Code::OutOfRange => Status::resource_exhausted(status.message()),
-        _ => status,
     }
 }
 
@@ -178,26 +191,48 @@ async fn encode_costly(costly: Costly, mut delivery: Delivery) -> SetAside {
     costly.encode(bytes, move || SetAside::Reply { reply: reply(delivery), _charge: charge }).await
 }
 
-impl Stream for Session {
-    type Item = Result<pb::Replies, Status>;
+impl HttpBody for Session {
+    type Data = Bytes;
+    type Error = Infallible;
 
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let this = &mut *self;
         loop {
-            let more_to_read = this.read_calls(context)?;
+            let more_to_read = this.read_calls(context).unwrap_or_else(|ending| {
+                (this.calls, this.ending) = (None, Some(ending));
+                false
+            });
             let replies = this.next_replies(context);
             if !replies.is_empty() {
                 let served = replies.iter().filter(is_served).count();
                 let window =
                     this.set_unanswered(this.window.unanswered() - replies.len(), served) as u32;
-                return Poll::Ready(Some(Ok(pb::Replies { replies, window })));
+                return Poll::Ready(Some(Ok(framed(&pb::Replies { replies, window }))));
             } else if this.calls.is_none() && this.window.unanswered() == 0 {
-                return Poll::Ready(None);
+                return Poll::Ready(this.ending.take().map(|status| Ok(trailers(&status))));
             } else if !more_to_read {
                 return Poll::Pending;
             }
         }
     }
+}
+
+fn framed(replies: &pb::Replies) -> Frame<Bytes> {
+    let length = replies.encoded_len();
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
+    bytes.push(0);
+    bytes.extend((length as u32).to_be_bytes());
+    replies.encode_raw(&mut bytes);
+    Frame::data(bytes.into())
+}
+
+fn trailers(status: &Status) -> Frame<Bytes> {
+    let mut trailers = HeaderMap::new();
+    status.add_header(&mut trailers).expect("any message can be escaped");
+    Frame::trailers(trailers)
 }
 
 pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Denial> {

@@ -4,12 +4,12 @@
 //! rounds large numbers and forgets the path. So an object is split into its fields, each still
 //! as written, and the variant that `op` names is read from those.
 
-use std::{collections::BTreeMap, fmt, iter, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, fmt, iter, time::Duration};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::{StatusCode, request::Parts};
 use http_body_util::BodyExt;
-use ledgerline_model::{Invalid, limits};
+use ledgerline_model::{Invalid, Rejection, limits};
 use serde::de::value::{MapAccessDeserializer, MapDeserializer};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -17,7 +17,7 @@ use serde_path_to_error as tracked;
 use tonic::{Code, Status};
 
 use super::Problem;
-use crate::caller;
+use crate::{Api, caller};
 
 /// An oversized body is read up to this much and thrown away. Closing the connection on a client
 /// that is still writing would lose the response that tells it why.
@@ -26,6 +26,15 @@ const DISCARDED_BYTES: usize = 8 * limits::REQUEST_BYTES;
 const FIELDS: usize = 32;
 /// An error quotes the input, which may be huge.
 const QUOTED_CHARS: usize = 300;
+
+/// A handler that takes this, and not the bare state, acts for its caller.
+impl FromRequestParts<Api> for Api {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, Infallible> {
+        Ok(api.acting_for(parts.extensions.get().expect("the route identifies its caller")))
+    }
+}
 
 /// A request's body, whatever its `Content-Type` claims.
 pub struct Body(pub Vec<u8>);
@@ -57,6 +66,7 @@ fn interrupted(error: axum::Error) -> Problem {
     match cause.code() {
         Code::DeadlineExceeded => Problem::new(StatusCode::REQUEST_TIMEOUT, cause.message()),
         Code::Unavailable => Problem::new(StatusCode::TOO_MANY_REQUESTS, cause.message()),
+        Code::Unauthenticated => Rejection::Unauthenticated.into(),
         _ => Invalid::new("body", cause.message()).into(),
     }
 }

@@ -90,7 +90,7 @@ type Told = Result<(StatusCode, Json<Outcome>), Problem>;
     (status = 504, description = "Unknown: no outcome came before the timeout.", body = Outcome),
 ))]
 async fn commit(
-    State(api): State<Api>,
+    api: Api,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
@@ -114,7 +114,7 @@ async fn commit(
     (status = 503, description = "Too many requests are in flight.", body = Outcome),
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
 ))]
-async fn lookup(api: State<Api>, caller: Extension<Caller>, id: Segment, timeout: Timeout) -> Told {
+async fn lookup(api: Api, caller: Extension<Caller>, id: Segment, timeout: Timeout) -> Told {
     let id = id.0.parse()?;
     tell(id, api.call(caller.lookup(id), timeout.0).await, StatusCode::OK)
 }
@@ -128,7 +128,7 @@ async fn lookup(api: State<Api>, caller: Extension<Caller>, id: Segment, timeout
     (status = 503, description = "Too many requests are in flight.", body = Outcome),
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
 ))]
-async fn resolve(api: State<Api>, caller: Extension<Caller>, id: Segment, wait: Timeout) -> Told {
+async fn resolve(api: Api, caller: Extension<Caller>, id: Segment, wait: Timeout) -> Told {
     let id = id.0.parse()?;
     tell(id, api.call(caller.resolve(id), wait.0).await, StatusCode::OK)
 }
@@ -140,7 +140,7 @@ async fn resolve(api: State<Api>, caller: Extension<Caller>, id: Segment, wait: 
     (status = 200, description = "One result for each read, in order.", body = ReadResults),
 ))]
 async fn read(
-    State(api): State<Api>,
+    api: Api,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {

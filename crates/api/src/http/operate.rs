@@ -119,7 +119,7 @@ pub async fn node(State(api): State<Api>) -> Result<Json<NodeStatus>, Problem> {
 ///
 /// It hands over every leadership, and takes none until it restarts.
 #[utoipa::path(post, path = "/v1/node/drain", responses((status = 200, description = "Done.", body = Done)))]
-pub async fn drain(State(api): State<Api>) -> Result<Json<Done>, Problem> {
+pub async fn drain(api: Api) -> Result<Json<Done>, Problem> {
     done(api.ask_me(Admin::Drain).await)
 }
 
@@ -131,7 +131,7 @@ pub async fn drain(State(api): State<Api>) -> Result<Json<Done>, Problem> {
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn bootstrap(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+pub async fn bootstrap(api: Api, group: Segment) -> Result<Json<Done>, Problem> {
     done(api.ask_me(Admin::Bootstrap(api.my_group(group)?)).await)
 }
 
@@ -143,7 +143,7 @@ pub async fn bootstrap(State(api): State<Api>, group: Segment) -> Result<Json<Do
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn vouch(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+pub async fn vouch(api: Api, group: Segment) -> Result<Json<Done>, Problem> {
     done(api.ask_me(Admin::Vouch(api.my_group(group)?)).await)
 }
 
@@ -155,7 +155,7 @@ pub async fn vouch(State(api): State<Api>, group: Segment) -> Result<Json<Done>,
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn vouch_rebooted(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+pub async fn vouch_rebooted(api: Api, group: Segment) -> Result<Json<Done>, Problem> {
     done(api.ask_me(Admin::VouchRebooted(api.my_group(group)?)).await)
 }
 
@@ -179,7 +179,7 @@ pub async fn vouch_torn(State(api): State<Api>, group: Segment) -> Result<Json<D
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "`applied_index` and `digest`.", body = Object)),
 )]
-pub async fn digest(State(api): State<Api>, group: Segment) -> Result<Json<Digest>, Problem> {
+pub async fn digest(api: Api, group: Segment) -> Result<Json<Digest>, Problem> {
     let request = Request::Admin(api.me, Admin::Digest(api.my_group(group)?));
     match api.node.call(request, limits::TIMEOUT).await {
         Response::Digest { applied_index, digest } => {

@@ -1,23 +1,26 @@
 //! Creating, listing and revoking tokens. The registry holds only their hashes.
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json};
 use ledgerline_model::access::{Grant, TokenEntry};
-use ledgerline_model::{Invalid, Topology, limits};
-use ledgerline_protocol::{Registry, Request, Response};
+use ledgerline_model::{Invalid, Rejection, Topology, limits};
+use ledgerline_protocol::{Registry, Request, Response, Unavailable, removals};
 use ledgerline_security::Token;
 use serde::Serialize;
+use tokio::time::sleep;
 use utoipa::ToSchema;
 
 use super::decode::{self, Body, Segment};
 use super::operate::{Done, done};
 use crate::keyring::{APP_PREFIX, REGISTRY_PREFIX, SETTLING, former_apps, grants};
-use crate::{Api, http::Problem};
+use crate::{Api, caller::Caller, http::Problem};
 
 /// A token's id is the start of its hash.
 const ID_DIGITS: usize = 16;
 const APP_BYTES: usize = 64;
 /// Names are never removed from the registry, so they must leave most of it to the tokens.
 const FORMER_APPS: usize = 256;
+/// A creation begins again if any token is revoked meanwhile.
+const TRIES: usize = 8;
 
 #[derive(Serialize, ToSchema)]
 pub struct Created {
@@ -35,20 +38,48 @@ pub struct Created {
     request_body(content = Object, example = json!({"app": "shop", "permissions": ["read:seats"]})),
     responses((status = 200, description = "It works at every coordinator.", body = Created)),
 )]
-pub async fn create(State(api): State<Api>, body: Body) -> Result<Json<Created>, Problem> {
+pub async fn create(
+    api: Api,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Created>, Problem> {
     let grant: Grant = decode::object(&body.0)?;
+    drop(body);
     check(&grant, &api.topology)?;
-    let token = Token::generate();
-    let hash = token.hash();
-    let _ = register(&api, &hash, Some(&grant)).await?;
-    Ok(Json(Created { id: hash[..ID_DIGITS].into(), token: token.reveal() }))
+    let mut seen = registry(&api).await?;
+    for _ in 0..TRIES {
+        // The catalog refuses the new token if any has been revoked since `seen`. So its maker is
+        // in force at that very instant, however old this node's copy is.
+        if caller.hash.as_ref().is_some_and(|own| !grants(&seen).any(|(hash, _)| hash == &**own)) {
+            return Err(Rejection::Unauthenticated.into());
+        }
+        let token = Token::generate();
+        let hash = token.hash();
+        let response = register(&api, &hash, Some(&grant), &seen).await;
+        if matches!(response, Response::Rejected(Rejection::Invalid(_))) {
+            let before = removals(&seen);
+            seen = registry(&api).await?;
+            // Of two copies of one request, the first may have been in time.
+            if grants(&seen).all(|(other, _)| other != hash) {
+                if removals(&seen) == before {
+                    return Err(response.into());
+                }
+                continue;
+            }
+        } else {
+            let _ = done(response)?;
+        }
+        sleep(SETTLING).await;
+        return Ok(Json(Created { id: hash[..ID_DIGITS].into(), token: token.reveal() }));
+    }
+    Err(Response::Unavailable(Unavailable::Overloaded).into())
 }
 
 /// List the tokens
 #[utoipa::path(get, path = "/v1/tokens", responses(
     (status = 200, description = "Each with its `id`, `app` and `permissions`.", body = [Object]),
 ))]
-pub async fn list(State(api): State<Api>) -> Result<Json<Vec<TokenEntry>>, Problem> {
+pub async fn list(api: Api) -> Result<Json<Vec<TokenEntry>>, Problem> {
     let entry = |(hash, grant): (&str, _)| TokenEntry { id: hash[..ID_DIGITS].into(), grant };
     Ok(Json(grants(&registry(&api).await?).map(entry).collect()))
 }
@@ -60,13 +91,15 @@ pub async fn list(State(api): State<Api>) -> Result<Json<Vec<TokenEntry>>, Probl
 #[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn revoke(State(api): State<Api>, Segment(id): Segment) -> Result<Json<Done>, Problem> {
+pub async fn revoke(api: Api, Segment(id): Segment) -> Result<Json<Done>, Problem> {
     let registry = registry(&api).await?;
     let found = grants(&registry).find(|(hash, _)| hash[..ID_DIGITS] == id);
     let (hash, grant) =
         found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
     remember(&api, &registry, grant.app).await;
-    register(&api, hash, None).await
+    let done = done(register(&api, hash, None, &registry).await)?;
+    sleep(SETTLING).await;
+    Ok(done)
 }
 
 /// Lets an operator go on naming the application. A failure must not stop a revocation, and costs
@@ -74,7 +107,8 @@ pub async fn revoke(State(api): State<Api>, Segment(id): Segment) -> Result<Json
 async fn remember(api: &Api, registry: &Registry, app: String) {
     if former_apps(registry).all(|it| it != app) && former_apps(registry).count() < FORMER_APPS {
         let (name, value) = (format!("{APP_PREFIX}{app}"), Some(Default::default()));
-        api.node.call(Request::Register { name, value }, limits::TIMEOUT_DEFAULT).await;
+        let request = Request::Register { name, value, removals: removals(registry) };
+        api.node.call(request, limits::TIMEOUT_DEFAULT).await;
     }
 }
 
@@ -102,11 +136,8 @@ async fn registry(api: &Api) -> Result<Registry, Problem> {
     }
 }
 
-/// Returns once the coordinators have had time to fetch the change.
-async fn register(api: &Api, hash: &str, grant: Option<&Grant>) -> Result<Json<Done>, Problem> {
+async fn register(api: &Api, hash: &str, grant: Option<&Grant>, seen: &Registry) -> Response {
     let value = grant.map(|grant| serde_json::to_vec(grant).expect("plain data").into());
-    let request = Request::Register { name: format!("{REGISTRY_PREFIX}{hash}"), value };
-    let done = done(api.node.call(request, limits::TIMEOUT_DEFAULT).await)?;
-    tokio::time::sleep(SETTLING).await;
-    Ok(done)
+    let (name, removals) = (format!("{REGISTRY_PREFIX}{hash}"), removals(seen));
+    api.node.call(Request::Register { name, value, removals }, limits::TIMEOUT_DEFAULT).await
 }

@@ -2,6 +2,8 @@
 
 mod access;
 mod content;
+mod holding;
+mod revocation;
 mod trust;
 
 use std::sync::{Arc, LazyLock};
@@ -65,6 +67,11 @@ const EVERYTHING: &str = r#"{"id": "01a3185c-5000-7cc3-98c4-dc0c0c07398f", "time
 
 fn everything() -> Transaction {
     requests::commit(EVERYTHING.as_bytes()).unwrap().0
+}
+
+/// A gRPC message, as it is on the wire.
+fn framed(message: &[u8]) -> Vec<u8> {
+    [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
 }
 
 /// Asks a coordinator whose node never takes a turn.

@@ -2,9 +2,14 @@
 
 use std::{fs, io::Read, io::Write, thread, time::Duration};
 
+use futures_util::{StreamExt, stream};
 use ledgerline_client::{Client, Credentials};
-use ledgerline_model::{NodeId, TxnId};
+use ledgerline_model::{NodeId, ReadRequest, TxnId};
+use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
+use ledgerline_proto::{Call, Encoded};
+use prost::Message;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tonic::transport::Channel;
 
 use crate::harness::*;
 use crate::wire::{Wire, connect, frame, response};
@@ -121,6 +126,29 @@ async fn nothing_that_http2_multiplies_lets_a_stranger_take_much_memory() {
         let grown = peak_mib(&cluster, node) - before;
         assert!(grown < 100, "{what}: 100 connections took {grown} MiB");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn streams_that_last_keep_nothing_of_their_largest_messages() {
+    let cluster = Cluster::small().await;
+    let node = cluster.group("catalog").members[0];
+    cluster.commit(vec![seats().put("large", "1", "x".repeat(250_000)).into()]).await;
+    let reads = ReadRequest { snapshot: None, reads: vec![seats().get("large", "1"); 15] };
+    let mut read = pb::ReadRequest::from(reads).encode_to_vec();
+    prost::encoding::bytes::encode(15, &vec![0; 4_000_000], &mut read);
+    let call = Call { tag: 1, timeout_ms: 60_000, request: Some(Encoded::Read(read.into())) };
+    let channel = Channel::from_shared(cluster.url(node)).unwrap().connect().await.unwrap();
+    let (before, mut streams) = (peak_mib(&cluster, node), Vec::new());
+    for _ in 0..100 {
+        let calls =
+            stream::iter([pb::Calls { calls: vec![call.clone()] }]).chain(stream::pending());
+        let mut client = LedgerlineClient::new(channel.clone());
+        let mut replies = client.stream(calls).await.unwrap().into_inner();
+        assert!(replies.message().await.unwrap().unwrap().encoded_len() > 3_000_000);
+        streams.push(replies);
+    }
+    let grown = peak_mib(&cluster, node) - before;
+    assert!(grown < 250, "100 idle streams took {grown} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -6,6 +6,7 @@ mod audit;
 mod bench;
 mod client_commands;
 mod commands;
+mod connections;
 mod content;
 mod faults;
 mod full_disks;

@@ -10,7 +10,7 @@ use crate::harness::*;
 use crate::wire::{Wire, connect};
 
 /// Kills the node even if the test fails.
-struct Node(Child);
+pub struct Node(pub Child);
 
 impl Drop for Node {
     fn drop(&mut self) {

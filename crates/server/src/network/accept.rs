@@ -17,6 +17,11 @@ pub const HANDSHAKES_PER_TURN: usize = 4;
 const PAUSE: Duration = Duration::from_millis(10);
 
 impl<M: Serialize + DeserializeOwned> Network<M> {
+    /// For a node that has few file descriptors to spare.
+    pub fn with_strangers(self, most: usize) -> Self {
+        Self { strangers: STRANGERS.min(most), ..self }
+    }
+
     pub(super) fn accept(&mut self) {
         self.next_accept = self.now + PAUSE;
         for _ in 0..CALLERS_AT_ONCE {
@@ -56,7 +61,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     fn make_room(&mut self) {
         let strangers = || self.connections.iter().filter(|(_, it)| it.peer.is_none());
-        if strangers().count() >= STRANGERS
+        if strangers().count() >= self.strangers
             && let Some((oldest, _)) = strangers().min_by_key(|(_, it)| it.since)
         {
             self.connections.remove(oldest);

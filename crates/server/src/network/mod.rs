@@ -57,6 +57,8 @@ pub struct Network<M> {
     registry: Registry,
     listener: TcpListener,
     tls: Option<NodeTls>,
+    /// How many callers may have yet to say hello.
+    strangers: usize,
     has_callers: bool,
     /// Callers wait until then.
     next_accept: Moment,
@@ -105,6 +107,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             registry,
             listener,
             tls,
+            strangers: accept::STRANGERS,
             has_callers: false,
             next_accept: Moment::default(),
             last_handshake: 0,

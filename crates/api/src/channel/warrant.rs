@@ -1,0 +1,62 @@
+//! Whether a request may begin, and may go on. Its token can be revoked while it waits, and the node
+//! can be told to leave.
+
+use ledgerline_protocol::{Admin, Request, Response, Unavailable};
+use tokio::time::Instant;
+
+use crate::lease::Lease;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    #[default]
+    Serving,
+    /// It begins no more work, since it might not be there to answer.
+    Leaving,
+    /// It can wait no longer for the work that it has begun.
+    GivingUp,
+}
+
+/// What a kind of request depends on.
+#[derive(Clone, Copy)]
+pub struct Warrant {
+    needs_verified_token: bool,
+    /// As against what the node asks of itself, and needs in order to leave.
+    is_work: bool,
+}
+
+impl Warrant {
+    pub fn of(request: &Request) -> Self {
+        let (needs_verified_token, is_work) = match request {
+            Request::Commit(_) | Request::Read(_) | Request::Register { .. } => (true, true),
+            Request::Lookup(_) | Request::Resolve(_) => (false, true),
+            Request::Leaders | Request::Admin(_, Admin::Status | Admin::Locks { .. }) => {
+                (false, false)
+            }
+            Request::Registry | Request::Admin(..) => (true, false),
+        };
+        Self { needs_verified_token, is_work }
+    }
+
+    /// When it lapses, unless the lease is renewed first.
+    pub fn end(self, lease: &Lease) -> Option<Instant> {
+        lease.end().filter(|_| self.needs_verified_token)
+    }
+
+    pub fn may_begin(self, lease: &Lease, phase: Phase, now: Instant) -> Result<(), Response> {
+        if self.needs_verified_token { lease.is_verified(now) } else { lease.is_unrevoked() }?;
+        if self.is_work && phase >= Phase::Leaving {
+            return Err(Response::Unavailable(Unavailable::Stalled));
+        }
+        Ok(())
+    }
+
+    /// The refusal is never a rejection, because the request may have had its effect already.
+    pub fn may_go_on(self, lease: &Lease, phase: Phase, now: Instant) -> Result<(), Unavailable> {
+        match self.may_begin(lease, Phase::Serving, now) {
+            Err(Response::Unavailable(cause)) => Err(cause),
+            Err(_) => Err(Unavailable::TimedOut),
+            Ok(()) if self.is_work && phase == Phase::GivingUp => Err(Unavailable::TimedOut),
+            Ok(()) => Ok(()),
+        }
+    }
+}
