@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Branch, Commit, Fence, Place, ToShard, WritesHash, work};
+use ledgerline_protocol::{Branch, Commit, Fence, Place, Receipt, Seal, ToShard, WritesHash, work};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::cost;
@@ -24,6 +24,9 @@ pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
     pub end: Place,
+    /// Some leader of the shard has had no more than the feed did. Any place that it has logged since
+    /// is one that this log gave out, or a later state of it.
+    pub has_met: bool,
     commits: VecDeque<Kept>,
     bytes: usize,
     /// Where each of `commits` is, sorted by its attempt's term and sequence number. Attempts commit
@@ -98,7 +101,12 @@ impl Feeds {
 
     /// Where each feed ends now, without its commits.
     pub fn outline(&self) -> Self {
-        let outline = |&Feed { fence, end, .. }: &Feed| Feed { fence, end, ..Feed::default() };
+        let outline = |&Feed { fence, end, has_met, .. }: &Feed| Feed {
+            fence,
+            end,
+            has_met,
+            ..Feed::default()
+        };
         Self(self.0.iter().map(outline).collect())
     }
 
@@ -181,7 +189,7 @@ impl Feed {
     }
 
     /// With the commits after the fence's place, or as many as fit.
-    pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
+    pub fn answer(&self, fence: Fence, as_of: Term, seal: Seal, most_bytes: usize) -> ToShard {
         let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
         let mut room = most_bytes;
         let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
@@ -190,7 +198,7 @@ impl Feed {
             room = room.saturating_sub(size(&commit.body));
             fits.then(|| commit.clone())
         });
-        fence.answer(self.fence, as_of, commits.collect(), self.end)
+        fence.answer(self.fence, as_of, commits.collect(), Receipt { place: self.end, seal })
     }
 }
 

@@ -61,11 +61,13 @@ pub struct Node {
 
 impl Node {
     /// Recovers each replica from its own directory. `seed` must differ on every start.
+    /// What is drawn from it shows in messages, so `secret` must be random apart from it.
     pub fn open(
         topology: Arc<Topology>,
         me: NodeId,
         tuning: Tuning,
         seed: u64,
+        secret: [u8; 16],
         clock: Clock,
         mut disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
     ) -> Result<Self, Fault> {
@@ -84,7 +86,7 @@ impl Node {
             _ => {
                 let first_number = rng.u64(..1 << 62);
                 let coordinator =
-                    Coordinator::new(replicas, topology.clone(), tuning, first_number);
+                    Coordinator::new(replicas, topology.clone(), tuning, first_number, secret);
                 Role::Coordinator(Box::new(coordinator))
             }
         };

@@ -1,5 +1,6 @@
 //! The one binary encoding, for messages and for files.
 
+use postcard::de_flavors::{self, Slice};
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,46 @@ pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes)
+}
+
+/// For bytes from someone who is not trusted. Two of them can stand for fifty in memory, so size is no
+/// measure. Each tag, each byte of a number and each string takes one of `steps`, or else it fails.
+pub fn decode_within<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    steps: &'a mut usize,
+) -> Result<T, Malformed> {
+    T::deserialize(&mut postcard::Deserializer::from_flavor(Counted(Slice::new(bytes), steps)))
+}
+
+struct Counted<'a>(Slice<'a>, &'a mut usize);
+
+impl<'a> Counted<'a> {
+    fn step(&mut self) -> postcard::Result<&mut Slice<'a>> {
+        *self.1 = self.1.checked_sub(1).ok_or(Malformed::DeserializeBadEncoding)?;
+        Ok(&mut self.0)
+    }
+}
+
+impl<'a> de_flavors::Flavor<'a> for Counted<'a> {
+    type Remainder = ();
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.step()?.pop()
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.step()?.try_take_n(count)
+    }
+
+    /// A list that claims to be longer than this gets no memory in advance.
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint().map(|bytes| bytes.min(*self.1))
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes values that were encoded one after another.

@@ -25,6 +25,17 @@ impl Place {
     }
 }
 
+/// A decision group's mark on a place that it has given out. A shard can keep one, but not make one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal(pub [u8; 8]);
+
+/// Evidence that a feed once went as far as this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub place: Place,
+    pub seal: Seal,
+}
+
 /// A hash of what a branch writes. A vote carries it and the commit record keeps it, so that a new
 /// leader can tell whether running the branch again has given the writes that were voted for.
 ///
@@ -60,12 +71,19 @@ pub struct Fence {
 impl Fence {
     /// The answer of a group whose log has the fence `in_force`. An earlier leader must learn nothing
     /// more: the feeds could show it some of its successor's commits, and not others.
-    pub fn answer(&self, in_force: Term, as_of: Term, commits: Vec<Commit>, end: Place) -> ToShard {
+    pub fn answer(
+        &self,
+        in_force: Term,
+        as_of: Term,
+        commits: Vec<Commit>,
+        end: Receipt,
+    ) -> ToShard {
         let Self { group, leader, after, .. } = *self;
         if leader.term != in_force {
             return ToShard::Superseded(in_force);
         }
-        ToShard::Page(Page { group, term: leader.term, as_of, after, commits, end })
+        let Receipt { place: end, seal } = end;
+        ToShard::Page(Page { group, term: leader.term, as_of, after, commits, end, seal })
     }
 }
 
@@ -81,4 +99,6 @@ pub struct Page {
     pub commits: Vec<Commit>,
     /// The feed cannot grow beyond this until the new leader votes.
     pub end: Place,
+    /// On `end`.
+    pub seal: Seal,
 }

@@ -4,10 +4,13 @@
 //! only collects the bytes, and the API layer decodes them on its own threads.
 
 use bytes::Bytes;
-use ledgerline_model::{Answer, ReadResponse, Timestamp};
+use ledgerline_model::{Answer, Limits, ReadResponse, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
+
+/// A shard that sends more for one read is lying, and could make this node decode gigabytes.
+const PART_BYTES: usize = 2 * Limits::DEFAULT.answer_bytes;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gathered {
@@ -42,6 +45,9 @@ impl Gathered {
     pub fn decode(self) -> Option<ReadResponse> {
         let mut results = Vec::new();
         for (indexes, encoded) in self.parts {
+            if encoded.len() > PART_BYTES {
+                return None;
+            }
             let mut answers = codec::decode_each::<Answer>(&encoded);
             for index in indexes {
                 results.push((index, answers.next()?.ok()?));
@@ -74,6 +80,15 @@ mod tests {
         let results = vec![value.clone(), document, value];
         let expected = ReadResponse { snapshot: Timestamp(7), results, stale: true };
         assert_eq!(gathered.decode(), Some(expected));
+    }
+
+    #[test]
+    fn more_than_any_read_may_return_is_no_answer() {
+        let value = ledgerline_model::Json("7".repeat(PART_BYTES));
+        let found = ledgerline_model::Versioned { value, version: Timestamp(1) };
+        let mut gathered = Gathered::new(Timestamp(7));
+        gathered.add(vec![0], readings(&[Answer::Document(Some(found))], false));
+        assert!(gathered.decode().is_none());
     }
 
     #[test]

@@ -14,9 +14,13 @@ const PREFIX: &str = "llt_";
 #[derive(Clone)]
 pub struct Token([u8; 32]);
 
+pub fn random_secret<const N: usize>() -> [u8; N] {
+    rand::generate(&rand::SystemRandom::new()).expect("the system has entropy").expose()
+}
+
 impl Token {
     pub fn generate() -> Self {
-        Self(rand::generate(&rand::SystemRandom::new()).expect("the system has entropy").expose())
+        Self(random_secret())
     }
 
     pub fn reveal(&self) -> String {

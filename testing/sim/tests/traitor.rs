@@ -8,7 +8,7 @@ use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Leads, Request, Response, Shard};
 use ledgerline_protocol::{
     self as protocol, Admin, Decision, Fence, Finish, Inquiry, Leader, Page, Place, RequestId,
-    Stage, ToCoordinator, ToShard, codec,
+    Seal, Stage, ToCoordinator, ToShard, codec,
 };
 use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::{Dice, Setup, Sim, ms, us};
@@ -22,6 +22,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             attempt,
             floor: u64::MAX,
             decision,
+            seal: Seal::default(),
             timed: false,
             is_urgent: false,
         })
@@ -33,7 +34,15 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             let Fence { group, leader, after, .. } = *fence;
             let last = Fence { leader: Leader { term: Term(u64::MAX), ..leader }, ..*fence };
             let (term, as_of) = (leader.term, Term(u64::MAX));
-            let empty = Page { group, term, as_of, after, commits: Vec::new(), end: after };
+            let empty = Page {
+                group,
+                term,
+                as_of,
+                after,
+                commits: Vec::new(),
+                end: after,
+                seal: Seal::default(),
+            };
             vec![
                 ToCoordinator::Fence(last).into(),
                 ToCoordinator::Fence(Fence { asker: traitor, ..last }).into(),

@@ -167,7 +167,7 @@ pub async fn vouch_rebooted(api: Api, group: Segment) -> Result<Json<Done>, Prob
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn vouch_torn(State(api): State<Api>, group: Segment) -> Result<Json<Done>, Problem> {
+pub async fn vouch_torn(api: Api, group: Segment) -> Result<Json<Done>, Problem> {
     done(api.ask_me(Admin::VouchTorn(api.my_group(group)?)).await)
 }
 

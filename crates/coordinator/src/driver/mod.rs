@@ -26,7 +26,7 @@ use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
-    Moment, Request, Response, TxnKey, Unavailable, probe, work,
+    Moment, Request, Response, Seal, TxnKey, Unavailable, probe, work,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::{Fault, Miss};
@@ -84,6 +84,15 @@ pub struct Context<'a> {
     pub shared: &'a mut Shared,
 }
 
+impl Context<'_> {
+    fn seal_on(&self, decision: Decision, shard: GroupId) -> Seal {
+        match decision {
+            Decision::Commit { place, .. } => self.state.seal(self.replica.group(), shard, place),
+            Decision::Abort => Seal::default(),
+        }
+    }
+}
+
 /// A request that waits for an id's outcome.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Asker {
@@ -110,6 +119,10 @@ impl Driver {
     pub fn new(group: GroupId, term: Term, state: &State, shared: &Shared) -> Self {
         let groups = shared.topology.groups().iter();
         let is_shard = groups.clone().map(|it| matches!(it.kind, GroupKind::Shard { .. }));
+        let mut proposals = Proposals::new(shared.tuning.turn_work);
+        if state.key.is_none() {
+            proposals.push(&Record::Key(shared.spare_key), cost::VISIT);
+        }
         Self {
             group,
             term,
@@ -122,7 +135,7 @@ impl Driver {
             rerouting: Walk::default(),
             fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
             room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
-            proposals: Proposals::new(shared.tuning.turn_work),
+            proposals,
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
             timed_undo: None,
@@ -262,7 +275,8 @@ impl Driver {
                     probe!("an inquiry finds a commit");
                     Decision::Commit { at: it.at, place: it.place }
                 });
-            Finish { attempt, floor: 0, decision, timed: false, is_urgent: true }
+            let seal = cx.seal_on(decision, inquiry.shard);
+            Finish { attempt, floor: 0, decision, seal, timed: false, is_urgent: true }
         };
         work::charge(inquiry.attempts.len() as u64 * cost::VISIT);
         let over = inquiry.attempts.iter().copied().filter(is_over);

@@ -21,8 +21,8 @@ use ledgerline_model::{GroupId, Limits, NodeId, Term, status::Halt};
 use ledgerline_protocol::timing::ASK_FOR_HELP_AFTER;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
-    self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, ToCoordinator,
-    ToShard, codec, probe,
+    self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, Receipt,
+    ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::Fetches;
 use ledgerline_storage::Fault;
@@ -148,14 +148,16 @@ impl Takeover {
         &mut self,
         from: NodeId,
         page: Page,
-        log: &Progress,
+        log: &mut Progress,
         cx: &mut Context,
     ) -> bool {
-        let Page { group, term, after, commits, end, .. } = page;
+        let Page { group, term, after, commits, end, seal, .. } = page;
         let feed = self.feeds.get_mut(&group).filter(|_| term == self.term);
         let Some(feed) = feed.filter(|feed| feed.after == after && !feed.is_complete) else {
             return false;
         };
+        // It covers all that is replayed. A leader that halts instead logs nothing.
+        log.keep_receipt(group, Receipt { place: end, seal });
         feed.after = commits.last().map_or(end, |last| last.place);
         feed.is_complete = feed.after == end;
         feed.commits.extend(commits);

@@ -21,6 +21,8 @@ pub struct Connection {
     pub peer: Option<NodeId>,
     pub state: State,
     pub since: Moment,
+    /// The largest frame that is taken. It is raised once the other end has said who it is.
+    frame_bytes: usize,
     readable: bool,
     /// The stream's end has arrived behind its data, and will raise no event of its own.
     ending: bool,
@@ -79,6 +81,7 @@ impl Connection {
             peer: dialled,
             state: if dialled.is_some() { State::Dialling } else { State::AwaitingHello },
             since: now,
+            frame_bytes: HELLO_BYTES,
             readable: false,
             ending: false,
             partial: Vec::new(),
@@ -111,12 +114,13 @@ impl Connection {
     }
 
     /// Passes on each whole frame, with the state in which it was found. The first is the hello.
+    /// `handle` returns the size of the largest frame that may follow.
     /// Frames are handled where they lie in `scratch`, so most bytes are never copied.
     pub fn read(
         &mut self,
         scratch: &mut [u8],
         intake: &mut Intake,
-        mut handle: impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
+        mut handle: impl FnMut(State, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
     ) -> Result<(), Closed> {
         // These come first, so that a peer that has left is heard out before its end is seen.
         if self.is_cut_short {
@@ -139,7 +143,7 @@ impl Connection {
         &mut self,
         arrived: &[u8],
         intake: &mut Intake,
-        handle: &mut impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
+        handle: &mut impl FnMut(State, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
     ) -> Result<(), Closed> {
         let mut partial = mem::take(&mut self.partial);
         if partial.is_empty() {
@@ -158,14 +162,12 @@ impl Connection {
         &mut self,
         mut bytes: &'a [u8],
         intake: &mut Intake,
-        handle: &mut impl FnMut(State, &Stream, &[u8]) -> Result<(), Closed>,
+        handle: &mut impl FnMut(State, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
     ) -> Result<&'a [u8], Closed> {
         while intake.has_room_for_a_message() {
-            let limit =
-                if self.state == State::Greeted { frame::PAYLOAD_BYTES } else { HELLO_BYTES };
-            let Some(payload) = frame::take(&mut bytes, limit)? else { break };
+            let Some(payload) = frame::take(&mut bytes, self.frame_bytes)? else { break };
             intake.count_message();
-            handle(self.state, &self.stream, payload)?;
+            self.frame_bytes = handle(self.state, &self.stream, payload, intake)?;
             self.state = State::Greeted;
         }
         Ok(bytes)

@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tracing::info;
 
 use super::connection::{Closed, State};
-use super::{Arrival, Network, hello::Hello, stream::Stream};
+use super::{Arrival, Network, hello::Hello, outsider::are_colleagues, stream::Stream};
 
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,9 +19,11 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         if self.peers[usize::from(sender.0)].hear_address(&hello.address) {
             info!(peer = self.name(sender), address = hello.address, "a peer has a new address");
         }
+        let is_outsider = self.peers[usize::from(sender.0)].is_outsider;
         for (node, address) in &hello.moves {
             if let Some(peer) = self.peers.get_mut(usize::from(node.0))
                 && !peer.is_connected()
+                && (!is_outsider || are_colleagues(&self.topology, sender, *node))
             {
                 peer.consider_address(address);
             }

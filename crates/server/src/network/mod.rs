@@ -13,6 +13,7 @@ mod dial;
 mod frame;
 mod hello;
 mod intake;
+mod outsider;
 mod peer;
 mod stream;
 #[cfg(test)]
@@ -92,12 +93,12 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         let is_neighbour = |node| {
-            topology.is_coordinator(me)
-                || topology.is_coordinator(node)
-                || topology.groups_of(me).any(|group| group.members.contains(&node))
+            node != me && (topology.is_coordinator(me) || outsider::is_trusted(&topology, me, node))
         };
-        let peer =
-            |node| Peer::new(topology.node(node).peer.clone(), node != me && is_neighbour(node));
+        let peer = |node| {
+            let is_outsider = !outsider::is_trusted(&topology, me, node);
+            Peer::new(topology.node(node).peer.clone(), is_neighbour(node), is_outsider)
+        };
         Ok(Self {
             peers: topology.nodes().map(peer).collect(),
             waves: Waves::new(topology.nodes().len()),
@@ -264,7 +265,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// Returns whether there is more to read.
     fn serve(&mut self, key: usize, intake: &mut Intake) -> Result<bool, Closed> {
-        let Self { connections, arrivals, topology, .. } = self;
+        let Self { connections, arrivals, topology, peers, .. } = self;
+        let is_outsider = |node: NodeId| peers[usize::from(node.0)].is_outsider;
         let connection = &mut connections[key];
         if connection.finish_dial()? {
             self.to_flush.extend(connection.peer);
@@ -274,19 +276,28 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connection.write()?;
         }
         let (mut peer, mut greeting) = (connection.peer, None);
-        let result = connection.read(&mut self.scratch, intake, |state, stream, payload| {
-            if let (State::Greeted, Some(from)) = (state, peer) {
-                let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
-                arrivals.push(Arrival::Message(from, codec::decode(payload).map_err(malformed)?));
-            } else {
-                let ours = Hello::new(topology, self.fingerprint, self.me, peer);
-                let (node, theirs) =
-                    recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
-                peer = Some(node);
-                greeting = Some(theirs);
-            }
-            Ok(())
-        });
+        let result =
+            connection.read(&mut self.scratch, intake, |state, stream, payload, intake| {
+                if let (State::Greeted, Some(from)) = (state, peer) {
+                    let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
+                    let message = match is_outsider(from) {
+                        true => outsider::decode(payload, intake),
+                        false => codec::decode(payload),
+                    };
+                    arrivals.push(Arrival::Message(from, message.map_err(malformed)?));
+                } else {
+                    let ours = Hello::new(topology, self.fingerprint, self.me, peer);
+                    let (node, theirs) =
+                        recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
+                    peer = Some(node);
+                    greeting = Some(theirs);
+                }
+                Ok(if peer.is_some_and(is_outsider) {
+                    outsider::FRAME_BYTES
+                } else {
+                    frame::PAYLOAD_BYTES
+                })
+            });
         if let Some((node, hello)) = peer.zip(greeting) {
             self.learn_addresses(node, &hello);
             self.handle_hello(key, node);

@@ -22,6 +22,7 @@ pub struct Peer {
     pub moved_to: Option<String>,
     /// Kept connected even when there is nothing to say, so that it knows where we listen.
     neighbour: bool,
+    pub is_outsider: bool,
     /// Keys of connections. There are two when both ends dialled at once.
     pub dialled: Option<usize>,
     pub accepted: Option<usize>,
@@ -35,13 +36,14 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(address: String, neighbour: bool) -> Self {
+    pub fn new(address: String, neighbour: bool, is_outsider: bool) -> Self {
         Self {
             address: Address::new(address.clone()),
             alternative: None,
             configured: address,
             moved_to: None,
             neighbour,
+            is_outsider,
             dialled: None,
             accepted: None,
             queue: Vec::new(),
