@@ -113,6 +113,12 @@ impl Topology {
         xxh3_64(&agreed.expect("plain data"))
     }
 
+    /// What a replica's directory records of whose it is.
+    pub fn describe_replica(&self, group: &Group, node: NodeId) -> String {
+        let (node, layout) = (&self.node(node).name, self.fingerprint());
+        format!("{} of {node} in cluster layout {layout:016x}", group.name)
+    }
+
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
         (0..self.file.nodes.len() as u16).map(NodeId)
     }

@@ -56,6 +56,7 @@ pub struct Checkpoints {
     /// When the last one began, if it was urgent.
     hurried: Option<Moment>,
     pub compaction: Compaction,
+    insists: bool,
 }
 
 /// A merge of the whole table, which a disk that is nearly full asks for: see `room`.
@@ -104,7 +105,23 @@ impl Checkpoints {
             due_percent: rng.u64(10..=100),
             hurried: None,
             compaction: Compaction::Unwanted,
+            insists: false,
         }
+    }
+
+    /// Even if space is not low by the time that it can begin.
+    pub fn insist_on_compaction(&mut self) {
+        (self.compaction, self.insists) = (Compaction::AwaitsCheckpoint, true);
+    }
+
+    /// Whether a record has yet to release the log before it.
+    pub fn is_recording(&self) -> bool {
+        !self.recorded.is_empty()
+    }
+
+    /// Whether the runs that have left the table are gone.
+    pub fn has_cleaned_up(&self) -> bool {
+        self.recorded.is_empty() && self.released.is_empty() && !self.is_cleaning_up
     }
 }
 
@@ -154,10 +171,10 @@ impl Replica {
         !is_ready
     }
 
-    /// A hollow peer waits for this checkpoint or the next, and on busy cores one that stands back
+    /// A hollow peer waits for this checkpoint or the next, or entries wait for room, and on busy cores one that stands back
     /// for other work takes tens of seconds.
     fn hurry_flush_for_peer(&mut self) {
-        if self.is_checkpoint_awaited()
+        if (self.is_checkpoint_awaited() || self.is_tight())
             && let Some(Taking {
                 retention, is_urgent, step: Step::Flushing { held_back, .. }, ..
             }) = &mut self.checkpoints.taking
@@ -178,6 +195,7 @@ impl Replica {
             && self.checkpoints.logged_bytes < 2 * self.tuning.checkpoint_log_bytes
             && self.table.unflushed_bytes() < self.tuning.checkpoint_table_bytes
             && !self.is_short_of_log()
+            && !self.is_tight()
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
@@ -186,7 +204,8 @@ impl Replica {
         let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
         let table_limit = self.tuning.checkpoint_table_bytes as u64;
         let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
-            || reaches(self.table.unflushed_bytes() as u64, table_limit);
+            || reaches(self.table.unflushed_bytes() as u64, table_limit)
+            || self.room.is_short() && !self.has_room_to_apply();
         // While merges are far behind, the table grows overfull, which holds back the writes.
         let is_needed =
             self.is_checkpoint_awaited() || is_full && !self.table.has_too_many_layers();
@@ -202,6 +221,26 @@ impl Replica {
         own.max(self.checkpoints.wanted_index) > self.checkpoints.latest.manifest.position.index
     }
 
+    /// Whether a checkpoint or a merge is under way, or about to be.
+    pub(crate) fn is_freeing_room(&self) -> bool {
+        let Checkpoints { taking, merged_frame, compaction, .. } = &self.checkpoints;
+        taking.is_some()
+            || *compaction == Compaction::AwaitsCheckpoint
+            || self.table.is_merging()
+            || merged_frame.is_some()
+    }
+
+    /// Whether a compaction is wanted, or a merge has begun and not ended.
+    pub(crate) fn has_merge_left(&self) -> bool {
+        self.checkpoints.compaction == Compaction::Due || self.table.has_unfinished_merge()
+    }
+
+    /// What the owner needs of the table that an [`Event::Restore`](crate::Event::Restore) has brought. Otherwise
+    /// merges would keep every row until the next checkpoint.
+    pub fn retain(&mut self, retention: Retention) {
+        self.checkpoints.retention = retention;
+    }
+
     pub(crate) fn is_flushing(&self) -> bool {
         matches!(self.checkpoints.taking, Some(Taking { step: Step::Flushing { .. }, .. }))
     }
@@ -212,7 +251,7 @@ impl Replica {
     }
 
     pub(crate) fn handle_flushed(&mut self, written: Written) {
-        if self.table.adopt(written) {
+        if self.adopt(written) {
             let Some(Taking { position, retention, step: Step::Flushing { state, .. }, .. }) =
                 self.checkpoints.taking.take()
             else {
@@ -229,11 +268,21 @@ impl Replica {
     }
 
     pub(crate) fn handle_merged(&mut self, written: Written) {
-        if self.table.adopt(written) {
+        if self.adopt(written) {
             self.stats.merges += 1;
             self.checkpoints.merged_frame = Some(self.log.open_frame());
             self.record_latest_again();
         }
+    }
+
+    /// A run that comes too late is removed with the next record, and a hollow replica may not write one.
+    fn adopt(&mut self, written: Written) -> bool {
+        let is_adopted = self.table.adopt(written);
+        self.measure_room();
+        if !is_adopted {
+            self.record_latest_again();
+        }
+        is_adopted
     }
 
     /// The runs that were obsolete as of the checkpoint in this frame are gone.
@@ -248,17 +297,27 @@ impl Replica {
     /// Gives up the table for a copy of a peer's checkpoint, which lies within the log.
     pub(crate) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
         tracing::info!(group = self.group.name, manifest.position.index, "installing a snapshot");
+        let is_replaced = |old: &&Arc<Run>| !runs.iter().any(|run| Arc::ptr_eq(run, old));
+        let old_bytes: u64 = self.table.runs().filter(is_replaced).map(|it| it.info.bytes).sum();
         self.replace_table(runs, &manifest.layers);
+        let keep = (old_bytes > 0 && !self.set_aside.is_settled()).then(|| {
+            self.set_aside.note_more(old_bytes);
+            self.table.set_obsolete_aside()
+        });
         self.applied = manifest.position;
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
         self.record_checkpoint(manifest.position, manifest.state);
+        if let Some(keep) = keep {
+            self.checkpoints.recorded.back_mut().expect("it was just added").remove_obsolete = keep;
+        }
     }
 
     /// Only for a hollow replica, whose table is of no use. A restart will find it hollow too.
     pub(crate) fn give_up_table(&mut self) {
         assert!(self.is_copying());
+        self.table.drop_later(self.transfers.end_uploads());
         self.replace_table(Vec::new(), &[]);
         self.record_checkpoint(Position::default(), Bytes::new());
     }
@@ -302,19 +361,21 @@ impl Replica {
     }
 
     pub(crate) fn continue_merging(&mut self) {
-        if self.checkpoints.merged_frame.is_some() {
+        // A table that is going to be replaced is not worth the room, nor being held open.
+        if self.checkpoints.merged_frame.is_some() || self.is_copying() || self.to_restore.is_some()
+        {
             return;
         }
         let room_bytes = self.room.for_merges();
         self.table.lend_below(self.transfers.offered_below());
         if self.checkpoints.compaction == Compaction::Due
-            && self.room.is_low()
+            && (self.room.is_low() || self.checkpoints.insists)
             && self.table.begin_compaction(room_bytes)
         {
-            self.checkpoints.compaction = Compaction::Unwanted;
+            (self.checkpoints.compaction, self.checkpoints.insists) = (Compaction::Unwanted, false);
         }
         if let Some(mut job) = self.table.merge(&self.checkpoints.retention, room_bytes) {
-            job.is_urgent |= self.room.is_short();
+            job.is_urgent |= self.room.is_short() || self.is_tight();
             self.spawn(job, Finished::Merge);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use ledgerline_protocol::probe;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -60,6 +61,12 @@ impl Entries {
         self.bytes
     }
 
+    /// What the entries after this one take. It must be within the log.
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        let later = self.held.range((index - self.base.index) as usize..);
+        later.map(|(entry, _)| weight(entry) as u64).sum()
+    }
+
     pub fn end(&self) -> Position {
         let last = self.held.back();
         last.map_or(self.base, |(entry, _)| Position { term: entry.term, index: entry.index })
@@ -94,6 +101,13 @@ impl Entries {
 
     pub fn frame_of(&self, index: u64) -> Option<u64> {
         self.get(index).map(|(_, frame)| *frame)
+    }
+
+    /// Notes that the entry is being logged again, and returns its content.
+    pub fn move_to_frame(&mut self, index: u64, frame: u64) -> Bytes {
+        let held = &mut self.held[(index - self.base.index - 1) as usize];
+        held.1 = frame;
+        held.0.data.clone()
     }
 
     /// The index that [`trim`](Self::trim) would make the base.

@@ -114,7 +114,8 @@ impl Replica {
 
     /// Asks for the next chunk as soon as the table has room for what it will bring.
     pub(crate) fn continue_gap(&mut self) {
-        let (mut peers, has_room) = (self.peers(), !self.is_table_overfull());
+        let (mut peers, has_room) =
+            (self.peers(), !self.is_table_overfull() && self.has_room_to_apply());
         let Some(gap) = self.gap.as_mut().filter(|gap| gap.entries.is_empty()) else { return };
         if peers.all(|peer| gap.is_of_no_use[peer.0]) {
             self.copy_instead();
@@ -126,6 +127,9 @@ impl Replica {
 
     pub(crate) fn tick_gap(&mut self) {
         let Some(gap) = &mut self.gap else { return };
+        if self.room.is_stuck() {
+            return self.copy_instead();
+        }
         let Some(idle_ticks) = gap.idle_ticks.map(|ticks| ticks + 1) else { return };
         gap.idle_ticks = Some(idle_ticks);
         // A peer that is known to have the entries is worth a longer wait than one that may be dead.
@@ -151,7 +155,7 @@ impl Replica {
 
     fn copy_instead(&mut self) {
         probe!("no peer has the entries that a hollow replica lacks");
-        tracing::info!(group = self.group.name, "no peer has the missed log: copying the table");
+        tracing::info!(group = self.group.name, "the missed log cannot be had: copying the table");
         self.gap = None;
         self.continue_download();
     }

@@ -20,7 +20,7 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, Seat, gap::Gap, persist::Record, reached_by};
+use crate::{Finished, Position, Replica, Seat, entries, gap::Gap, persist::Record, reached_by};
 
 /// What every message says of its sender's table.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,9 +31,12 @@ pub struct Holding {
     /// See [`Archiving`](crate::archiving::Archiving).
     checkpointed: [u64; Membership::MOST],
     /// See [`SetAside`](crate::set_aside::SetAside).
-    loss_was_accepted: bool,
+    last_loss: u64,
+    /// However old. See `replacing`.
+    has_table: bool,
     /// See [`Room`](crate::room::Room).
     is_short_of_disk: bool,
+    is_refusing: bool,
 }
 
 impl Replica {
@@ -63,20 +66,21 @@ impl Replica {
             applied_index,
             secured_index: self.raft.store().secured_index,
             checkpointed: self.archiving.checkpointed(),
-            loss_was_accepted: self.set_aside.loss_was_accepted(),
+            last_loss: self.set_aside.last_loss(),
+            has_table: self.table.runs().next().is_some(),
             is_short_of_disk: self.room.is_short(),
+            is_refusing: self.is_raft_leader() && self.lacks_majority_with_room(),
         }
     }
 
     pub(crate) fn note_holding(&mut self, from: Seat, theirs: Holding) {
-        if theirs.loss_was_accepted {
-            self.set_aside.accept_loss();
-        }
+        self.set_aside.hear_of_loss(theirs.last_loss);
+        self.replacing.note_peer(from, theirs.has_table);
         self.end_upload_if_held(from, theirs.applied_index);
         for peer in self.peers() {
             self.archiving.note_checkpoint(peer, theirs.checkpointed[peer.0]);
         }
-        self.room.note_peer(from, theirs.is_short_of_disk);
+        self.room.note_peer(from, theirs.is_short_of_disk, theirs.is_refusing);
         self.links[from.0].applied_index = theirs.applied_index;
         let peers = self.peers().map(|peer| self.links[peer.0].applied_index);
         let by_peers = reached_by(self.group.members.majority() - 1, peers);
@@ -84,6 +88,31 @@ impl Replica {
         let known = by_majority.max(theirs.secured_index).min(self.replicated_index());
         let entries = self.raft.mut_store();
         entries.secured_index = entries.secured_index.max(known);
+    }
+
+    /// Has a follower skip although the log still reaches it. It must be behind the secured position, and
+    /// some member must have the room to make a smaller table for it.
+    pub(crate) fn have_skip(&mut self, peer: Seat) {
+        if !self.is_serving() || self.are_all_short() {
+            return;
+        }
+        let (matched, secured) = (self.progress(peer).matched, self.raft.store().secured_index);
+        if matched == self.last_index() {
+            self.try_disks();
+        } else if matched < secured {
+            probe!("a follower that is stuck on a full disk skips");
+            let position = self.raft.store().position_of(secured);
+            let snapshot = Some(entries::snapshot_at(position, self.links.len())).into();
+            let (msg_type, to, term) =
+                (MessageType::MsgSnapshot, peer.raft_id(), self.raft.raft.term);
+            self.raft.raft.msgs.push(eraftpb::Message {
+                msg_type,
+                to,
+                term,
+                snapshot,
+                ..Default::default()
+            });
+        }
     }
 
     /// Raft would wait for an answer, and then probe with one message at a time. A slow follower
@@ -138,8 +167,13 @@ impl Replica {
 
         // Catching up may outlast the room for the log. What a majority has applied can go.
         let (base, secured) = (entries.base(), entries.secured_index);
-        if self.is_hollow() && self.is_log_full() && secured > base.index {
-            self.raft.mut_store().trim(secured, self.tuning.log_bytes / 2);
+        if !self.is_hollow() || secured <= base.index {
+            return;
+        }
+        let is_crowding = self.is_log_crowding_disk();
+        if is_crowding || self.is_log_full() {
+            let keep_bytes = if is_crowding { 0 } else { self.tuning.log_bytes / 2 };
+            self.raft.mut_store().trim(secured, keep_bytes);
             self.record_latest_again();
         }
     }

@@ -94,7 +94,7 @@ pub enum Fitness {
     /// It has no table to serve from.
     Hollow,
     /// It is not sound, is draining or has not been heard from. Or it follows with a stalled disk, or
-    /// leads in a term that should end, or has no room in its table because a job has hung.
+    /// leads in a term that should end, or has no room in its table because a job has hung, or none on its disk.
     Unfit,
     Fit,
 }
@@ -251,7 +251,9 @@ impl Replica {
         let is_unfit = match self.is_raft_leader() {
             true => self.leadership.unwanted_term == Some(self.raft.raft.term),
             false => self.disk_wait() >= STALL,
-        } || self.is_stopped_by_a_hung_job();
+        } || self.is_stopped_by_a_hung_job()
+            || self.is_out_of_room()
+            || self.waits_for_merges();
         if self.is_hollow() {
             Fitness::Hollow
         } else if is_unfit || self.leadership.draining || !self.standing.is_sound() {

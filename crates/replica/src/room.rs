@@ -1,20 +1,35 @@
-//! How a replica shares out the free space of its disk.
+//! How a replica shares out the free space of its disk, and what frees it.
 //!
-//! The last part of the disk is a *reserve*. A group takes no new writes unless a majority of its
-//! replicas have more than that free. The reserve is then spent on what cannot be refused: logging
-//! aborts and commits that are decided already, and the checkpoints that let the log be reused.
-//! Merges may use half of it, because they are what gives space back.
+//! The last part of the disk is a *reserve*. Each kind of writing stops at its own line:
+//!
+//! | writer | leaves free | what frees its room |
+//! |---|---|---|
+//! | the archive | four reserves | the peer's return, or this line |
+//! | new entries, and their checkpoints | the reserve. While merges run, also the room that those need | merges |
+//! | merges | half of the reserve, or a quarter if the replica has been short for a while | their own end |
+//! | applying what is logged, which frees the log | a quarter of the reserve | the next checkpoint |
+//! | a copy, and entries that a replica has missed | half of the reserve | `replacing` |
+//! | entries that finish what has begun, votes | nothing | they are bounded, since new work is refused |
+//!
+//! Below the reserve a replica is *short*. A follower that is short takes no more entries, and a leader hands
+//! over. If that leaves no majority, the group *refuses* new work instead, and they all log what finishes the rest.
 //!
 //! Before that, space is *low*. Deleted and overwritten rows may be what fills the disk, and ordinary
 //! merges may never reach them, so the replica then *compacts* its whole table. Rows go on expiring, so
-//! it does that again each time that space has been low for twice as long.
+//! it does that again each time that space has been low for twice as long. The log gives back its spare files.
+//!
+//! Merges are what gives space back, but they need some first, and on a small disk the reserve is too little. So
+//! a replica is *tight* when its next entries would leave them less than they need. It then compacts, and
+//! takes no entries until that ends. The compaction writes small runs, so the next needs less. A follower that
+//! is *stuck* all the same, short and with no room to merge, has its table replaced by a copy.
 
 use ledgerline_model::{Membership, Reason};
-use ledgerline_storage::Space;
+use ledgerline_protocol::probe;
+use ledgerline_storage::{Job, Lane, Space, directory};
 use raft::eraftpb::{self, MessageType};
 
 use crate::checkpoint::Compaction;
-use crate::{Replica, Seat};
+use crate::{Finished, Replica, Seat, message::Message};
 
 /// The reserve is this share of the disk. That leaves a tenth of a disk that is 85% full for merges.
 const RESERVE_DIVISOR: u64 = 20;
@@ -30,6 +45,12 @@ const LOW_RESERVES: u64 = 3;
 const MEASURE_TICKS: u32 = 4;
 /// A peer that has been silent for this long is not counted on to store anything.
 const SILENT_TICKS: u32 = 40;
+/// After so many readings, what a short replica had left to log is logged, and merges may have most of the rest.
+const SETTLED_READINGS: u64 = 32;
+/// After so many, a replica that cannot merge gives up on its own table.
+const STUCK_READINGS: u64 = 100;
+/// Enough for a new identity, and the frames that a replica writes before it may delete anything (guessed).
+const MOST_BALLAST_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Room {
@@ -40,6 +61,17 @@ pub struct Room {
     low_readings: u64,
     /// By seat: what each peer last said of its own disk.
     is_peer_short: [bool; Membership::MOST],
+    /// By seat: whether the peer last said that it leads, and refuses new work for lack of room.
+    is_peer_refusing: [bool; Membership::MOST],
+    /// See [`Table::room_to_merge`](ledgerline_storage::Table::room_to_merge).
+    merge_bytes: u64,
+    /// It is tight, and may not merge the runs that it has lent to a peer. That lasts too long to wait for.
+    is_pinned: bool,
+    /// The most that was free since its last compaction for being tight, if it has been tight ever since.
+    compacted_at: Option<u64>,
+    /// How many readings in a row have found it short, with no room for the merge that might help.
+    stuck_readings: u64,
+    has_ballast: bool,
 }
 
 impl Room {
@@ -72,12 +104,16 @@ impl Room {
         self.space.free_bytes >= (LOW_RESERVES + 1) * self.reserve_bytes()
     }
 
+    fn is_well_into_reserve(&self) -> bool {
+        self.space.free_bytes < self.reserve_bytes() / 4 * 3
+    }
+
     pub fn is_low(&self) -> bool {
         self.space.free_bytes < LOW_RESERVES * self.reserve_bytes()
     }
 
-    pub fn note_peer(&mut self, peer: Seat, is_short: bool) {
-        self.is_peer_short[peer.0] = is_short;
+    pub fn note_peer(&mut self, peer: Seat, is_short: bool, is_refusing: bool) {
+        (self.is_peer_short[peer.0], self.is_peer_refusing[peer.0]) = (is_short, is_refusing);
     }
 
     pub fn space(&self) -> Space {
@@ -85,21 +121,56 @@ impl Room {
     }
 
     pub fn is_short(&self) -> bool {
-        self.is_short
+        self.is_short || self.is_pinned
     }
 
     pub fn for_merges(&self) -> u64 {
-        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 2)
+        if self.is_short && self.low_readings >= SETTLED_READINGS {
+            return self.for_freeing();
+        }
+        self.for_catching_up(0)
+    }
+
+    /// For work that is the only way to free anything.
+    fn for_freeing(&self) -> u64 {
+        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4)
+    }
+
+    /// Once so much more has been freed.
+    pub fn for_catching_up(&self, freed_bytes: u64) -> u64 {
+        (self.space.free_bytes + freed_bytes).saturating_sub(self.reserve_bytes() / 2)
+    }
+
+    fn is_tight(&self, unwritten_bytes: u64) -> bool {
+        self.merge_bytes + unwritten_bytes > self.for_merges()
+    }
+
+    /// To be called while no merge or checkpoint is under way. Returns whether it is time to compact. If
+    /// that does not help, the rows are all in use, and it is tried again only once more have been added.
+    fn note_rest(&mut self, unwritten_bytes: u64) -> bool {
+        let left = self.space.free_bytes.saturating_sub(unwritten_bytes);
+        let is_tight = self.is_tight(unwritten_bytes);
+        let recent = self.compacted_at.filter(|&then| then <= left + self.reserve_bytes() / 4);
+        self.compacted_at = is_tight.then(|| left.max(recent.unwrap_or(0)));
+        is_tight && recent.is_none()
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.stuck_readings >= STUCK_READINGS
     }
 
     /// Whether so much more can be stored without touching the reserve.
     pub fn fits(&self, bytes: u64) -> bool {
-        bytes + self.reserve_bytes() <= self.space.free_bytes
+        self.fits_after(bytes, 0)
+    }
+
+    pub fn fits_after(&self, bytes: u64, freed_bytes: u64) -> bool {
+        bytes + self.reserve_bytes() <= self.space.free_bytes + freed_bytes
     }
 
     /// Whether full disks are what leaves this replica and the `live` peers without a majority.
     fn lacks_majority(&self, live: impl Iterator<Item = Seat>, majority: usize) -> bool {
-        let all = live.map(|peer| self.is_peer_short[peer.0]).chain([self.is_short]);
+        let all = live.map(|peer| self.is_peer_short[peer.0]).chain([self.is_short()]);
         let (short, count) =
             all.fold((0, 0), |(short, count), is| (short + usize::from(is), count + 1));
         short > 0 && count - short < majority
@@ -114,21 +185,116 @@ impl Replica {
     /// Why a leader must refuse new work, if it must. Either cause lasts too long to wait for. It
     /// must still log whatever finishes the work that has begun.
     pub fn refusal(&self) -> Option<Reason> {
-        let live = self.peers().filter(|peer| self.links[peer.0].silent_ticks < SILENT_TICKS);
-        if self.room.lacks_majority(live, self.group.members.majority()) {
+        // A leader that is short hands over, but there may be nobody to take over.
+        if self.lacks_majority_with_room() || self.room.is_well_into_reserve() {
             return Some(Reason::DiskFull);
         }
         self.is_short_of_log().then_some(Reason::Busy)
     }
 
+    pub(crate) fn lacks_majority_with_room(&self) -> bool {
+        let live = self.peers().filter(|peer| self.links[peer.0].silent_ticks < SILENT_TICKS);
+        self.room.lacks_majority(live, self.group.members.majority())
+    }
+
+    pub(crate) fn are_all_short(&self) -> bool {
+        self.room.is_short() && self.peers().all(|peer| self.room.is_peer_short[peer.0])
+    }
+
+    /// Whether the group logs only what finishes the work that has begun, for which any room may be used.
+    fn is_group_refusing(&self) -> bool {
+        match Seat::from_raft(self.raft.raft.leader_id) {
+            Some(leader) if leader == self.me => self.lacks_majority_with_room(),
+            Some(leader) => self.room.is_peer_refusing[leader.0],
+            None => false,
+        }
+    }
+
+    /// It is short, and the group goes on without it.
+    pub(crate) fn is_out_of_room(&self) -> bool {
+        self.room.is_short() && !self.is_group_refusing()
+    }
+
+    pub(crate) fn is_tight(&self) -> bool {
+        self.room.is_tight(self.table.unwritten_bytes()) && !self.is_copying()
+    }
+
+    /// It waits only for jobs that are under way, so the wait ends by itself.
+    pub(crate) fn waits_for_merges(&self) -> bool {
+        self.is_tight() && self.is_freeing_room() && !self.is_group_refusing()
+    }
+
     /// Whether a follower must ignore this message, as if it were lost, because its log, its checkpoints or
     /// its merges have stalled. Its leader goes on sending, and all of that would stay in memory.
     pub(crate) fn has_no_room_for(&self, message: &eraftpb::Message) -> bool {
-        // One that is copying adds nothing to its memtable, and needs the log in order to be rid of it.
-        let is_table_full =
-            self.table.unflushed_bytes() > self.tuning.memtable_bytes() && !self.is_copying();
-        matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
-            && (self.log.open_bytes() > self.tuning.backlog_bytes || is_table_full)
+        let is_table_full = self.is_memtable_full() && !self.is_copying();
+        let lags =
+            self.is_log_full() && !self.is_hollow() && self.applied.index < self.replicated_index();
+        let lacks_memory =
+            self.log.open_bytes() > self.tuning.backlog_bytes || is_table_full || lags;
+        // One that is copying adds nothing to its table, and needs the log in order to be rid of it.
+        let is_replacing = self.is_copying() && !self.replacing.awaits_room();
+        let lacks_disk = match message.msg_type {
+            // Its answer takes no room, and tells the leader how far behind it is.
+            MessageType::MsgAppend
+                if !self.raft.raft.raft_log.match_term(message.index, message.log_term) =>
+            {
+                false
+            }
+            MessageType::MsgAppend if self.is_group_refusing() => {
+                message.commit > self.last_index() && !self.has_room_to_catch_up()
+            }
+            MessageType::MsgAppend if is_replacing || !self.standing.is_sound() => {
+                !self.has_room_to_catch_up()
+            }
+            MessageType::MsgAppend => self.room.is_short() || self.waits_for_merges(),
+            // A skip frees the log, and is the way to a copy, which may be smaller than this table.
+            MessageType::MsgSnapshot => false,
+            _ => return false,
+        };
+        lacks_memory || lacks_disk
+    }
+
+    /// Entries are compressed, so a short log can hold more rows than memory or the disk does. A leader's are
+    /// in its memtable already.
+    pub(crate) fn has_room_to_apply(&self) -> bool {
+        let lacks_disk = self.waits_for_merges()
+            || self.is_hollow() && self.room.is_short()
+            || self.room.is_short && self.room.for_freeing() <= self.table.unwritten_bytes();
+        let must_lead = self.is_raft_leader() && !self.is_hollow();
+        self.is_serving() || !self.is_memtable_full() && (!lacks_disk || must_lead)
+    }
+
+    fn has_room_to_catch_up(&self) -> bool {
+        let unwritten = if self.is_copying() { 0 } else { self.table.unwritten_bytes() };
+        self.room.for_catching_up(0) > unwritten + self.log.open_bytes() as u64
+    }
+
+    fn is_memtable_full(&self) -> bool {
+        self.table.unflushed_bytes() > self.tuning.memtable_bytes()
+    }
+
+    /// Its way out is a copy, for which the source has room to compact. That helps only if the table is
+    /// what fills the disk.
+    fn note_if_stuck(&mut self) {
+        let is_stuck = self.room.is_short
+            && !self.is_freeing_room()
+            && self.has_merge_left()
+            && self.table.disk_bytes() > self.room.space.total_bytes / 4;
+        self.room.stuck_readings = if is_stuck { self.room.stuck_readings + 1 } else { 0 };
+        let leader = Seat::from_raft(self.raft.raft.leader_id).filter(|&it| it != self.me);
+        if let Some(leader) = leader.filter(|_| self.room.is_stuck() && !self.is_hollow()) {
+            self.send(leader, Message::WantSkip);
+        }
+    }
+
+    fn lay_ballast(&mut self) {
+        if !self.room.is_short() && !std::mem::replace(&mut self.room.has_ballast, true) {
+            let (disk, bytes) =
+                (self.disk.clone(), MOST_BALLAST_BYTES.min(self.tuning.segment_bytes));
+            let lay = Job::new(Lane::Merge, move || directory::lay_ballast(&*disk, bytes));
+            self.spawn(lay, |()| Finished::Chore);
+        }
     }
 
     pub(crate) fn tick_room(&mut self) {
@@ -137,6 +303,14 @@ impl Replica {
             if self.room.count_reading() {
                 self.checkpoints.compaction = Compaction::AwaitsCheckpoint;
             }
+            let rests = !self.is_freeing_room() && !self.is_copying();
+            if rests && self.room.note_rest(self.table.unwritten_bytes()) {
+                probe!("a replica compacts while its merges still have room");
+                self.checkpoints.insist_on_compaction();
+            }
+            self.note_if_stuck();
+            self.lay_ballast();
+            self.keep_log_small();
             self.make_room_for_copy();
             self.continue_merging();
         }
@@ -148,6 +322,8 @@ impl Replica {
         let Ok(space) = self.disk.space() else { return };
         let (group, was_short) = (&self.group.name, self.room.is_short());
         self.room.note_space(space);
+        self.room.merge_bytes = self.table.room_to_merge();
+        self.room.is_pinned = self.is_tight() && self.transfers.offered_below() > 0;
         match (was_short, self.room.is_short()) {
             (false, true) => tracing::error!(group, space.free_bytes, "the disk is nearly full"),
             (true, false) => tracing::info!(group, space.free_bytes, "the disk has room again"),
@@ -207,7 +383,7 @@ mod tests {
         let lacks =
             |room: &Room, live: &[usize]| room.lacks_majority(live.iter().map(|&n| Seat(n)), 2);
         assert!(!lacks(&room, &[]), "a leader that is cut off does not blame the disks");
-        room.note_peer(Seat(1), true);
+        room.note_peer(Seat(1), true, false);
         assert_eq!([lacks(&room, &[1, 2]), lacks(&room, &[1])], [false, true]);
         with_free(&mut room, 0);
         assert!(lacks(&room, &[1, 2]));

@@ -1,19 +1,28 @@
-//! Reads the table's files again and again, slowly, so that damage is found while two good copies
+//! Reads the replica's files again and again, slowly, so that damage is found while two good copies
 //! remain. Otherwise cold data could rot on one replica after another, unnoticed.
 //!
-//! A *pass* reads the runs that there were when it began, in order of name. Runs that come later have
-//! just been written, and wait for the next pass. So a pass ends however fast the table grows.
+//! A *pass* reads the identity, and then the runs and the segments of the log that there were when it
+//! began, in order of name. Files that come later have just been written, and wait for the next pass. So a
+//! pass ends however fast the table grows. It reads what the next start would: each file by its name, and
+//! from the device.
+//!
+//! A damaged run has the replica rebuilt from the others. But all that the log and the identity hold is in
+//! memory too, which may be its last good copy, so those are written again.
 
 use std::{ops::Range, sync::Arc};
 
-use ledgerline_storage::table::{Run, Verification};
-use ledgerline_storage::{Fault, Job, Lane};
+use ledgerline_protocol::probe;
+use ledgerline_storage::table::{Run, RunInfo, Verification};
+use ledgerline_storage::{Fault, Inspection, Job, Lane, directory};
 use serde::{Deserialize, Serialize};
 
 use crate::{Finished, Replica, TICK};
 
 /// The rest after each read. A read is at least one chunk, which by default makes 42 GiB a day.
 const REST_TICKS: u64 = 40;
+/// A segment is read whole. It earns a rest for every so many bytes, up to a limit.
+const BYTES_PER_REST: u64 = 1 << 20;
+const MOST_RESTS: u64 = 4;
 /// A larger table is read faster, so that a pass takes about a day.
 const PASS_TICKS: u64 = 24 * 3_600_000 / TICK.as_millis() as u64;
 /// Progress by this many chunks is worth a write to the log, if nothing else is being written.
@@ -23,14 +32,23 @@ const NOTEWORTHY_CHUNKS: u64 = 16;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Progress {
     /// The names that this pass has yet to read.
-    names: Range<u64>,
+    runs: Range<u64>,
+    segments: Range<u64>,
     began_unix_ms: u64,
-    /// When the last complete pass began. Every byte of the table was intact at some time since.
+    /// When the last complete pass began. Every byte that a start needs was intact at some time since.
     intact_unix_ms: u64,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Part {
+    Identity,
+    Run(u64),
+    Segment(u64),
 }
 
 pub struct Scrub {
     progress: Progress,
+    identity: Arc<[u8]>,
     state: State,
     /// Since the last read began. It may have waited long for its turn, and the next makes up for that.
     ticks: u64,
@@ -43,10 +61,18 @@ enum State {
     Reading,
 }
 
+/// The result of one read.
+pub enum Scrubbed {
+    Identity { was_damaged: bool },
+    Run(RunInfo, Result<Box<Verification>, Fault>),
+    Segment(Inspection),
+}
+
 impl Scrub {
-    pub fn resume(progress: Progress) -> Self {
+    pub fn resume(progress: Progress, identity: Vec<u8>) -> Self {
         let state = State::Resting { until_tick: REST_TICKS, unfinished: None };
-        Self { progress, state, ticks: 0, unrecorded_bytes: 0 }
+        let identity = identity.into();
+        Self { progress, identity, state, ticks: 0, unrecorded_bytes: 0 }
     }
 
     pub fn progress(&self) -> Progress {
@@ -59,73 +85,117 @@ impl Scrub {
         since.map_or(0, |since| unix_ms.saturating_sub(since) / 1_000)
     }
 
-    /// Returns whether it is time for [`read`](Self::read).
-    fn tick(&mut self) -> bool {
-        self.ticks += 1;
-        matches!(self.state, State::Resting { until_tick, .. } if self.ticks >= until_tick)
-    }
-
-    fn read(
-        &mut self,
-        runs: &[&Arc<Run>],
-        unix_ms: u64,
-        least_bytes: usize,
-    ) -> Option<Job<Result<Box<Verification>, Fault>>> {
-        let State::Resting { unfinished, .. } = &mut self.state else { return None };
-        let (unfinished, ticks) = (unfinished.take(), std::mem::take(&mut self.ticks));
-        let names: Vec<_> = runs.iter().map(|run| run.info.name).collect();
-        let next = self.progress.next(&names, unix_ms)?;
-        let run = (*runs.iter().find(|run| run.info.name == next)?).clone();
-        let table_bytes: u64 = runs.iter().map(|run| run.info.bytes).sum();
-        let bytes = least_bytes.max((table_bytes / PASS_TICKS * ticks) as usize);
-        self.state = State::Reading;
-        Some(Job::new(Lane::Merge, move || {
-            // A run that has been merged away meanwhile was read by that merge.
-            let unfinished = unfinished.filter(|it| it.run().name == next);
-            let mut verification = unfinished.unwrap_or_else(|| Box::new(Verification::of(run)));
-            verification.advance(bytes).map(|()| verification)
-        }))
-    }
-
-    fn handle_read(&mut self, verification: Box<Verification>) {
-        if verification.is_complete() {
-            self.progress.names.start = verification.run().name + 1;
-            self.unrecorded_bytes += verification.run().bytes;
-        }
-        let unfinished = Some(verification).filter(|it| !it.is_complete());
-        self.state = State::Resting { until_tick: self.ticks + REST_TICKS, unfinished };
+    fn rest(&mut self, rests: u64, unfinished: Option<Box<Verification>>) {
+        self.state = State::Resting { until_tick: self.ticks + rests * REST_TICKS, unfinished };
     }
 }
 
 impl Progress {
-    /// The name of the run to read, among those that the table has. It may begin a new pass.
-    fn next(&mut self, names: &[u64], unix_ms: u64) -> Option<u64> {
-        let first_in =
-            |range: &Range<u64>| names.iter().copied().filter(|it| range.contains(it)).min();
-        first_in(&self.names).or_else(|| {
+    /// What to read next, given the names that the replica has. It may begin a new pass.
+    fn next(&mut self, runs: &[u64], segments: &[u64], unix_ms: u64) -> Part {
+        let first_in = |range: &Range<u64>, names: &[u64]| {
+            names.iter().copied().filter(|it| range.contains(it)).min()
+        };
+        let run = first_in(&self.runs, runs).map(Part::Run);
+        run.or(first_in(&self.segments, segments).map(Part::Segment)).unwrap_or_else(|| {
             self.intact_unix_ms = if self.began_unix_ms > 0 { self.began_unix_ms } else { unix_ms };
             self.began_unix_ms = unix_ms;
-            self.names = 0..names.iter().max().map_or(0, |last| last + 1);
-            first_in(&self.names)
+            let all = |names: &[u64]| 0..names.iter().max().map_or(0, |last| last + 1);
+            (self.runs, self.segments) = (all(runs), all(segments));
+            Part::Identity
         })
     }
 }
 
 impl Replica {
     pub(crate) fn tick_scrub(&mut self) {
-        if self.scrub.tick() {
-            let runs: Vec<_> = self.table.runs().collect();
-            if let Some(read) = self.scrub.read(&runs, self.unix_ms, self.tuning.chunk_bytes) {
-                self.spawn(read, Finished::Scrubbed);
-            }
+        self.scrub.ticks += 1;
+        if self.log.is_damaged() {
+            self.mend_log();
+        } else if let State::Resting { until_tick, unfinished } = &mut self.scrub.state
+            && self.scrub.ticks >= *until_tick
+        {
+            let unfinished = unfinished.take();
+            let read = self.scrub_next(unfinished);
+            self.spawn(read, Finished::Scrubbed);
+            (self.scrub.state, self.scrub.ticks) = (State::Reading, 0);
         }
     }
 
-    pub(crate) fn handle_scrubbed(&mut self, verification: Box<Verification>) {
-        self.scrub.handle_read(verification);
-        if self.scrub.unrecorded_bytes > NOTEWORTHY_CHUNKS * self.tuning.chunk_bytes as u64 {
+    pub(crate) fn handle_scrubbed(&mut self, scrubbed: Scrubbed) -> Result<(), Fault> {
+        let (group, chunk_bytes) = (&self.group.name, self.tuning.chunk_bytes as u64);
+        self.scrub.rest(1, None);
+        match scrubbed {
+            Scrubbed::Identity { was_damaged: false } => {}
+            Scrubbed::Identity { was_damaged: true } => {
+                tracing::error!(group, "the identity was damaged, and has been written again");
+            }
+            Scrubbed::Run(_, Ok(verification)) if !verification.is_complete() => {
+                self.scrub.rest(1, Some(verification));
+            }
+            Scrubbed::Run(run, Ok(_)) => {
+                self.scrub.progress.runs.start = run.name + 1;
+                self.scrub.unrecorded_bytes += run.bytes;
+            }
+            Scrubbed::Run(info, Err(fault)) => match self.table.runs().find(|it| it.info == info) {
+                Some(run) => return Err(run.note(fault)),
+                // It has been merged away meanwhile, and its file may be gone.
+                None if matches!(fault, Fault::Damaged(_)) => {}
+                None => return Err(fault),
+            },
+            Scrubbed::Segment(inspection) => {
+                if self.log.handle_inspected(&inspection) {
+                    tracing::error!(group, inspection.name, "a file of the log is damaged");
+                }
+                self.scrub.progress.segments.start = inspection.name + 1;
+                self.scrub
+                    .rest((inspection.read_bytes / BYTES_PER_REST).clamp(1, MOST_RESTS), None);
+            }
+        }
+        if self.scrub.unrecorded_bytes > NOTEWORTHY_CHUNKS * chunk_bytes {
             self.scrub.unrecorded_bytes = 0;
             self.log_vows();
+        }
+        Ok(())
+    }
+
+    fn scrub_next(
+        &mut self,
+        unfinished: Option<Box<Verification>>,
+    ) -> Job<Result<Scrubbed, Fault>> {
+        let runs = Vec::from_iter(self.table.runs().map(|run| run.info.name));
+        let segments = Vec::from_iter(self.log.segment_names());
+        let disk = self.disk.clone();
+        match self.scrub.progress.next(&runs, &segments, self.unix_ms) {
+            Part::Identity => {
+                let own = self.scrub.identity.clone();
+                Job::new(Lane::Merge, move || {
+                    let was_damaged = directory::mend_identity(&*disk, &own)?;
+                    Ok(Scrubbed::Identity { was_damaged })
+                })
+            }
+            Part::Run(name) => {
+                let run = self.table.runs().find(|run| run.info.name == name);
+                let info = run.expect("it was just listed").info;
+                let due_bytes = self.table.disk_bytes() / PASS_TICKS * self.scrub.ticks;
+                let bytes = self.tuning.chunk_bytes.max(due_bytes as usize);
+                // A run that has been merged away meanwhile was read by that merge.
+                let unfinished = unfinished.filter(|it| it.run() == info);
+                let mut check = unfinished.unwrap_or_else(|| Box::new(Verification::of(info)));
+                Job::new(Lane::Merge, move || {
+                    let read = Run::open(&*disk, info).and_then(|run| check.advance(&run, bytes));
+                    Ok(Scrubbed::Run(info, read.map(|()| check)))
+                })
+            }
+            Part::Segment(name) => self.log.inspect(name).map(|it| it.map(Scrubbed::Segment)),
+        }
+    }
+
+    fn mend_log(&mut self) {
+        if !self.log.has_good_segment() {
+            self.prepare_segment();
+        } else if self.rewrite_log() {
+            probe!("a damaged log is written again");
         }
     }
 }
@@ -137,13 +207,19 @@ mod tests {
     #[test]
     fn a_pass_ends_although_runs_are_added_faster_than_they_are_read() {
         let (mut progress, mut names) = (Progress::default(), vec![7, 2, 5]);
-        let order = [1_000, 2_000, 3_000, 4_000].map(|now| {
-            let next = progress.next(&names, now).unwrap();
-            progress.names.start = next + 1;
+        let order = [1_000, 2_000, 3_000, 4_000, 5_000, 6_000, 7_000].map(|now| {
+            let next = progress.next(&names, &[4, now], now);
+            match next {
+                Part::Identity => {}
+                Part::Run(name) => progress.runs.start = name + 1,
+                Part::Segment(name) => progress.segments.start = name + 1,
+            }
             names.extend([now, now + 1]);
             next
         });
-        assert_eq!(order, [2, 5, 7, 2]);
-        assert_eq!(Scrub::resume(progress).age_s(9_000), 8, "the complete pass began at 1 s");
+        use Part::*;
+        assert_eq!(order, [Identity, Run(2), Run(5), Run(7), Segment(4), Identity, Run(2)]);
+        let scrub = Scrub::resume(progress, Vec::new());
+        assert_eq!(scrub.age_s(9_000), 8, "the complete pass began at 1 s");
     }
 }

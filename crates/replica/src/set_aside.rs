@@ -3,41 +3,95 @@
 //! They may be the last copy of something. A replica that has caught up with its group has all that
 //! was ever replicated, so it needs them no longer. The exception is a group in which an operator
 //! has vouched for a replica that had lost data. The group's history may have a hole from then on,
-//! and what is set aside, on any of its replicas, may be the only way to find out what was in it.
+//! and the files that any of its replicas had at that time may be the only way to find out what was in it.
+//!
+//! So a replica that hears of such a loss deletes neither what is set aside nor its old table. Once it has
+//! caught up with the history that follows, it has those files [kept](directory::Kept) for an operator, and
+//! the loss is *settled*. What it sets aside later is from that history, and is removed as usual.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use ledgerline_storage::{Disk, Job, Lane, directory};
 
+use crate::{Finished, Replica};
+
 pub struct SetAside {
-    /// `None` if there are no such files, or their removal has begun.
+    /// Of the files that are not kept. `None` if there are none, or their removal has begun.
     bytes: Option<u64>,
-    /// It is kept in the log and repeated in every message, and is never cleared.
-    loss_was_accepted: bool,
+    kept_bytes: Option<u64>,
+    /// Names the latest accepted loss, or is 0. It is kept in the log and repeated in every message.
+    last_loss: u64,
+    settled_loss: u64,
 }
 
 impl SetAside {
-    pub fn new(bytes: Option<u64>, loss_was_accepted: bool) -> Self {
-        Self { bytes, loss_was_accepted }
+    pub fn find(disk: &dyn Disk, last_loss: u64) -> io::Result<Self> {
+        let files = directory::survey_set_aside(disk)?;
+        let (settled_loss, last_loss) = (files.kept.loss, last_loss.max(files.kept.loss));
+        Ok(Self { bytes: files.other_bytes, kept_bytes: files.kept_bytes, last_loss, settled_loss })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.or(self.kept_bytes).is_none()
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes.unwrap_or(0)
+        self.bytes.unwrap_or(0) + self.kept_bytes.unwrap_or(0)
     }
 
-    pub fn loss_was_accepted(&self) -> bool {
-        self.loss_was_accepted
+    pub fn removable_bytes(&self) -> Option<u64> {
+        self.bytes.filter(|_| self.is_settled())
     }
 
-    /// An operator has vouched for this replica although it has lost data, or a peer says as much.
-    pub fn accept_loss(&mut self) {
-        self.loss_was_accepted = true;
+    pub fn note_more(&mut self, bytes: u64) {
+        *self.bytes.get_or_insert(0) += bytes;
+    }
+
+    pub fn last_loss(&self) -> u64 {
+        self.last_loss
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.settled_loss == self.last_loss
+    }
+
+    /// An operator has vouched for this replica although it has lost data. It may have forgotten the
+    /// earlier losses with the rest, so a count would not do to tell this one from them.
+    pub fn accept_loss(&mut self, unix_ms: u64) {
+        self.last_loss = unix_ms.max(self.last_loss.saturating_add(1));
+    }
+
+    pub fn hear_of_loss(&mut self, loss: u64) {
+        self.last_loss = self.last_loss.max(loss);
+    }
+}
+
+impl Replica {
+    /// It waits until this replica has, on its own disk, all that the group has replicated.
+    pub(crate) fn tidy_set_aside(&mut self) {
+        if !self.is_witnessed() || !self.is_whole() || !self.is_in_use {
+            return;
+        }
+        let follows_history = self.leader().is_some() && self.applied.term == self.raft.raft.term;
+        if self.set_aside.is_settled() {
+            self.remove_set_aside();
+        } else if follows_history && self.checkpoints.has_cleaned_up() {
+            let SetAside { bytes, kept_bytes, last_loss, settled_loss } = &mut self.set_aside;
+            *kept_bytes = [*kept_bytes, bytes.take()].into_iter().flatten().reduce(|a, b| a + b);
+            *settled_loss = *last_loss;
+            let (disk, loss) = (self.disk.clone(), *last_loss);
+            let keep = Job::new(Lane::Checkpoint, move || directory::keep_set_aside(&*disk, loss));
+            self.spawn(keep, |()| Finished::Chore);
+        }
     }
 
     /// To be called when the group is known to have all that it ever replicated on other files.
-    pub fn remove(&mut self, disk: &Arc<dyn Disk>) -> Option<Job<io::Result<()>>> {
-        self.bytes.take_if(|_| !self.loss_was_accepted)?;
-        let disk = disk.clone();
-        Some(Job::new(Lane::Cleanup, move || directory::remove_set_aside(&*disk)))
+    pub(crate) fn remove_set_aside(&mut self) {
+        if self.set_aside.removable_bytes().is_some() {
+            self.set_aside.bytes = None;
+            let disk = self.disk.clone();
+            let remove = Job::new(Lane::Cleanup, move || directory::remove_set_aside(&*disk));
+            self.spawn(remove, |()| Finished::Chore);
+        }
     }
 }

@@ -7,7 +7,8 @@
 //!
 //! The log records which runs have arrived, so the copy goes on after a restart of either side.
 
-use std::{collections::BTreeMap, io, mem, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, mem, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::Membership;
@@ -17,7 +18,7 @@ use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Manifest};
-use crate::{Finished, Replica, Seat, message::Message};
+use crate::{Finished, Position, Replica, Seat, message::Message, replacing::CheckRequest};
 
 /// Ticks without progress after which a request is repeated.
 pub const REPEAT_TICKS: u32 = 8;
@@ -31,6 +32,8 @@ const RECORDED_STEPS: u64 = 16;
 
 pub struct Transfers {
     uploads: [Option<Upload>; Membership::MOST],
+    /// How many in a row a peer has had no room for.
+    too_large_offers: u64,
     pub source: Seat,
     offer: Option<Manifest>,
     idle_ticks: u32,
@@ -49,9 +52,11 @@ pub struct Progress {
     pub runs: Vec<RunInfo>,
 }
 
-struct Upload {
-    checkpoint: Checkpoint,
-    idle_ticks: u32,
+pub struct Upload {
+    pub checkpoint: Checkpoint,
+    pub idle_ticks: u32,
+    /// The peer's latest request for a check, and whether that is done.
+    pub checked: Option<(CheckRequest, bool)>,
     /// Repeated fetches must not pile up behind a slow disk.
     is_reading: bool,
 }
@@ -61,8 +66,8 @@ enum Copy {
     #[default]
     None,
     Fetching(Partial),
-    /// A job has the [`Partial`] of the run with this hash.
-    Writing(u64),
+    /// A job has the [`Partial`] of the run with this hash, of which so much has arrived.
+    Writing(u64, u64),
 }
 
 /// A run that is being copied.
@@ -75,7 +80,16 @@ pub struct Partial {
 impl Transfers {
     pub fn new(source: Seat, copied: Vec<Arc<Run>>) -> Self {
         let (uploads, copy) = Default::default();
-        Self { uploads, source, offer: None, idle_ticks: 0, invested_ticks: 0, copy, copied }
+        Self {
+            uploads,
+            too_large_offers: 0,
+            source,
+            offer: None,
+            idle_ticks: 0,
+            invested_ticks: 0,
+            copy,
+            copied,
+        }
     }
 
     /// Returns whether the progress is now worth recording.
@@ -91,6 +105,20 @@ impl Transfers {
     pub fn progress(&self) -> Option<Progress> {
         let runs = Vec::from_iter(self.copied.iter().map(|run| run.info));
         (!runs.is_empty()).then_some(Progress { source: self.source, runs })
+    }
+
+    /// They hold the old table open.
+    pub fn end_uploads(&mut self) -> impl Send + use<> {
+        mem::take(&mut self.uploads)
+    }
+
+    pub fn upload(&mut self, to: Seat) -> Option<&mut Upload> {
+        self.uploads[to.0].as_mut()
+    }
+
+    /// The source is at work for this replica, though it has sent nothing.
+    pub fn note_sign_of_life(&mut self) {
+        self.idle_ticks = 0;
     }
 
     /// Every run that is held open for a peer has a name below this.
@@ -113,6 +141,16 @@ impl Replica {
         }
     }
 
+    /// The source of a copy that is too large compacts its table, at longer and longer intervals.
+    pub(crate) fn handle_decline(&mut self, from: Seat, is_too_large: bool) {
+        let Some(upload) = self.transfers.uploads[from.0].take() else { return };
+        self.table.drop_later(upload);
+        self.transfers.too_large_offers += u64::from(is_too_large);
+        if is_too_large && self.transfers.too_large_offers.is_power_of_two() {
+            self.checkpoints.insist_on_compaction();
+        }
+    }
+
     pub(crate) fn handle_want(&mut self, to: Seat, index: u64) {
         let suffices = |checkpoint: &Checkpoint| checkpoint.manifest.position.index >= index;
         let upload = &mut self.transfers.uploads[to.0];
@@ -121,6 +159,7 @@ impl Replica {
             *upload = checkpoint.map(|checkpoint| Upload {
                 checkpoint,
                 idle_ticks: 0,
+                checked: None,
                 is_reading: false,
             });
         }
@@ -134,7 +173,7 @@ impl Replica {
 
     pub(crate) fn handle_fetch(&mut self, to: Seat, hash: u64, offset: u64) {
         let Some(upload) = &mut self.transfers.uploads[to.0] else { return };
-        upload.idle_ticks = 0;
+        (upload.idle_ticks, self.transfers.too_large_offers) = (0, 0);
         let Some(run) = upload.run(hash).filter(|_| !upload.is_reading) else { return };
         upload.is_reading = true;
         let chunk_bytes = self.tuning.chunk_bytes;
@@ -159,7 +198,7 @@ impl Replica {
     pub(crate) fn handle_bad_copy(&mut self, from: Seat, hash: u64) {
         if let Some(run) = self.transfers.uploads[from.0].as_ref().and_then(|it| it.run(hash)) {
             probe!("a copy of a run is bad");
-            self.spawn(Job::new(Lane::Copy, move || run.verify()), |()| Finished::Chore);
+            self.spawn(Job::new(Lane::Copy, move || run.verify_raw()), |()| Finished::Chore);
         }
     }
 
@@ -168,12 +207,18 @@ impl Replica {
             offer.position <= manifest.position
                 && (offer.position, &offer.runs) != (manifest.position, &manifest.runs)
         });
-        if from == self.transfers.source && self.is_copying() && is_news {
+        if from != self.transfers.source || !self.is_copying() {
+            return;
+        }
+        if is_news {
             self.discard_copies_except(&manifest.runs);
             self.transfers.offer = Some(manifest);
             self.make_room_for_copy();
-            self.note_progress();
+            if !self.replacing.is_waiting() {
+                self.note_progress();
+            }
         }
+        self.decline_if_waiting();
     }
 
     pub(crate) fn handle_chunk(&mut self, hash: u64, offset: u64, bytes: Bytes) {
@@ -183,9 +228,10 @@ impl Replica {
             return;
         }
         self.stats.snapshot_bytes_received += bytes.len() as u64;
-        let Copy::Fetching(mut partial) =
-            mem::replace(&mut self.transfers.copy, Copy::Writing(hash))
-        else {
+        let Copy::Fetching(mut partial) = mem::replace(
+            &mut self.transfers.copy,
+            Copy::Writing(hash, offset + bytes.len() as u64),
+        ) else {
             unreachable!()
         };
         let disk = self.disk.clone();
@@ -205,7 +251,7 @@ impl Replica {
     }
 
     pub(crate) fn handle_copied(&mut self, copy: Option<Arc<Run>>) {
-        let Copy::Writing(run) = mem::take(&mut self.transfers.copy) else { unreachable!() };
+        let Copy::Writing(run, _) = mem::take(&mut self.transfers.copy) else { unreachable!() };
         match copy {
             Some(copy) => {
                 if self.transfers.add_copy(copy) {
@@ -229,7 +275,7 @@ impl Replica {
             return;
         }
         let Transfers { source, offer, idle_ticks, invested_ticks, copy, .. } = &mut self.transfers;
-        if matches!(copy, Copy::Writing(_)) {
+        if matches!(copy, Copy::Writing(..)) {
             return *invested_ticks += 1;
         }
         *idle_ticks += 1;
@@ -240,7 +286,9 @@ impl Replica {
             (*source, *offer) = (next.expect("a third member"), None);
             (*idle_ticks, *invested_ticks) = (0, 0);
             self.ask_for_offer();
-        } else if *idle_ticks % REPEAT_TICKS == 0 {
+        } else if *idle_ticks % REPEAT_TICKS == 0
+            && self.replacing.is_offer_due(self.ticks, REPEAT_TICKS)
+        {
             // The source may have restarted, and forgotten what it offered.
             self.ask_for_offer();
             self.fetch();
@@ -264,27 +312,26 @@ impl Replica {
         }
     }
 
-    /// If the rest of the copy does not fit on the disk, deletes what the copy is going to replace.
-    /// A majority has applied more than that, and a peer has just offered it. But after a loss
-    /// that an operator has accepted, this replica's files may have what nobody else's do.
-    pub(crate) fn make_room_for_copy(&mut self) {
-        let Transfers { offer: Some(offer), copied, .. } = &self.transfers else { return };
-        let offered: u64 = offer.runs.iter().map(|run| run.bytes).sum();
-        let missing = offered.saturating_sub(copied.iter().map(|run| run.info.bytes).sum());
-        if self.room.fits(missing) || self.set_aside.loss_was_accepted() {
-            return;
-        }
-        if let Some(job) = self.set_aside.remove(&self.disk) {
-            self.spawn(job, |()| Finished::Chore);
-        }
-        if self.table.runs().next().is_some() {
-            probe!("a hollow replica gives up its table to make room");
-            tracing::warn!(
-                group = self.group.name,
-                "deleting the old table to make room for a copy"
-            );
-            self.give_up_table();
-        }
+    /// How much of the offer has yet to arrive, and its index.
+    pub(crate) fn missing_bytes(&self) -> Option<(u64, u64)> {
+        let Transfers { offer, copy, copied, .. } = &self.transfers;
+        let Manifest { runs, position, .. } = offer.as_ref()?;
+        let held = BTreeSet::from_iter(self.table.runs().chain(copied).map(|run| run.info.hash));
+        let arrived = |run: &RunInfo| match copy {
+            _ if held.contains(&run.hash) => run.bytes,
+            Copy::Fetching(partial) if partial.info.hash == run.hash => partial.offset,
+            Copy::Writing(hash, bytes) if *hash == run.hash => run.bytes.min(*bytes),
+            _ => 0,
+        };
+        Some((runs.iter().map(|run| run.bytes - arrived(run)).sum(), position.index))
+    }
+
+    /// The size of the table's runs that the offer does not have, if there are any.
+    pub(crate) fn replaceable_bytes(&self) -> Option<u64> {
+        let offered = self.transfers.offer.iter().flat_map(|offer| &offer.runs);
+        let offered = BTreeSet::from_iter(offered.map(|run| run.hash));
+        let others = self.table.runs().filter(|run| !offered.contains(&run.info.hash));
+        others.map(|run| run.info.bytes).reduce(|a, b| a + b)
     }
 
     pub(crate) fn continue_download(&mut self) {
@@ -320,9 +367,15 @@ impl Replica {
             self.transfers.copy = Copy::None;
             file.into_iter().for_each(|file| self.discard(name, file));
         }
+        self.measure_room();
+        let missing = self.missing_bytes().map_or(0, |(bytes, _)| bytes);
+        let has_room = self.room.for_catching_up(0) >= missing.min(self.tuning.chunk_bytes as u64);
         let Transfers { source, offer: Some(offer), copy, copied, .. } = &mut self.transfers else {
             return;
         };
+        if !self.replacing.may_fetch() || !has_room {
+            return;
+        }
         if let Copy::None = copy
             && let Err(mut info) = match_copies(&offer.runs, copied, self.table.runs())
         {
@@ -354,6 +407,10 @@ impl Replica {
 }
 
 impl Upload {
+    pub fn position(&self) -> Position {
+        self.checkpoint.manifest.position
+    }
+
     fn run(&self, hash: u64) -> Option<Arc<Run>> {
         self.checkpoint.runs.iter().find(|run| run.info.hash == hash).cloned()
     }

@@ -80,8 +80,14 @@ mod linux {
 
     use ledgerline_protocol::Moment;
     use mio::{Interest, Registry, Token, unix::SourceFd};
-    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+    use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+    use rustix::io::Errno;
     use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
+
+    /// What a read gives if the data is lost. Past the page cache, a bad sector is `ENODATA` and a failed
+    /// integrity check `EILSEQ`. The last two are a file system's own bad checksum and bad structure.
+    pub const UNREADABLE: &[Errno] =
+        &[Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
 
     /// Ends a poll with microsecond precision, where the poll's own timeout rounds up to 1 ms.
     pub struct Alarm {
@@ -117,9 +123,20 @@ mod linux {
     /// A file system that cannot do it goes on buffering, which is as safe.
     pub fn bypass_page_cache(file: &fs::File) -> io::Result<()> {
         match fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT) {
-            Err(rustix::io::Errno::INVAL) => Ok(()),
+            Err(Errno::INVAL) => Ok(()),
             result => Ok(result?),
         }
+    }
+
+    /// Another handle, for reading past the page cache. It works for a file that has been removed, too.
+    /// If there can be none, the file is dropped from the cache instead.
+    pub fn reopen_uncached(file: &fs::File) -> Option<fs::File> {
+        let again = fs::File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
+        let direct = again.filter(|it| fcntl_setfl(it, OFlags::DIRECT).is_ok());
+        if direct.is_none() {
+            let _ = fadvise(file, 0, None, Advice::DontNeed);
+        }
+        direct
     }
 
     /// Reads as much as the page cache has. Since Linux 5.9 it also begins to read the rest.
@@ -167,6 +184,8 @@ mod portable {
     use ledgerline_protocol::Moment;
     use mio::{Registry, Token};
 
+    pub const UNREADABLE: &[rustix::io::Errno] = &[rustix::io::Errno::IO];
+
     /// A kqueue's own timeout is precise enough.
     pub struct Alarm;
 
@@ -187,6 +206,10 @@ mod portable {
 
     pub fn bypass_page_cache(_: &fs::File) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn reopen_uncached(_: &fs::File) -> Option<fs::File> {
+        None
     }
 
     pub fn read_without_waiting(_: &fs::File, _offset: u64, _: &mut [u8]) -> io::Result<usize> {

@@ -39,11 +39,15 @@ pub struct Excerpt {
 impl Archive {
     /// An empty one.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        for name in directory::numbered(&*disk, PREFIX)? {
-            disk.remove(&file_name(name))?;
-        }
+        Self::remove_all(&*disk)?;
         let (batches, unwritten, released) = Default::default();
         Ok(Self { disk, batches, bytes: 0, unwritten, next_name: 0, released })
+    }
+
+    pub(crate) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+        directory::numbered(disk, PREFIX)?
+            .into_iter()
+            .try_for_each(|it| disk.remove(&file_name(it)))
     }
 
     /// Of the entries that it has, unless it has none.
@@ -115,10 +119,7 @@ impl Archive {
         let names = Vec::from_iter(self.released.extract_if(.., |name| *name < written_below));
         let disk = (!names.is_empty()).then(|| self.disk.clone())?;
         Some(Job::new(Lane::Cleanup, move || {
-            names.into_iter().try_for_each(|name| match disk.remove(&file_name(name)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                result => result,
-            })
+            names.into_iter().try_for_each(|name| disk.remove_if_there(&file_name(name)))
         }))
     }
 }

@@ -19,6 +19,12 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Whoever has the file open can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
+    fn remove_if_there(&self, name: &str) -> io::Result<()> {
+        match self.remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
     fn sync(&self) -> io::Result<()>;
     /// Of the whole file system. It must not wait for the device.
     fn space(&self) -> io::Result<Space>;
@@ -52,6 +58,11 @@ pub trait File: Send + Sync {
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
         self.read_at(offset, buffer).map(|()| true)
     }
+    /// Like [`read_at`](Self::read_at), but never from the page cache, which can hide damage for as
+    /// long as the machine stays up.
+    fn read_from_device(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
@@ -59,7 +70,7 @@ pub trait File: Send + Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     /// Offsets and lengths are multiples of [`PAGE_BYTES`], each write is synced at once, and it
-    /// is read only at start-up: the page cache is of no use.
+    /// is read only by a start and by the scrub: the page cache is of no use.
     Log,
     /// Written once from start to end in the background, then read at random.
     Bulk,

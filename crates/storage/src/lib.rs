@@ -14,7 +14,7 @@ pub mod table;
 
 pub use archive::{Archive, Excerpt};
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
-pub use log::{Frame, Log, Provenance, Segment, SegmentSpec};
+pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::MemoryDisk;
 pub use table::{Miss, Table};

@@ -7,7 +7,7 @@ use ledgerline_client::Verdict;
 use ledgerline_model::{NodeId, Op, Reason};
 use serde_json::json;
 
-use crate::harness::{Cluster, eventually, exists, orders, until};
+use crate::harness::{Cluster, eventually, exists, orders, skip, until};
 
 const DISK_MIB: u64 = 200;
 const IS_INSIDE: &str = "LEDGERLINE_TEST_HAS_OWN_MOUNTS";
@@ -26,7 +26,7 @@ fn has_own_mounts(test: &str) -> bool {
     let scratch = tempfile::tempdir().unwrap();
     let trial = unshare().args(["mount", "-t", "tmpfs", "none"]).arg(scratch.path()).output();
     if !trial.is_ok_and(|trial| trial.status.success()) {
-        eprintln!("SKIPPED {test}: `unshare` cannot mount a file system here");
+        skip(test, "`unshare` cannot mount a file system here");
         return false;
     }
     let mut copy = unshare();

@@ -252,3 +252,9 @@ pub async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>)
 pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     eventually(what, async || holds().await.then_some(())).await;
 }
+
+/// For a test that cannot run here. In CI, every test must.
+pub fn skip(test: &str, why: &str) {
+    assert!(std::env::var_os("LEDGERLINE_REQUIRE_TOOLS").is_none(), "{test} cannot run: {why}");
+    eprintln!("SKIPPED {test}: {why}");
+}

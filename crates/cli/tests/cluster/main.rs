@@ -8,6 +8,7 @@ mod client_commands;
 mod commands;
 mod connections;
 mod content;
+mod directories;
 mod faults;
 mod full_disks;
 mod grpc;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{cell::Cell, cell::RefCell, fs, io, sync::Arc, thread};
 
 use ledgerline_storage::{Access, File, Lane, PAGE_BYTES};
+use rustix::io::Errno;
 
 use crate::os;
 
@@ -57,11 +58,9 @@ pub fn wait_for_room<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<
 }
 
 /// A sector that the device cannot read is repaired like one with a bad checksum: from the others.
-fn lost_if_unreadable(error: io::Error) -> io::Error {
-    match rustix::io::Errno::from_io_error(&error) {
-        Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
-        _ => error,
-    }
+pub fn lost_if_unreadable(error: io::Error) -> io::Error {
+    let is_lost = Errno::from_io_error(&error).is_some_and(|it| os::UNREADABLE.contains(&it));
+    if is_lost { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
 }
 
 pub struct RealFile {
@@ -127,6 +126,28 @@ impl File for RealFile {
         }
     }
 
+    fn read_from_device(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let direct = (self.access == Access::Bulk).then(|| os::reopen_uncached(&self.file));
+        let Some(direct) = direct.flatten() else { return self.read_at(offset, buffer) };
+        while !buffer.is_empty() {
+            // Whole pages, of which the file's last comes back short.
+            let skipped = (offset % PAGE_BYTES as u64) as usize;
+            let length = (skipped + buffer.len()).next_multiple_of(PAGE_BYTES).min(PIECE_BYTES);
+            let taken = with_aligned(length, |pages| {
+                let read = direct.read_at(pages, offset - skipped as u64);
+                let read = pages[..read.map_err(lost_if_unreadable)?].get(skipped..).unwrap_or(&[]);
+                let taken = read.len().min(buffer.len());
+                buffer[..taken].copy_from_slice(&read[..taken]);
+                io::Result::Ok(taken)
+            })?;
+            if taken == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            (offset, buffer) = (offset + taken as u64, &mut buffer[taken..]);
+        }
+        Ok(())
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if self.access == Access::Bulk {
             return self.write_bulk(offset, bytes);
@@ -172,5 +193,46 @@ mod tests {
             RealFile { file: fs::File::open("/proc/self/mem").unwrap(), access: Access::Bulk };
         let fault = Fault::from(file.read_at(0, &mut [0; 8]).unwrap_err());
         assert!(matches!(fault, Fault::Damaged(_)), "{fault}");
+    }
+
+    #[test]
+    fn so_do_the_errors_that_direct_reads_give_for_a_bad_sector_and_no_others() {
+        let is_damage =
+            |errno: Errno| matches!(lost_if_unreadable(errno.into()).into(), Fault::Damaged(_));
+        assert!(
+            [Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN].map(is_damage) == [true; 4]
+        );
+        assert!(
+            [Errno::NOMEM, Errno::MFILE, Errno::TIMEDOUT, Errno::ACCESS].map(is_damage)
+                == [false; 4]
+        );
+    }
+
+    /// What this thread has had the system fetch from a device.
+    fn fetched_bytes() -> Option<usize> {
+        let figures = fs::read_to_string("/proc/thread-self/io").ok()?;
+        figures.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+    }
+
+    #[test]
+    fn a_read_from_the_device_goes_there_although_the_file_is_cached() {
+        let bytes: Vec<u8> = (0..2 * PIECE_BYTES + 99).map(|_| fastrand::u8(..)).collect();
+        let file = RealFile { file: tempfile::tempfile().unwrap(), access: Access::Bulk };
+        file.write_at(0, &bytes).unwrap();
+        file.sync().unwrap();
+        let mut read = vec![0; bytes.len() - 7];
+        let mut fetches = |how: fn(&RealFile, u64, &mut [u8]) -> io::Result<()>| {
+            let before = fetched_bytes();
+            how(&file, 7, &mut read).unwrap();
+            assert!(read == bytes[7..]);
+            fetched_bytes().zip(before).is_some_and(|(after, before)| after - before >= PIECE_BYTES)
+        };
+        let has_fetched = fetches(RealFile::read_from_device);
+
+        // A file system that keeps everything in memory has no device to go to.
+        rustix::fs::fadvise(&file.file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        assert!(has_fetched || !fetches(RealFile::read_at));
+        let past_the_end = file.read_from_device(8, &mut read).unwrap_err();
+        assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
     }
 }

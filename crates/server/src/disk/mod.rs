@@ -8,18 +8,18 @@ mod witness;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, OpenOptions};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology};
-use ledgerline_storage::{Access, Disk, File, Space};
+use ledgerline_storage::{Access, Disk, File, Space, directory};
 
 pub use file::stand_back_as;
 pub use witness::witness_directory;
 
-use self::file::{RealFile, wait_for_room};
+use self::file::{RealFile, lost_if_unreadable, wait_for_room};
 use self::witness::Witness;
 use crate::outwait_predecessor;
 
@@ -49,10 +49,14 @@ impl DataDir {
             let witness = witnesses.join(format!("{}.{}", topology.node(me).name, group.name));
             let witness =
                 Witness::open(&witness).with_context(|| format!("opening {witness:?}"))?;
-            let path = path.join(&group.name);
-            create_durably(&path)?;
-            replicas.insert(group.id, Arc::new(ReplicaDir { path, witness }));
+            let replica = ReplicaDir { path: path.join(&group.name), witness };
+            if replica.path.exists() {
+                directory::check_owner(&replica, &topology.describe_replica(group, me))?;
+            }
+            replicas.insert(group.id, Arc::new(replica));
         }
+        // Only now, so that a start that is refused changes nothing.
+        replicas.values().try_for_each(|replica| create_durably(&replica.path))?;
         // Witnesses last as long as the boot, and so does the page cache.
         let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
         warm::warm(cold.map(|replica| replica.path.clone()).collect())?;
@@ -80,16 +84,16 @@ impl Disk for ReplicaDir {
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         // Not by truncating: whoever has the old file open must still be able to read it.
-        match self.remove(name) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => {}
-        }
+        self.remove_if_there(name)?;
         let create = || private_file().create_new(true).open(self.path.join(name));
         RealFile::wrap(wait_for_room(create)?, access)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        RealFile::wrap(private_file().open(self.path.join(name))?, access)
+        RealFile::wrap(
+            private_file().open(self.path.join(name)).map_err(lost_if_unreadable)?,
+            access,
+        )
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -135,12 +139,29 @@ fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
-/// A synced file is of no use if a power loss can take its directory.
+/// A synced file is of no use if a power loss can take its directory. One that exists already may have
+/// been made by a process that was killed before it synced, so every start syncs the whole path.
 fn create_durably(path: &Path) -> io::Result<()> {
-    let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     create_private_directory(path)?;
-    let mut parents = path.ancestors().skip(1).take(missing);
-    parents.try_for_each(|parent| fs::File::open(parent)?.sync_all())
+    let path = path.canonicalize()?;
+    let device = path.metadata()?.dev();
+    for parent in path.ancestors().skip(1) {
+        // What a file system is mounted on does not matter to the files in it.
+        if parent.metadata()?.dev() != device {
+            break;
+        }
+        match fs::File::open(parent).and_then(|parent| parent.sync_all()) {
+            Err(error) if is_somebody_elses(parent, &error) => break,
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// No earlier start can have made anything in a directory that it may not write to, or above it.
+fn is_somebody_elses(directory: &Path, error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
+        || rustix::fs::access(directory, rustix::fs::Access::WRITE_OK).is_err()
 }
 
 #[cfg(test)]

@@ -12,6 +12,9 @@ use crate::Fault;
 pub struct LayerInfo {
     pub(super) runs: usize,
     pub(super) from: Option<Vec<u8>>,
+    /// If it is the output of a merge that is under way: how many of the next layers are its inputs, and
+    /// how much it may yet add to the table.
+    pub(super) merge: Option<(usize, u64)>,
 }
 
 #[derive(Default)]
@@ -24,7 +27,7 @@ pub struct Layer {
 
 impl Layer {
     pub fn info(&self) -> LayerInfo {
-        LayerInfo { runs: self.runs.len(), from: self.from.clone() }
+        LayerInfo { runs: self.runs.len(), from: self.from.clone(), merge: None }
     }
 
     /// The same rows, for a job.

@@ -28,15 +28,21 @@ const PREFETCHED_LAYERS: usize = 16;
 pub struct Layers {
     /// Oldest first. One may have no runs, while a merge is under way.
     layers: Vec<Layer>,
-    /// The inputs of each merge that has begun. Its output is the layer before them. A later merge
-    /// is of newer layers, and is finished first.
-    merges: Vec<Range<usize>>,
+    /// Those that have begun. A later merge is of newer layers, and is finished first.
+    merges: Vec<Merge>,
     is_stepping: bool,
     /// See [`Table::lend_below`](super::Table::lend_below).
     lent_below: u64,
     cache_size: CacheSize,
     /// The layer and the run whose cache is swept next.
     hand: (usize, usize),
+}
+
+struct Merge {
+    /// Its output is the layer before them.
+    inputs: Range<usize>,
+    /// The most that it may yet add to the table, because its inputs' runs are removed only whole.
+    growth_bytes: u64,
 }
 
 /// What one step of a merge is to do.
@@ -46,6 +52,8 @@ pub struct Step {
     /// No layer is older than the inputs, so a tombstone has nothing to hide.
     pub is_oldest: bool,
     pub run_bytes: u64,
+    /// See [`merging::is_cramped`].
+    pub is_cramped: bool,
     pub is_urgent: bool,
 }
 
@@ -59,14 +67,33 @@ impl Layers {
         };
         let layers = infos.iter().map(layer).collect();
         assert!(runs.next().is_none(), "every run is in a layer");
-        Self {
-            layers,
-            merges: Vec::new(),
-            is_stepping: false,
-            lent_below: 0,
-            cache_size,
-            hand: (0, 0),
-        }
+        let merges = infos.iter().zip(1..).filter_map(|(info, first)| {
+            let (count, growth_bytes) = info.merge?;
+            Some(Merge { inputs: first..first + count, growth_bytes })
+        });
+        let merges = merges.collect();
+        Self { layers, merges, is_stepping: false, lent_below: 0, cache_size, hand: (0, 0) }
+    }
+
+    /// All that [`new`](Self::new) needs to go on with the merges. To begin them again would take more room.
+    pub fn infos(&self) -> impl Iterator<Item = LayerInfo> {
+        self.layers.iter().zip(1..).map(|(layer, next)| {
+            let merge = self.merges.iter().find(|merge| merge.inputs.start == next);
+            LayerInfo { merge: merge.map(|it| (it.inputs.len(), it.growth_bytes)), ..layer.info() }
+        })
+    }
+
+    /// The room that lets the merges under way end, and lets any two layers be merged after that, among them
+    /// new ones of these sizes. With so much, the whole table can be merged by degrees.
+    pub fn room_to_merge(&self, policy: Policy, new_layers: [u64; 2]) -> u64 {
+        let mut sizes = self.sizes();
+        let under_way = self.merges.iter().map(|merge| {
+            let steps = 2 * policy.shortest_step_bytes();
+            merging::total(&sizes[merge.inputs.clone()]).min(merge.growth_bytes + steps)
+        });
+        let under_way: u64 = under_way.sum();
+        sizes.extend(new_layers.map(|bytes| LayerSize { bytes, largest_run_bytes: bytes }));
+        under_way.max(policy.room_for_any_two(&sizes))
     }
 
     /// Oldest first.
@@ -96,6 +123,10 @@ impl Layers {
 
     pub fn is_stepping(&self) -> bool {
         self.is_stepping
+    }
+
+    pub fn has_unfinished_merge(&self) -> bool {
+        !self.merges.is_empty()
     }
 
     pub fn cache_bytes(&self) -> usize {
@@ -135,7 +166,7 @@ impl Layers {
         }
         let mut sizes = self.sizes();
         let first_mergeable = self.first_mergeable(&sizes, room_bytes);
-        let first_free = self.merges.last().map_or(0, |inputs| inputs.end).max(first_mergeable);
+        let first_free = self.first_outside_merges().max(first_mergeable);
         if let Some(inputs) = policy.choose(&sizes, first_free, is_read_often, room_bytes) {
             if !self.merges.is_empty() {
                 probe!("a merge begins between two steps of another");
@@ -143,7 +174,8 @@ impl Layers {
             self.begin_merge(inputs);
             sizes = self.sizes();
         }
-        let inputs = self.merges.last().filter(|inputs| inputs.start >= first_mergeable)?.clone();
+        let inputs =
+            self.merges.last().filter(|it| it.inputs.start >= first_mergeable)?.inputs.clone();
         let run_bytes = policy.step_bytes(&sizes, room_bytes);
         if room_bytes < merging::total(&sizes[inputs.clone()]).min(run_bytes) {
             return None;
@@ -153,6 +185,7 @@ impl Layers {
             is_oldest: self.layers[..inputs.start - 1].iter().all(|layer| layer.runs.is_empty()),
             inputs: self.layers[inputs].iter().map(Layer::uncached).collect(),
             run_bytes,
+            is_cramped: merging::is_cramped(&sizes, room_bytes),
             is_urgent: policy.is_urgent(self.layers.len()),
         })
     }
@@ -160,14 +193,21 @@ impl Layers {
     /// The step has written `run`, and stopped before `next_key` unless it has reached the end.
     /// Returns the runs that have left the table.
     pub fn end_step(&mut self, run: Option<Run>, next_key: Option<&[u8]>) -> Vec<Reader> {
-        let inputs = self.merges.last().expect("a step is of the latest merge").clone();
+        let inputs = self.merges.last().expect("a step is of the latest merge").inputs.clone();
         self.is_stepping = false;
+        let written_bytes = run.as_ref().map_or(0, |run| run.info.bytes);
         let output = run.map(|run| Reader::cached(Arc::new(run), &self.cache_size));
         self.layers[inputs.start - 1].runs.extend(output);
         let gone = match next_key {
             Some(key) => {
                 probe!("a merge takes several steps");
-                self.layers[inputs].iter_mut().flat_map(|layer| layer.drop_below(key)).collect()
+                let inputs = &mut self.layers[inputs];
+                let gone = Vec::from_iter(inputs.iter_mut().flat_map(|it| it.drop_below(key)));
+                let gone_bytes: u64 = gone.iter().map(|reader| reader.run.info.bytes).sum();
+                let growth = &mut self.merges.last_mut().expect("it was just here").growth_bytes;
+                *growth =
+                    (*growth + gone_bytes).saturating_sub(written_bytes).min(half_read(inputs));
+                gone
             }
             None => {
                 probe!("runs are merged");
@@ -209,8 +249,13 @@ impl Layers {
     }
 
     fn begin_merge(&mut self, inputs: Range<usize>) {
+        let growth_bytes = half_read(&self.layers[inputs.clone()]);
         self.layers.insert(inputs.start, Layer::default());
-        self.merges.push(inputs.start + 1..inputs.end + 1);
+        self.merges.push(Merge { inputs: inputs.start + 1..inputs.end + 1, growth_bytes });
+    }
+
+    fn first_outside_merges(&self) -> usize {
+        self.merges.last().map_or(0, |merge| merge.inputs.end)
     }
 
     /// On a cramped disk, no merge takes a layer that has a lent run, or an older layer.
@@ -227,9 +272,13 @@ impl Layers {
 
     /// Those that a merge counts on stay where they are.
     fn remove_empty_layers(&mut self) {
-        let first_free = self.merges.last().map_or(0, |inputs| inputs.end);
+        let first_free = self.first_outside_merges();
         self.layers.extract_if(first_free.., |layer| layer.runs.is_empty()).for_each(drop);
     }
+}
+
+fn half_read(inputs: &[Layer]) -> u64 {
+    inputs.iter().map(|layer| measure(layer).largest_run_bytes).sum()
 }
 
 fn measure(layer: &Layer) -> LayerSize {

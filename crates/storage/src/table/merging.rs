@@ -57,9 +57,10 @@ impl Policy {
         (total(layers) / RUNS_IN_A_LARGE_TABLE).clamp(self.run_bytes, largest)
     }
 
-    /// The same, but shorter on a disk that is nearly full, so that the merge can go on freeing it.
+    /// The same, but shorter on a disk that is nearly full, so that the merge can go on freeing it, and so that
+    /// the next merge of its output needs little room too.
     pub fn step_bytes(self, layers: &[LayerSize], room_bytes: u64) -> u64 {
-        self.run_bytes(layers, room_bytes).min(room_bytes / 2).max(self.shortest_step_bytes())
+        self.run_bytes(layers, room_bytes).min(room_bytes / 8).max(self.shortest_step_bytes())
     }
 
     /// All the layers if a merge of them fits in `room_bytes`, and otherwise as many of the newest as do.
@@ -72,7 +73,15 @@ impl Policy {
         Some(starts.find(fits)?..layers.len())
     }
 
-    fn shortest_step_bytes(self) -> u64 {
+    /// What a merge of two of the layers may need, whichever they are.
+    pub fn room_for_any_two(self, layers: &[LayerSize]) -> u64 {
+        let mut runs = Vec::from_iter(layers.iter().map(|layer| layer.largest_run_bytes));
+        runs.sort_unstable();
+        let half_read: u64 = runs.iter().rev().take(2).sum();
+        total(layers).min(half_read + 2 * self.shortest_step_bytes())
+    }
+
+    pub fn shortest_step_bytes(self) -> u64 {
         self.run_bytes.div_ceil(LARGEST_RUN_FACTOR)
     }
 

@@ -57,6 +57,8 @@ pub struct Table {
     frozen: Option<Frozen>,
     /// Tells the job that is writing it to stop.
     is_flush_abandoned: Arc<AtomicBool>,
+    /// Likewise for a step of a merge, which holds all of its inputs open.
+    is_merge_abandoned: Arc<AtomicBool>,
     layers: Layers,
     /// Since the last flush, and whether that was many between the last two.
     lookups: Cell<usize>,
@@ -111,6 +113,7 @@ impl Table {
             active: Memtable::new(tuning.memtable_bytes()),
             frozen: None,
             is_flush_abandoned: Arc::default(),
+            is_merge_abandoned: Arc::default(),
             layers,
             lookups: Cell::new(0),
             is_read_often: false,
@@ -322,12 +325,32 @@ impl Table {
     }
 
     pub fn layers(&self) -> impl Iterator<Item = LayerInfo> {
-        self.layers.iter().map(Layer::info)
+        self.layers.infos()
+    }
+
+    /// Of those that have any rows.
+    pub fn layer_count(&self) -> usize {
+        self.layers.iter().count()
+    }
+
+    /// The rows that are only in memory, which flushes have yet to put on the disk.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.memtable_bytes().into_iter().sum()
+    }
+
+    /// With so much room on the disk, once those rows are on it, merges can always go on.
+    pub fn room_to_merge(&self) -> u64 {
+        self.layers.room_to_merge(self.policy, self.memtable_bytes())
     }
 
     /// Whether a step of a merge has been handed out, and its result has not been adopted.
     pub fn is_merging(&self) -> bool {
         self.layers.is_stepping()
+    }
+
+    /// Whether a merge has steps left, though there may be no room for the next.
+    pub fn has_unfinished_merge(&self) -> bool {
+        self.layers.has_unfinished_merge()
     }
 
     /// Whether merges are so far behind that the owner should flush nothing more for now.
@@ -390,11 +413,15 @@ impl Table {
         room_bytes: u64,
     ) -> Option<Job<Result<Written, Fault>>> {
         let step = self.layers.begin_step(self.policy, self.is_read_often, room_bytes)?;
-        let rewrite = self.rewrite(retention, step.is_oldest, step.run_bytes);
-        let generation = self.generation;
+        let mut rewrite = self.rewrite(retention, step.is_oldest, step.run_bytes);
+        if step.is_cramped {
+            // The room for a merge is reckoned as if it wrote no more than it reads.
+            rewrite.packing = Packing::Tight;
+        }
+        let (generation, is_abandoned) = (self.generation, self.is_merge_abandoned.clone());
         let mut job = Job::new(Lane::Merge, move || {
             let mut cursor = Cursor::over(&[], &step.inputs)?;
-            let run = rewrite.run(&mut cursor, || false)?;
+            let run = rewrite.run(&mut cursor, || is_abandoned.load(Relaxed))?;
             let next_key = cursor.row().map(|(key, _)| key.to_vec());
             Ok(Written { generation, run, source: Rewritten::Layers { next_key } })
         });
@@ -442,6 +469,8 @@ impl Table {
         let memtables = (self.active.take(), self.frozen.take());
         self.drop_later((old, memtables));
         self.generation += 1;
+        mem::take(&mut self.is_flush_abandoned).store(true, Relaxed);
+        mem::take(&mut self.is_merge_abandoned).store(true, Relaxed);
     }
 
     /// A name that no run of this directory has.
@@ -457,6 +486,13 @@ impl Table {
         Job::new(Lane::Cleanup, move || {
             names.into_iter().try_for_each(|name| disk.remove(&Run::file_name(name)))
         })
+    }
+
+    /// The same, but it only sets them aside.
+    pub fn set_obsolete_aside(&mut self) -> Job<io::Result<()>> {
+        let (disk, names) = (self.disk.clone(), mem::take(&mut self.obsolete));
+        let names = Vec::from_iter(names.into_iter().map(Run::file_name));
+        Job::new(Lane::Cleanup, move || directory::set_aside(&*disk, &names))
     }
 
     /// Keeps something for [`drop_garbage`](Self::drop_garbage). To free an index takes
@@ -475,6 +511,11 @@ impl Table {
     fn memtables(&self) -> impl Iterator<Item = Indexed<'_>> {
         let frozen = self.frozen.iter().map(|it| it.indexed(self.active.lacks_carried_rows()));
         std::iter::once(self.active.indexed()).chain(frozen)
+    }
+
+    fn memtable_bytes(&self) -> [u64; 2] {
+        let frozen = self.frozen.as_ref().map_or(0, |frozen| frozen.logged().len());
+        [frozen as u64, (self.unflushed_bytes() + self.ahead().len()) as u64]
     }
 
     fn run_names(&self) -> BTreeSet<u64> {

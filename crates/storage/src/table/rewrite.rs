@@ -47,8 +47,8 @@ pub struct Rewrite {
 }
 
 impl Rewrite {
-    /// Leaves the cursor at the first key that it has not dealt with. If it keeps no row, it
-    /// makes no file.
+    /// Leaves the cursor at the first key that it has not dealt with. If it keeps no row, or is
+    /// told to stop, it leaves no file.
     pub fn run(
         &self,
         cursor: &mut Cursor,
@@ -56,9 +56,11 @@ impl Rewrite {
     ) -> Result<Option<Run>, Fault> {
         let mut writer: Option<Writer> = None;
         let mut finished_key = Vec::new();
-        while let Some((key, value)) = cursor.row()
-            && !must_stop()
-        {
+        while let Some((key, value)) = cursor.row() {
+            if must_stop() {
+                writer.map(|_| self.disk.remove(&Run::file_name(self.name))).transpose()?;
+                return Ok(None);
+            }
             if writer
                 .as_ref()
                 .is_some_and(|it| it.bytes() >= self.run_bytes && it.last_key() != key)

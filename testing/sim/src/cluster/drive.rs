@@ -29,6 +29,8 @@ pub struct DriveState {
     pub capacity_bytes: Option<u64>,
     /// It has been found `full`, or with a capacity.
     pub has_been_limited: bool,
+    /// Whether a replica's own writes must never use up the capacity: see `room` in the replica's crate.
+    pub must_keep_room: bool,
     /// The process was given an error, so it has a reason to stop.
     pub has_failed: bool,
     /// Without one, all of every file counts as cached.
@@ -219,6 +221,16 @@ impl File for Handle {
         self.read_at(offset, buffer).map(|()| true)
     }
 
+    fn read_from_device(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.drive.state().begin(Operation::Read)?;
+        let (range, content) = (self.range(offset, buffer.len()), self.inode.content());
+        buffer.copy_from_slice(content.bytes.get(range.clone()).ok_or(ErrorKind::UnexpectedEof)?);
+        if let Some(at) = content.hidden_rot.filter(|at| range.contains(at)) {
+            buffer[at - range.start] ^= 1;
+        }
+        Ok(())
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let range = self.range(offset, bytes.len());
         let mut drive = self.drive.state();
@@ -226,6 +238,7 @@ impl File for Handle {
         let was_alive = !drive.blown;
         let mut result = drive.begin(Operation::Write);
         if result.is_ok() && range.end as u64 > content.bytes.len() as u64 + free_bytes {
+            assert!(!drive.must_keep_room, "a replica has filled its own disk");
             result = drive.fail(ErrorKind::StorageFull);
         }
         // A write that fails or is interrupted may have got some pages in.

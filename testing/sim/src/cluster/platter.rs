@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+use ledgerline_storage::directory::BALLAST;
+
 use crate::Dice;
 
 /// The unit that a disk writes whole or not at all.
@@ -34,6 +36,8 @@ pub struct Content {
     abandoned: OldSectors,
     /// Offsets of flipped bits.
     rot: BTreeSet<usize>,
+    /// The offset of a byte that is wrong on the medium, while the page cache still has it right.
+    pub hidden_rot: Option<usize>,
 }
 
 impl Content {
@@ -160,7 +164,8 @@ impl Directory {
 
     /// Flips a bit, most likely one that means something: log files are mostly padding.
     pub fn rot(&mut self, dice: &mut Dice) {
-        let files: Vec<_> = self.files.values().filter(|f| !f.content().bytes.is_empty()).collect();
+        let used = self.files.iter().filter(|(name, _)| *name != BALLAST).map(|(_, file)| file);
+        let files: Vec<_> = used.filter(|file| !file.content().bytes.is_empty()).collect();
         let Some(file) = dice.choice(files) else { return };
         self.rotted.push(Arc::downgrade(&file.0));
         let mut content = file.content();

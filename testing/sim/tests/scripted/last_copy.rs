@@ -15,7 +15,7 @@ use ledgerline_storage::PAGE_BYTES;
 use crate::{C0, LOST_TRACK, SEATS, Script};
 
 /// Every replica of seats has several runs, and several files of log.
-fn with_a_table() -> Result<Script> {
+pub fn with_a_table() -> Result<Script> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.checkpoint_table_bytes = 4 << 10;
     setup.tuning.segment_bytes = 8 * PAGE_BYTES as u64;
@@ -28,13 +28,13 @@ fn with_a_table() -> Result<Script> {
 }
 
 impl Script {
-    fn seats_directory(&mut self, node: NodeId) -> Directory {
+    pub fn seats_directory(&mut self, node: NodeId) -> Directory {
         let seats = self.group_of(node);
         self.cluster.host(node).drive.state().directory(seats).copy()
     }
 
     /// What is in the files whose names begin so.
-    fn contents(&mut self, node: NodeId, prefix: &str) -> BTreeSet<Vec<u8>> {
+    pub fn contents(&mut self, node: NodeId, prefix: &str) -> BTreeSet<Vec<u8>> {
         let files = self.seats_directory(node).files.into_iter();
         let chosen = files.filter(|(name, _)| name.starts_with(prefix));
         chosen.map(|(_, file)| file.content().bytes.clone()).collect()
@@ -53,7 +53,7 @@ impl Script {
         runs
     }
 
-    fn still_has(&mut self, node: NodeId, runs: &BTreeSet<Vec<u8>>) -> Result<()> {
+    pub fn still_has(&mut self, node: NodeId, runs: &BTreeSet<Vec<u8>>) -> Result<()> {
         let gone = runs.difference(&self.contents(node, "")).count();
         ensure!(gone == 0, "node {node} has destroyed {gone} of its {} runs", runs.len());
         Ok(())
@@ -133,5 +133,79 @@ fn one_replica_without_its_log_is_rebuilt_and_then_tidies_up() -> Result<()> {
     ensure!(!is_tidy(&mut script), "it has set nothing aside");
     script.until(script.now() + ms(5_000), "it has removed what it set aside", is_tidy)?;
     ensure!(script.standing(node) == Some(Standing::Sound), "it removed them too soon");
+    script.finish()
+}
+
+/// As when the disks are not mounted yet.
+#[test]
+fn a_start_on_empty_directories_leaves_the_intact_ones_as_good_as_they_were() -> Result<()> {
+    let mut script = with_a_table()?;
+    let seats = script.group_of(SEATS[0]);
+    SEATS.iter().for_each(|&node| script.cluster.crash(node));
+    let intact = SEATS.map(|node| script.cluster.swap_files(node, seats, Directory::default()));
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    ensure!(script.cluster.leader(seats).is_none(), "the shard serves without its table");
+    SEATS.iter().for_each(|&node| script.cluster.crash(node));
+    for (node, directory) in SEATS.into_iter().zip(intact) {
+        script.cluster.swap_files(node, seats, directory);
+        script.cluster.start(node);
+    }
+    script.commit(C0, vec![ops::take("block", "the next", "ann")])?;
+    script.finish()
+}
+
+/// The empty one has acknowledged a sale by then, which the other lacks.
+#[test]
+fn a_directory_is_old_once_an_empty_one_has_served_in_its_place() -> Result<()> {
+    let (mut script, [leader, node, other]) = (Script::forgetful(60), SEATS);
+    let seats = script.group_of(node);
+    script.commit(C0, vec![ops::take("block", "1", "zoe")])?;
+    script.run_for(ms(500));
+    script.cluster.crash(node);
+    let first = script.cluster.swap_files(node, seats, Directory::default());
+    // So it acknowledges entries, but never becomes sound.
+    script.hold(|_, message| message.contains("Offer"));
+    script.cluster.start(node);
+    script.run_for(ms(500));
+    script.cluster.crash(other);
+    script.commit(C0, vec![ops::take("block", "the next", "ann")])?;
+    ensure!(script.standing(node) != Some(Standing::Sound), "{LOST_TRACK}");
+    [leader, node].into_iter().for_each(|it| script.cluster.crash(it));
+    script.cluster.swap_files(node, seats, first);
+    script.cluster.start(node);
+    let standing = script.standing(node);
+    ensure!(matches!(standing, Some(Standing::Suspect { lost: true, .. })), "it is {standing:?}");
+    script.lose_held();
+    script.finish()
+}
+
+/// An operator puts the logs back, and gives the runs that were set aside their old names.
+#[test]
+fn a_majority_that_gets_its_files_back_loses_nothing() -> Result<()> {
+    let (mut script, [a, b, away]) = (with_a_table()?, SEATS);
+    let seats = script.group_of(a);
+    script.cluster.crash(away);
+    script.commit(C0, vec![ops::take("block", "on two disks", "ann")])?;
+    [a, b].into_iter().for_each(|node| script.cluster.crash(node));
+    let logs = [a, b].map(|node| script.seats_directory(node));
+    for node in [a, b] {
+        script.delete(node, is_log);
+    }
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    ensure!(script.cluster.leader(seats).is_none(), "the shard serves without a sale");
+
+    for (node, mut restored) in [a, b].into_iter().zip(logs) {
+        script.cluster.crash(node);
+        restored.files.retain(|name, _| !name.starts_with("run-"));
+        for (name, file) in script.seats_directory(node).files {
+            let old_name = name.strip_prefix("damaged-1-").map(String::from);
+            restored.files.extend(old_name.map(|name| (name, file)));
+        }
+        script.cluster.swap_files(node, seats, restored.copy());
+        script.cluster.start(node);
+    }
+    script.commit(C0, vec![ops::take("block", "the next", "bob")])?;
     script.finish()
 }

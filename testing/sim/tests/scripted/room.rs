@@ -11,10 +11,10 @@ use ledgerline_storage::{Lane, PAGE_BYTES};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
-const DISK_BYTES: u64 = 4 << 20;
+pub const DISK_BYTES: u64 = 4 << 20;
 
 /// The limits are about as small beside the disk as the usual ones are beside a disk of 4 GiB.
-fn with_small_files() -> Script {
+pub fn with_small_files() -> Script {
     let setup = Setup::steady(Shape::default());
     let tuning = Tuning {
         segment_bytes: 8 * PAGE_BYTES as u64,
@@ -34,29 +34,29 @@ fn noise(seed: u64) -> String {
     (0..8 << 10).map(|_| char::from(dice.u32(32..127) as u8)).collect()
 }
 
-fn put(key: usize, version: u64) -> Vec<Op> {
+pub fn put(key: usize, version: u64) -> Vec<Op> {
     vec![ops::put(&format!("block-{key}"), "1", &noise(key as u64 ^ version << 32))]
 }
 
 impl Script {
-    fn limit_disks(&mut self, nodes: &[NodeId], bytes: u64) {
+    pub fn limit_disks(&mut self, nodes: &[NodeId], bytes: u64) {
         for &node in nodes {
             self.cluster.host(node).drive.state().capacity_bytes = Some(bytes);
         }
     }
 
-    fn percent_full(&mut self, node: NodeId) -> u64 {
+    pub fn percent_full(&mut self, node: NodeId) -> u64 {
         let space = self.cluster.host(node).drive.state().space();
         100 - space.free_bytes * 100 / space.total_bytes
     }
 
-    fn storage(&mut self, node: NodeId) -> Result<StorageStats> {
+    pub fn storage(&mut self, node: NodeId) -> Result<StorageStats> {
         let group = self.group_of(node);
         Ok(self.cluster.replica(node, group).context("it is down")?.storage)
     }
 
     /// Commits new keys until the node's disk is so full. Returns the next key.
-    fn fill(&mut self, node: NodeId, percent: u64, mut key: usize) -> Result<usize> {
+    pub fn fill(&mut self, node: NodeId, percent: u64, mut key: usize) -> Result<usize> {
         while self.percent_full(node) < percent {
             self.commit(C0, put(key, 0))?;
             key += 1;
@@ -64,12 +64,12 @@ impl Script {
         Ok(key)
     }
 
-    fn try_put(&mut self, key: usize) -> Option<Response> {
+    pub fn try_put(&mut self, key: usize) -> Option<Response> {
         let ask = self.transaction(put(key, 0));
         self.call(C0, ask, ms(5_000))
     }
 
-    fn reads_first_key(&mut self) -> Result<()> {
+    pub fn reads_first_key(&mut self) -> Result<()> {
         let read = ReadRequest { snapshot: None, reads: vec![ops::get("block-0", "1")] };
         let response = self.call(C0, Ask::Read(read), ms(1_000));
         ensure!(matches!(response, Some(Response::Read(_))), "a read was told {response:?}");
@@ -125,7 +125,7 @@ fn old_versions_do_not_fill_the_disk_of_a_replica_that_nobody_reads() -> Result<
 }
 
 /// Small files and small disks, on which old versions expire after this long.
-fn with_small_disks(versions_s: u64) -> Script {
+pub fn with_small_disks(versions_s: u64) -> Script {
     let retention = ledgerline_model::cluster::Retention { versions_s, ..<_>::default() };
     let tuning = with_small_files().setup.tuning.clone();
     let mut script =
@@ -240,7 +240,7 @@ fn coordinators_that_are_short_of_disk_take_no_commits_but_answer_the_rest() -> 
     script.finish()
 }
 
-fn awaits_a_copy(script: &mut Script, node: NodeId) -> Result<()> {
+pub fn awaits_a_copy(script: &mut Script, node: NodeId) -> Result<()> {
     let is_repaired = |script: &mut Script| {
         script.standing(node) == Some(Standing::Sound)
             && script.storage(node).is_ok_and(|it| it.snapshots_installed > 0)

@@ -128,10 +128,10 @@ impl Reader {
         let length = extent.end - extent.start;
         work::charge(cost::READ + length / 4);
         let sealed = match self.cache {
-            Some(_) => self.run.read_if_cached(extent)?,
+            Some(_) => self.run.read_if_cached(extent.clone())?,
             None => self.run.read_raw(extent.start, length as usize)?,
         };
-        self.run.unseal(sealed, part)
+        self.run.unseal(extent.start, sealed, part)
     }
 
     fn read_index_page(&self, page: usize) -> Result<Index, Fault> {

@@ -4,8 +4,11 @@
 //! | blocks of rows, compressed | index pages | filter pages | summary |
 //! ```
 //!
-//! Every part has a checksum of its own. Only the summary, which is a few hundred bytes for each
-//! megabyte, is always in memory. A lookup asks one page of the filter, and if the key may be there,
+//! Every part has a checksum of its own, which holds only at its place in its file, and a checkpoint
+//! has a hash of the summary. So neither a file nor a part can pass for another.
+//!
+//! Only the summary, which is a few hundred bytes for each megabyte, is always in memory.
+//! A lookup asks one page of the filter, and if the key may be there,
 //! one index page leads it to one block. Pages are read when they are needed, and then [cached](cache).
 
 mod block;
@@ -20,7 +23,7 @@ use std::{ops::Range, sync::Arc};
 
 use ledgerline_protocol::{codec, work};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use self::index::Index;
 pub(super) use self::{
@@ -45,6 +48,7 @@ pub struct RunInfo {
     /// Of the whole file.
     pub hash: u64,
     summary_at: u64,
+    summary_hash: u64,
 }
 
 pub struct Run {
@@ -57,6 +61,10 @@ pub struct Run {
 
 #[derive(Serialize, Deserialize)]
 struct Summary {
+    /// Of all that comes before it, so that no two runs with different rows have the same summary.
+    body_hash: u64,
+    /// See [`bind`].
+    salt: u64,
     first_family: u64,
     blocks: usize,
     /// In every index page but the last.
@@ -76,7 +84,8 @@ impl Run {
         let file = disk.open(&Self::file_name(info.name), Access::Bulk)?;
         let mut bytes = vec![0; (info.bytes - info.summary_at) as usize];
         file.read_at(info.summary_at, &mut bytes)?;
-        let summary = unseal(&bytes).and_then(|bytes| codec::decode(bytes).ok());
+        let own = Some(bytes).filter(|bytes| xxh3_64(bytes) == info.summary_hash);
+        let summary = own.and_then(|bytes| codec::decode(&bytes).ok());
         let summary = summary.ok_or_else(|| bad_checksum(info, "its summary"))?;
         Ok(Self { info, file, summary, damaged: false.into() })
     }
@@ -88,9 +97,18 @@ impl Run {
         Ok(bytes)
     }
 
-    /// Reads the whole file.
-    pub fn verify(self: &Arc<Self>) -> Result<(), Fault> {
-        Verification::of(self.clone()).advance(usize::MAX)
+    /// Reads the whole file from the device.
+    pub fn verify(&self) -> Result<(), Fault> {
+        Verification::of(self.info).advance(self, usize::MAX)
+    }
+
+    /// The same for what [`read_raw`](Self::read_raw) gives, which may come from the page cache.
+    pub fn verify_raw(&self) -> Result<(), Fault> {
+        let mut hash = Xxh3::new();
+        for offset in (0..self.info.bytes).step_by(PIECE_BYTES) {
+            hash.update(&self.read_raw(offset, PIECE_BYTES)?);
+        }
+        self.check_hash(&hash)
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -129,51 +147,66 @@ impl Run {
         Err(Fault::Miss(Miss::of(self.clone(), extent)))
     }
 
-    fn unseal(&self, mut bytes: Vec<u8>, part: &str) -> Result<Vec<u8>, Fault> {
+    fn check_hash(&self, hash: &Xxh3) -> Result<(), Fault> {
+        if hash.digest() != self.info.hash {
+            return Err(self.note(bad_checksum(self.info, "the file")));
+        }
+        Ok(())
+    }
+
+    fn unseal(&self, offset: u64, mut bytes: Vec<u8>, part: &str) -> Result<Vec<u8>, Fault> {
+        bind(&mut bytes, self.summary.salt, offset);
         let content = unseal(&bytes).ok_or_else(|| self.note(bad_checksum(self.info, part)))?;
         bytes.truncate(content.len());
         Ok(bytes)
     }
 
-    fn note(&self, fault: Fault) -> Fault {
+    /// Remembers that this run is the one at fault.
+    pub fn note(&self, fault: Fault) -> Fault {
         self.damaged.fetch_or(matches!(fault, Fault::Damaged(_)), Ordering::Relaxed);
         fault
     }
 }
 
-/// A check of a whole file against its hash, made a piece at a time.
+/// A check of a whole file against its hash, made a piece at a time. It does not hold the file open.
 pub struct Verification {
-    run: Arc<Run>,
+    run: RunInfo,
     offset: u64,
     hash: Xxh3,
 }
 
 impl Verification {
-    pub fn of(run: Arc<Run>) -> Self {
+    pub fn of(run: RunInfo) -> Self {
         Self { run, offset: 0, hash: Xxh3::new() }
     }
 
     pub fn run(&self) -> RunInfo {
-        self.run.info
+        self.run
     }
 
     pub fn is_complete(&self) -> bool {
-        self.offset == self.run.info.bytes
+        self.offset == self.run.bytes
     }
 
-    pub fn advance(&mut self, most_bytes: usize) -> Result<(), Fault> {
-        let end = self.run.info.bytes.min(self.offset.saturating_add(most_bytes as u64));
+    pub fn advance(&mut self, run: &Run, most_bytes: usize) -> Result<(), Fault> {
+        assert_eq!(run.info, self.run);
+        let end = self.run.bytes.min(self.offset.saturating_add(most_bytes as u64));
         while self.offset < end {
-            let piece =
-                self.run.read_raw(self.offset, PIECE_BYTES.min((end - self.offset) as usize))?;
+            let mut piece = vec![0; PIECE_BYTES.min((end - self.offset) as usize)];
+            let read = run.file.read_from_device(self.offset, &mut piece);
+            read.map_err(|error| run.note(error.into()))?;
             self.hash.update(&piece);
             self.offset += piece.len() as u64;
         }
-        if self.is_complete() && self.hash.digest() != self.run.info.hash {
-            return Err(self.run.note(bad_checksum(self.run.info, "the file")));
-        }
-        Ok(())
+        if self.is_complete() { run.check_hash(&self.hash) } else { Ok(()) }
     }
+}
+
+/// Mixes a part's place into the checksum that ends it. A second call takes it out again.
+fn bind(sealed: &mut [u8], salt: u64, offset: u64) {
+    let place = xxh3_64_with_seed(&offset.to_le_bytes(), salt).to_le_bytes();
+    let checksum = sealed.iter_mut().rev().take(CHECKSUM_BYTES);
+    checksum.zip(place).for_each(|(byte, mask)| *byte ^= mask);
 }
 
 fn bad_checksum(info: RunInfo, part: &str) -> Fault {

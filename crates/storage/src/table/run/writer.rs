@@ -3,10 +3,10 @@
 use std::{io, sync::Arc};
 
 use ledgerline_protocol::codec;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::super::family_of;
-use super::{PIECE_BYTES, Packing, Run, RunInfo, Summary, block, filter, index::Index};
+use super::{PIECE_BYTES, Packing, Run, RunInfo, Summary, bind, block, filter, index::Index};
 use crate::{Access, Disk, File, seal};
 
 /// An index page is for one block for every this many bytes that a block has. With the usual
@@ -29,6 +29,7 @@ pub struct Writer {
 /// A file that is written in large pieces, and hashed on the way.
 struct Output {
     file: Arc<dyn File>,
+    salt: u64,
     written: u64,
     buffer: Vec<u8>,
     hash: Xxh3,
@@ -42,7 +43,7 @@ impl Writer {
         packing: Packing,
     ) -> io::Result<Self> {
         let file = disk.create(&Run::file_name(name), Access::Bulk)?;
-        let output = Output { file, written: 0, buffer: Vec::new(), hash: Xxh3::new() };
+        let output = Output { file, salt: name, written: 0, buffer: Vec::new(), hash: Xxh3::new() };
         let (rows, first_family, last_key, index_pages, hashes) = Default::default();
         Ok(Self {
             name,
@@ -95,6 +96,8 @@ impl Writer {
         self.close_block()?;
         let blocks_bytes = self.output.end() as usize;
         let mut summary = Summary {
+            body_hash: 0,
+            salt: self.output.salt,
             first_family: self.first_family,
             blocks: self.index_pages.iter().map(Index::len).sum(),
             blocks_per_page: self.blocks_per_page(),
@@ -112,12 +115,17 @@ impl Writer {
             self.output.append(|bytes| bytes.extend_from_slice(page))?;
         }
         let summary_at = self.output.end();
-        self.output.append(|bytes| codec::encode_into(&summary, bytes))?;
+        let mut body_hash = self.output.hash.clone();
+        body_hash.update(&self.output.buffer);
+        summary.body_hash = body_hash.digest();
+        let encoded = codec::encode(&summary);
+        self.output.buffer.extend_from_slice(&encoded);
         self.output.write()?;
         let Output { file, written: bytes, hash, .. } = self.output;
         file.sync()?;
         disk.sync()?;
-        let info = RunInfo { name: self.name, bytes, hash: hash.digest(), summary_at };
+        let (hash, summary_hash) = (hash.digest(), xxh3_64(&encoded));
+        let info = RunInfo { name: self.name, bytes, hash, summary_at, summary_hash };
         Ok(Run { info, file, summary, damaged: false.into() })
     }
 
@@ -150,6 +158,7 @@ impl Output {
         let start = self.buffer.len();
         part(&mut self.buffer);
         seal(&mut self.buffer, start);
+        bind(&mut self.buffer, self.salt, self.written + start as u64);
         if self.buffer.len() >= PIECE_BYTES { self.write() } else { Ok(()) }
     }
 

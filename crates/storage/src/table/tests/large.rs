@@ -54,7 +54,7 @@ fn a_table_is_merged_as_it_grows_to_nine_tenths_of_its_disk() {
             assert!(fullest <= DISK_BYTES);
         }
     }
-    assert!(table.layers().count() <= 12, "{} layers", table.layers().count());
+    assert!(table.layer_count() <= 12, "{} layers", table.layer_count());
     assert!((0..rows).step_by(97).all(|n| as_of(&table, &scattered(n), n) == Some(n)));
 }
 
@@ -72,11 +72,11 @@ fn a_long_merge_lets_short_ones_go_first() {
         read_often(&table);
         add_layer(&mut table, 40_000 + layer * 10..40_010 + layer * 10);
     }
-    assert_eq!(table.layers().count(), 1 + 4 + 4);
+    assert_eq!(table.layer_count(), 1 + 4 + 4);
     step(&mut table, u64::MAX).unwrap();
-    assert_eq!(table.layers().count(), 1 + 4 + 1);
+    assert_eq!(table.layer_count(), 1 + 4 + 1);
     while step(&mut table, u64::MAX).is_some() {}
-    assert_eq!(table.layers().count(), 2);
+    assert_eq!(table.layer_count(), 2);
 }
 
 #[test]

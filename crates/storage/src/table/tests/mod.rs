@@ -1,7 +1,9 @@
 //! Tests of the table through its public methods.
 
 mod cold;
+mod cramped;
 mod large;
+mod misplaced;
 mod model;
 mod scaling;
 mod timing;

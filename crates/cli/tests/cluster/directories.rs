@@ -1,0 +1,117 @@
+//! What a start does to its data directory, and what a node does when its disk gives an error.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::{fs, path::Path};
+
+use ledgerline_model::NodeId;
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::json;
+
+use crate::harness::{BINARY, Cluster, exists, orders, skip, until};
+
+fn node_command(mut command: Command, cluster: &Cluster, node: NodeId, file: &Path) -> Command {
+    command.args(["node", "--name", cluster.name(node), "--cluster"]).arg(file);
+    command.arg("--data-dir").arg(cluster.data_dir(node));
+    command
+}
+
+/// A node whose system calls are recorded, and may be made to fail.
+struct Traced(Child);
+
+impl Traced {
+    fn is_possible(test: &str) -> bool {
+        let trial = Command::new("strace").args(["-o", "/dev/null", "true"]).output();
+        let is_possible = trial.is_ok_and(|trial| trial.status.success());
+        if !is_possible {
+            skip(test, "`strace` does not work here");
+        }
+        is_possible
+    }
+
+    fn start(cluster: &Cluster, node: NodeId, options: &[&str]) -> Self {
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-y", "-o"]).arg(cluster.dir().join("trace")).args(options).arg(BINARY);
+        let mut command = node_command(strace, cluster, node, &cluster.cluster_file());
+        Self(command.process_group(0).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    fn calls(cluster: &Cluster) -> String {
+        fs::read_to_string(cluster.dir().join("trace")).unwrap_or_default()
+    }
+}
+
+impl Drop for Traced {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+        let _ = self.0.wait();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_that_is_refused_makes_no_directory() {
+    let cluster = Cluster::start("coordinators=6,groups=2").await;
+    let mut file = cluster.topology().file().clone();
+    let mut coordinators = cluster.topology().coordinators().iter().copied();
+    let node = coordinators.find(|it| !cluster.group("catalog").members.contains(it)).unwrap();
+    cluster.kill(node);
+    let names = || fs::read_dir(cluster.data_dir(node)).unwrap().count();
+    let before = names();
+
+    file.catalog[0] = cluster.name(node).into();
+    let edited = cluster.dir().join("edited.toml");
+    fs::write(&edited, file.to_toml()).unwrap();
+    let refused = node_command(Command::new(BINARY), &cluster, node, &edited).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("wrong data directory"));
+    assert_eq!(names(), before);
+    cluster.start_node(node).unwrap();
+    cluster.wait_ready().unwrap();
+}
+
+/// As if the last start had been killed just after it made them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_syncs_the_directories_that_it_finds_into_their_parents() {
+    if !Traced::is_possible("a_start_syncs_the_directories_that_it_finds_into_their_parents") {
+        return;
+    }
+    let cluster = Cluster::small().await;
+    let (shard, node) = (cluster.group("orders-0"), cluster.group("orders-0").members[2]);
+    cluster.kill(node);
+    let traced = Traced::start(&cluster, node, &["-e", "trace=fsync"]);
+    cluster.until_sound(shard, node).await;
+    let data = cluster.data_dir(node).canonicalize().unwrap();
+    for parent in data.ancestors().take(2) {
+        let call = format!("<{}>", parent.display());
+        assert!(Traced::calls(&cluster).contains(&call), "{parent:?} was not synced");
+    }
+    drop(traced);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failed_sync_ends_the_node_and_is_not_tried_again() {
+    if !Traced::is_possible("a_failed_sync_ends_the_node_and_is_not_tried_again") {
+        return;
+    }
+    let cluster = Cluster::small().await;
+    let (shard, node) = (cluster.group("orders-0"), cluster.group("orders-0").members[2]);
+    cluster.open_accounts([]).await;
+    cluster.kill(node);
+    let log = cluster.data_dir(node).canonicalize().unwrap().join("orders-0/log-0");
+    let inject = ["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO:when=5"];
+    let options = [&inject[..], &["-P", log.to_str().unwrap()]].concat();
+    let mut traced = Traced::start(&cluster, node, &options);
+    until("the node to exit", async || {
+        cluster.commit(vec![orders().put("ann", "1", json!(1)).into()]).await;
+        traced.0.try_wait().unwrap().is_some()
+    })
+    .await;
+    assert!(!traced.0.wait().unwrap().success());
+    let calls = Traced::calls(&cluster);
+    let (_, later) = calls.split_once("(INJECTED)").unwrap();
+    assert!(!later.contains("fdatasync("), "{calls}");
+
+    cluster.start_node(node).unwrap();
+    cluster.until_sound(shard, node).await;
+    assert!(exists(&cluster.get(orders().get("ann", "1")).await));
+    cluster.assert_replicas_equal().await;
+}

@@ -1,0 +1,46 @@
+//! When old versions may go: which commit was the newest at each of some recent moments.
+//!
+//! A checkpoint saves how long ago those moments were. Otherwise a replica that keeps restarting would
+//! never have been up for long enough to drop anything, and its disk would fill. The time for which it is
+//! down does not count, so no wall clock is needed, and none can make a version expire early.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_model::Timestamp;
+use ledgerline_protocol::{Every, Moment};
+
+/// A version may outlive the retention by this share of it.
+const MARKS: u32 = 16;
+
+pub struct Ageing {
+    retention: Duration,
+    /// Each commit with the moment at which it becomes the horizon.
+    marks: VecDeque<(Moment, Timestamp)>,
+    marking: Every,
+}
+
+pub type Ages = Vec<(Duration, Timestamp)>;
+
+impl Ageing {
+    pub fn new(retention: Duration) -> Self {
+        Self { retention, marks: VecDeque::new(), marking: Every::new(retention / MARKS) }
+    }
+
+    /// Returns the newest commit that has just become old enough, if any has.
+    pub fn advance(&mut self, now: Moment, newest: Timestamp) -> Option<Timestamp> {
+        if self.marking.is_due(now) && self.marks.back().is_none_or(|(_, last)| *last != newest) {
+            self.marks.push_back((now + self.retention, newest));
+        }
+        std::iter::from_fn(|| self.marks.pop_front_if(|(due, _)| *due <= now)).map(|it| it.1).max()
+    }
+
+    pub fn save(&self, now: Moment) -> Ages {
+        let age = |due: Moment| self.retention.saturating_sub(due - now);
+        self.marks.iter().map(|&(due, commit)| (age(due), commit)).collect()
+    }
+
+    pub fn restore(&mut self, now: Moment, ages: Ages) {
+        let due = |age| now + self.retention.saturating_sub(age);
+        self.marks = ages.into_iter().map(|(age, commit)| (due(age), commit)).collect();
+    }
+}

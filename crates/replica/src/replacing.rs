@@ -1,0 +1,246 @@
+//! What a hollow replica does if a copy would not fit beside the files that it is going to replace.
+//!
+//! It must delete those first, and until the copy is complete they may turn out to have been the last good
+//! copy of something. So it deletes them only when both of these hold:
+//!
+//! - A majority of the group, without this replica, has just said that it *keeps* a table. For its own
+//!   table to go, those must be whole. For what it has set aside, which is damaged or incomplete, an old
+//!   table counts too. So when two need room, the one with the worse files goes first, and the other waits.
+//! - Since then, its source has *checked* all that it offers, by reading it from the device.
+//!
+//! Nor does it delete anything for a copy that would not fit even then. While it waits it goes on logging,
+//! and *declines* each offer, so that its source is free to merge.
+
+use std::sync::Arc;
+
+use ledgerline_model::Membership;
+use ledgerline_protocol::probe;
+use ledgerline_storage::table::{Run, Verification};
+use ledgerline_storage::{Fault, Job, Lane};
+use serde::{Deserialize, Serialize};
+
+use crate::transfer::SILENCE_TICKS;
+use crate::{Finished, Position, Replica, Seat, message::Message};
+
+/// One job of a check reads this many chunks, so that the lane is soon free for other peers.
+const CHECKED_CHUNKS: usize = 32;
+/// A replica that waits asks for a new offer this often. It declines none until it has waited so long,
+/// because the others' answers may be on their way, and the room that it has just freed may not show at once.
+const PATIENCE_TICKS: u64 = 80;
+
+#[derive(Default)]
+pub struct Replacing {
+    plan: Plan,
+    /// The tick at which it was made.
+    planned_at: u64,
+    /// By seat.
+    has_table: [bool; Membership::MOST],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Plan {
+    #[default]
+    Fetch,
+    AwaitKeepers,
+    AwaitCheck {
+        source: Seat,
+        request: CheckRequest,
+    },
+    /// Until the disk grows, or the source's table shrinks.
+    AwaitRoom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckRequest {
+    /// A check that was made for an earlier request may be out of date.
+    nonce: u64,
+    /// Any checkpoint at or after this will do.
+    index: u64,
+}
+
+/// A source's reading of the runs that it has offered.
+pub struct Check {
+    peer: Seat,
+    request: CheckRequest,
+    position: Position,
+    unread: Vec<Arc<Run>>,
+    /// Of the last of those.
+    unfinished: Option<Verification>,
+}
+
+impl Replacing {
+    pub fn note_peer(&mut self, peer: Seat, has_table: bool) {
+        self.has_table[peer.0] = has_table;
+    }
+
+    pub fn may_fetch(&self) -> bool {
+        self.plan == Plan::Fetch
+    }
+
+    pub fn awaits_room(&self) -> bool {
+        self.plan == Plan::AwaitRoom
+    }
+
+    /// Whether an offer would only be declined.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.plan, Plan::AwaitKeepers | Plan::AwaitRoom)
+    }
+
+    pub fn is_offer_due(&self, tick: u64, within_ticks: u32) -> bool {
+        !self.is_waiting() || tick % PATIENCE_TICKS < within_ticks.into()
+    }
+}
+
+impl Check {
+    fn advance(&mut self, most_bytes: usize) -> Result<(), Fault> {
+        let mut left = most_bytes;
+        while let Some(run) = self.unread.last().filter(|_| left > 0) {
+            let verification = self.unfinished.get_or_insert_with(|| Verification::of(run.info));
+            verification.advance(run, left)?;
+            left = left.saturating_sub(run.info.bytes as usize);
+            if verification.is_complete() {
+                self.unfinished = None;
+                self.unread.pop();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Replica {
+    /// To be called for each new offer, and each time that the free space has been read.
+    pub(crate) fn make_room_for_copy(&mut self) {
+        let (before, plan) = (self.replacing.plan, self.plan_for_copy());
+        if plan != before {
+            (self.replacing.plan, self.replacing.planned_at) = (plan, self.ticks);
+            self.announce_plan();
+            self.continue_download();
+        }
+        if plan != Plan::Fetch {
+            self.peers().for_each(|peer| self.send(peer, Message::WhoKeeps));
+        }
+        if let Plan::AwaitCheck { source, request } = plan {
+            self.send(source, Message::Check(request));
+        }
+    }
+
+    pub(crate) fn decline_if_waiting(&mut self) {
+        let Replacing { plan, planned_at, .. } = self.replacing;
+        let has_lasted = self.ticks >= planned_at + PATIENCE_TICKS;
+        if self.replacing.is_waiting() && has_lasted {
+            let is_too_large = plan == Plan::AwaitRoom;
+            self.send(self.transfers.source, Message::Decline { is_too_large });
+        }
+    }
+
+    pub(crate) fn handle_check(&mut self, from: Seat, request: CheckRequest) {
+        if self.transfers.upload(from).is_none_or(|it| it.position().index < request.index) {
+            self.handle_want(from, request.index);
+        }
+        let Some(upload) = self.transfers.upload(from) else { return };
+        upload.idle_ticks = 0;
+        if upload.checked.is_none_or(|(known, _)| known != request) {
+            upload.checked = Some((request, false));
+            let (position, unread) = (upload.position(), upload.checkpoint.runs.clone());
+            let check = Check { peer: from, request, position, unread, unfinished: None };
+            self.continue_check(Box::new(check));
+        } else if upload.checked == Some((request, true)) {
+            self.send(from, Message::Checking { request, is_done: true });
+        }
+    }
+
+    pub(crate) fn handle_checked(&mut self, check: Box<Check>) {
+        let (peer, request, is_done) = (check.peer, check.request, check.unread.is_empty());
+        let upload = self.transfers.upload(peer).filter(|it| it.position() == check.position);
+        let Some(upload) = upload.filter(|it| it.checked == Some((request, false))) else {
+            return self.table.drop_later(check);
+        };
+        upload.checked = Some((request, is_done));
+        self.send(peer, Message::Checking { request, is_done });
+        if !is_done {
+            self.continue_check(check);
+        }
+    }
+
+    pub(crate) fn handle_checking(&mut self, source: Seat, request: CheckRequest, is_done: bool) {
+        if self.plan_for_copy() != (Plan::AwaitCheck { source, request }) {
+            return;
+        }
+        self.transfers.note_sign_of_life();
+        if !is_done {
+            return;
+        }
+        let group = &self.group.name;
+        if self.set_aside.removable_bytes().is_some() {
+            tracing::warn!(group, "deleting what was set aside, to make room for a copy");
+            self.remove_set_aside();
+        } else {
+            probe!("a hollow replica gives up its table to make room");
+            tracing::warn!(group, "deleting the old table to make room for a copy");
+            self.give_up_table();
+        }
+        (self.replacing.plan, self.replacing.planned_at) = (Plan::AwaitRoom, self.ticks);
+    }
+
+    fn continue_check(&mut self, mut check: Box<Check>) {
+        let bytes = CHECKED_CHUNKS * self.tuning.chunk_bytes;
+        let read = Job::new(Lane::Copy, move || check.advance(bytes).map(|()| check));
+        self.spawn(read, Finished::Checked);
+    }
+
+    fn plan_for_copy(&mut self) -> Plan {
+        let Some((missing, index)) = self.missing_bytes().filter(|_| self.is_copying()) else {
+            return Plan::Fetch;
+        };
+        if missing == 0 || self.room.fits(missing) {
+            return Plan::Fetch;
+        }
+        let set_aside = self.set_aside.removable_bytes();
+        let table = self.replaceable_bytes().filter(|_| self.set_aside.is_settled());
+        let deletable = set_aside.unwrap_or(0) + table.unwrap_or(0) + self.surplus_log_bytes();
+        let fits_as_it_is = missing <= self.room.for_catching_up(0);
+        // It gives up no table for one that would leave it short, and so in need of another copy.
+        let would_be_short = table.is_some() && !self.room.fits_after(missing, deletable);
+        if missing > self.room.for_catching_up(deletable) || would_be_short {
+            return Plan::AwaitRoom;
+        }
+        if set_aside.or(table).is_none() {
+            return Plan::Fetch;
+        }
+        let keeps = |peer: &Seat| {
+            let link = &self.links[peer.0];
+            let has_old_table = set_aside.is_some() && self.replacing.has_table[peer.0];
+            link.silent_ticks < SILENCE_TICKS
+                && (link.applied_index > self.applied.index || has_old_table)
+        };
+        let source = self.transfers.source;
+        match self.replacing.plan {
+            _ if self.peers().filter(keeps).count() < self.group.members.majority() => {
+                if fits_as_it_is {
+                    Plan::Fetch
+                } else {
+                    Plan::AwaitKeepers
+                }
+            }
+            same @ Plan::AwaitCheck { source: asked, .. } if asked == source => same,
+            _ => Plan::AwaitCheck {
+                source,
+                request: CheckRequest { nonce: self.rng.u64(..), index },
+            },
+        }
+    }
+
+    fn announce_plan(&self) {
+        let group = &self.group.name;
+        match self.replacing.plan {
+            Plan::Fetch | Plan::AwaitCheck { .. } => {}
+            Plan::AwaitKeepers => tracing::warn!(
+                group,
+                "a copy does not fit beside the old files, which stay until a majority of the others have a table"
+            ),
+            Plan::AwaitRoom => {
+                tracing::error!(group, "a copy of the table does not fit on this disk")
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Merges on a disk that has no room for a second table.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::Tuning;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{as_of, flush, key};
+use crate::memory_disk::MemoryDisk;
+use crate::table::{Retention, Table};
+
+fn tuning() -> Tuning {
+    Tuning { run_bytes: 64 << 10, ..Tuning::default() }
+}
+
+/// Four layers that span the same keys. Zstandard halves their hexadecimal digits, and LZ4 cannot.
+fn table_of_digits(disk: &Arc<MemoryDisk>) -> Table {
+    let mut table = Table::open(disk.clone(), &[], &[], &tuning()).unwrap();
+    for layer in 0..4 {
+        for name in (layer..800).step_by(4) {
+            let word = |at: u64| format!("{:016x}", xxh3_64(&key(name, at)));
+            table.push(&key(1, name), |row| {
+                row.extend((0..64).map(word).collect::<String>().bytes())
+            });
+        }
+        flush(&mut table);
+    }
+    table
+}
+
+fn step(table: &mut Table, room_bytes: u64) -> bool {
+    let job = table.merge(&Retention::everything(), room_bytes);
+    job.is_some_and(|job| table.adopt(job.run().unwrap()))
+}
+
+#[test]
+fn a_table_that_is_read_often_does_not_grow_in_a_merge() {
+    let mut table = table_of_digits(&Arc::default());
+    assert!(table.begin_compaction(u64::MAX));
+    while step(&mut table, u64::MAX) {}
+    as_of(&table, &key(2, 1), u64::MAX);
+    table.push(&key(2, 1), |row| row.extend([0; 8]));
+    flush(&mut table);
+
+    let before = table.disk_bytes();
+    assert!(table.begin_compaction(before / 2));
+    while step(&mut table, before / 2) {}
+    assert!(table.disk_bytes() < before * 21 / 20, "from {before} to {}", table.disk_bytes());
+}
+
+/// What it has written so far takes the room that it would need in order to begin again.
+#[test]
+fn a_merge_goes_on_after_a_restart() {
+    let disk = Arc::default();
+    let mut table = table_of_digits(&disk);
+    let capacity = 2 * table.disk_bytes() + (32 << 10);
+    let room = |table: &Table| capacity - table.disk_bytes();
+    assert!(table.begin_compaction(room(&table)));
+    while table.layer_count() > 1 {
+        let room = room(&table);
+        assert!(step(&mut table, room), "it is stuck with {room} bytes free");
+        let runs = Vec::from_iter(table.runs().map(|run| run.info));
+        table =
+            Table::open(disk.clone(), &runs, &Vec::from_iter(table.layers()), &tuning()).unwrap();
+    }
+}
+
+#[test]
+fn a_merge_writes_nothing_once_its_table_has_been_given_up() {
+    let disk = Arc::default();
+    let mut table = table_of_digits(&disk);
+    assert!(table.begin_compaction(u64::MAX));
+    let job = table.merge(&Retention::everything(), u64::MAX).unwrap();
+    table.replace(Vec::new(), &[]);
+    table.remove_obsolete().run().unwrap();
+    assert!(!table.adopt(job.run().unwrap()));
+    assert_eq!(disk.contents().len(), 0);
+}

@@ -1,0 +1,217 @@
+//! Disks that are nearly full, of rows that are no longer needed. No replica may fill its own disk, or be
+//! left without the room to free any.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{NodeId, Op, Outcome, kv};
+use ledgerline_protocol::Response;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Dice, ms};
+use ledgerline_storage::Lane;
+
+use crate::room::{DISK_BYTES, awaits_a_copy, put, with_small_disks};
+use crate::{C0, LOST_TRACK, SEATS, Script};
+
+fn cramped(versions_s: u64) -> Script {
+    let mut setup = with_small_disks(versions_s).setup.clone();
+    // What a group has taken on must fit in the reserve, as it does on a disk of 4 GiB.
+    setup.tuning.backlog_bytes = 32 << 10;
+    let mut script = Script::with(setup);
+    script.limit_disks(&SEATS, DISK_BYTES);
+    SEATS.iter().for_each(|&node| script.cluster.host(node).drive.state().must_keep_room = true);
+    script
+}
+
+impl Script {
+    /// Returns whether it was committed.
+    fn offer(&mut self, ops: Vec<Op>) -> bool {
+        let ask = self.transaction(ops);
+        let response = self.call(C0, ask, ms(1_000));
+        self.run_for(ms(20));
+        matches!(response, Some(Response::Decided(Outcome::Committed(_))))
+    }
+
+    /// Until every replica has caught up, and has room.
+    fn await_health(&mut self) -> Result<()> {
+        let seats = self.group_of(SEATS[0]);
+        self.wait(ms(60_000), |sim| {
+            let replicas = SEATS.map(|node| sim.cluster.replica(node, seats));
+            let last = replicas.iter().flatten().map(|it| it.applied_index).max();
+            replicas.into_iter().try_for_each(|replica| {
+                let it = replica.context("one is down")?;
+                let is_level = it.standing == Standing::Sound && Some(it.applied_index) == last;
+                let figures = (it.storage.table_disk_bytes, it.storage.log_disk_bytes);
+                ensure!(
+                    is_level && !it.storage.disk_short,
+                    "one is {:?} at {} of {last:?}, with table and log of {figures:?} and {} free",
+                    it.standing,
+                    it.applied_index,
+                    it.storage.disk_free_bytes
+                );
+                Ok(())
+            })
+        })
+    }
+
+    fn finish_in_health(&mut self) -> Result<()> {
+        self.await_health()?;
+        self.commit(C0, put(0, 0))?;
+        self.finish()
+    }
+
+    fn restart_at_once(&mut self, node: NodeId) {
+        self.cluster.crash(node);
+        self.cluster.start(node);
+    }
+}
+
+/// Its peers have large disks, so they never wait for it, and keep the rows that it has no room for.
+fn recovers_from_a_stall(stalled: &[Lane], rounds: u64) -> Result<()> {
+    let (mut script, node) = (cramped(1), SEATS[1]);
+    script.limit_disks(&[SEATS[0], SEATS[2]], 100 * DISK_BYTES);
+    let keys = script.fill(node, 65, 0)?;
+    script.cluster.stall(node, stalled);
+    for version in 1..=rounds {
+        (0..keys).try_for_each(|key| script.commit(C0, put(key, version)))?;
+    }
+    script.cluster.stall(node, &[]);
+    script.finish_in_health()
+}
+
+#[test]
+fn a_follower_whose_merges_are_behind_leaves_them_room() -> Result<()> {
+    recovers_from_a_stall(&[Lane::Merge], 1)
+}
+
+#[test]
+fn a_follower_whose_checkpoints_are_behind_too_leaves_them_room() -> Result<()> {
+    recovers_from_a_stall(&[Lane::Merge, Lane::Checkpoint], 2)
+}
+
+#[test]
+fn a_source_compacts_a_table_that_is_too_large_for_its_peer() -> Result<()> {
+    let (mut script, node) = (cramped(1), SEATS[1]);
+    let peers = [SEATS[0], SEATS[2]];
+    script.limit_disks(&peers, 100 * DISK_BYTES);
+    let keys = script.fill(node, 65, 0)?;
+    script.run_for(ms(3_000));
+    script.cluster.crash(node);
+    (0..keys).try_for_each(|key| script.commit(C0, put(key, 1)))?;
+    for peer in peers {
+        script.restart_at_once(peer);
+        script.commit(C0, put(0, 2))?;
+    }
+    script.run_for(ms(3_000));
+    for peer in peers {
+        ensure!(script.storage(peer)?.table_disk_bytes > DISK_BYTES, "{LOST_TRACK}");
+    }
+    script.cluster.start(node);
+    script.finish_in_health()
+}
+
+/// Its disk is so slow that the copy is complete before its first step of a merge has run.
+#[test]
+fn a_merge_does_not_hold_open_a_table_that_has_been_deleted() -> Result<()> {
+    let (mut script, node) = (cramped(60), SEATS[1]);
+    script.cluster.stall(node, &[Lane::Merge]);
+    script.leave_behind()?;
+    script.cluster.start(node);
+    script.run_for(ms(5_000));
+    script.cluster.stall(node, &[]);
+    awaits_a_copy(&mut script, node)?;
+    script.finish_in_health()
+}
+
+#[test]
+fn versions_expire_on_replicas_that_keep_restarting_and_a_copy_ends() -> Result<()> {
+    let (mut script, wiped) = (cramped(5), SEATS[1]);
+    let (seats, keys) = (script.group_of(wiped), script.fill(wiped, 40, 0)?);
+    let mut committed = 0;
+    for round in 0..60 {
+        if round == 20 {
+            script.cluster.crash(wiped);
+            script.cluster.swap_files(wiped, seats, Directory::default());
+            script.cluster.start(wiped);
+        }
+        script.restart_at_once([SEATS[0], SEATS[2]][round % 2]);
+        let overwrite = |step| put((round * 20 + step) % keys, round as u64 + 1);
+        committed += (0..20).filter(|&step| script.offer(overwrite(step))).count();
+        script.run_for(ms(1_000));
+    }
+    ensure!(committed > 1_100, "only {committed} of 1,200 overwrites were committed");
+    ensure!(script.standing(wiped) == Some(Standing::Sound), "the copy never came");
+    script.finish_in_health()
+}
+
+#[test]
+fn damage_is_repaired_on_a_disk_that_is_quite_full() -> Result<()> {
+    let (mut script, node) = (with_small_disks(60), SEATS[1]);
+    script.fill(node, 50, 0)?;
+    script.run_for(ms(1_000));
+    script.condemn(node);
+    let space = script.cluster.host(node).drive.state().space();
+    script.limit_disks(&[node], space.total_bytes - space.free_bytes);
+    script.cluster.start(node);
+    ensure!(script.standing(node).is_some(), "it cannot start");
+    script.run_for(ms(3_000));
+    ensure!(script.contents(node, "damaged-").is_empty(), "it has made no room");
+    awaits_a_copy(&mut script, node)?;
+    script.limit_disks(&[node], DISK_BYTES);
+    script.finish_in_health()
+}
+
+/// Overwrites and deletions, while replicas are killed, wiped and held up.
+fn churn(seed: u64) -> Result<()> {
+    println!("seed {seed}");
+    let mut dice = Dice::new(seed);
+    let mut script = cramped(dice.pick(&[1, 1, 4, 10]));
+    let seats = script.group_of(SEATS[0]);
+    let keys = script.fill(SEATS[0], dice.u64(40..=75), 0)?;
+    for node in SEATS.into_iter().filter(|_| dice.percent(25)) {
+        script.limit_disks(&[node], 3 * DISK_BYTES);
+    }
+    // A log cannot be cut while two replicas are without a table, so their last writes may have to wait.
+    let overlaps = seed % 2 == 1;
+    SEATS.iter().for_each(|&it| script.cluster.host(it).drive.state().must_keep_room = !overlaps);
+    for round in 1..=12 {
+        let node = dice.pick(&SEATS);
+        let are_sound = SEATS.iter().all(|&it| script.cluster.doubt(it, seats).is_none());
+        let fault = dice.u32(..7);
+        println!(
+            "{:?}: fault {fault} on {node}, at {:?}%",
+            script.now(),
+            SEATS.map(|it| script.percent_full(it))
+        );
+        match fault {
+            0 => script.cluster.crash(node),
+            1 if are_sound => drop(script.condemn(node)),
+            2 if are_sound => {
+                script.cluster.crash(node);
+                script.cluster.swap_files(node, seats, Directory::default());
+            }
+            3 => script.cluster.stall(node, &[Lane::Merge]),
+            4 => script.cluster.stall(node, &[dice.pick(&[Lane::Checkpoint, Lane::Copy])]),
+            5 => script.restart_at_once(node),
+            _ => {}
+        }
+        for _ in 0..dice.scale(10, 200) {
+            let key = dice.usize(..keys);
+            let delete = || vec![ops::kv(&format!("block-{key}"), "1", kv::Change::Delete, None)];
+            script.offer(if dice.percent(10) { delete() } else { put(key, round) });
+        }
+        script.cluster.stall(node, &[]);
+        script.cluster.start(node);
+        if !overlaps {
+            script.await_all_sound()?;
+        }
+    }
+    script.finish_in_health()
+}
+
+/// `CHURN_SEEDS=500` makes a long run of it.
+#[test]
+fn nothing_stays_full_whatever_happens_to_one_replica_at_a_time() -> Result<()> {
+    let seeds = std::env::var("CHURN_SEEDS").map_or(Ok(8), |count| count.parse())?;
+    (0..seeds).try_for_each(churn)
+}

@@ -1,0 +1,90 @@
+//! Damage that nothing but the scrub or a start would meet.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::NodeId;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::Doubt;
+use ledgerline_sim::cluster::platter::{Directory, Edit};
+use ledgerline_sim::ms;
+
+use crate::last_copy::with_a_table;
+use crate::{C0, LOST_TRACK, SEATS, Script};
+
+impl Script {
+    /// Changes the files under a node that may be running.
+    pub fn harm(&mut self, node: NodeId, harm: impl FnOnce(&mut Directory)) {
+        let (seats, host) = (self.group_of(node), self.cluster.host(node));
+        host.doubt(seats, Doubt::Harmed);
+        harm(host.drive.state().directory(seats));
+    }
+
+    /// Until a whole pass has begun and ended.
+    fn await_scrub(&mut self, node: NodeId) -> Result<()> {
+        self.run_for(ms(30_000));
+        let age_s = self.storage(node)?.scrub_age_s;
+        ensure!(age_s < 28, "the last whole pass began {age_s} s ago");
+        Ok(())
+    }
+}
+
+/// All three replicas at once, so only their memory has the sale. It must outlive a restart.
+fn survives_on_a_quiet_group(harm: fn(&mut Directory)) -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C0, vec![ops::take("block", "1", "the only copies")])?;
+    script.commit(C0, vec![ops::take("block", "2", "a later frame")])?;
+    script.run_for(ms(500));
+    SEATS.into_iter().for_each(|node| script.harm(node, harm));
+    SEATS.into_iter().try_for_each(|node| script.await_scrub(node))?;
+    SEATS.into_iter().for_each(|node| script.cluster.cut_power(node));
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.commit(C0, vec![ops::take("block", "3", "ann")])?;
+    script.finish()
+}
+
+#[test]
+fn a_damaged_log_is_written_again() -> Result<()> {
+    survives_on_a_quiet_group(|directory| {
+        let mut log = directory.files["log-0"].content();
+        let found = log.bytes.array_windows().position(|text| text == b"the only copies");
+        log.flip_bit(found.expect(LOST_TRACK), 0);
+    })
+}
+
+#[test]
+fn a_log_that_is_deleted_under_its_replica_is_written_again() -> Result<()> {
+    survives_on_a_quiet_group(|directory| {
+        for name in directory.files.clone().into_keys().filter(|name| name.starts_with("log-")) {
+            directory.edit(Edit { remove: Some(name), add: None });
+        }
+    })
+}
+
+#[test]
+fn a_damaged_identity_is_written_again() -> Result<()> {
+    survives_on_a_quiet_group(|directory| directory.files["identity"].content().flip_bit(5, 0))
+}
+
+fn is_found_in_a_run(harm: fn(&mut Directory, String)) -> Result<()> {
+    let (mut script, node) = (with_a_table()?, SEATS[1]);
+    script.harm(node, |directory| {
+        let run = directory.files.keys().find(|name| name.starts_with("run-")).expect(LOST_TRACK);
+        // The simulator expects a node to stop only for a file that it knows to be rotten.
+        directory.files[run].content().spoil(|_| {});
+        harm(directory, run.clone());
+    });
+    script.run_for(ms(20_000));
+    let is_rebuilt =
+        script.contents(node, "identity") != with_a_table()?.contents(node, "identity");
+    ensure!(is_rebuilt, "the damage has gone unnoticed");
+    script.finish()
+}
+
+#[test]
+fn damage_beneath_the_page_cache_is_found() -> Result<()> {
+    is_found_in_a_run(|directory, run| directory.files[&run].content().hidden_rot = Some(20))
+}
+
+#[test]
+fn a_run_that_is_deleted_under_its_replica_is_missed() -> Result<()> {
+    is_found_in_a_run(|directory, run| directory.edit(Edit { remove: Some(run), add: None }))
+}
