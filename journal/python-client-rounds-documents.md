@@ -17,4 +17,5 @@ Arithmetic on a `Number` is a float's.
 
 **Not chosen.** Reading every fraction as a `Decimal` would break callers that mix it with floats, or pass it to `json.dumps`.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check read and wrote back numbers from 1e-400 to 6,000 digits, both zeros, and odd characters, also as
+conditions. All stayed the same, byte for byte.

@@ -9,15 +9,17 @@ Patience with a coordinator doubled without limit.
 **Fix.** The blocking client has as many connections as it has threads. The asyncio client begins 32 calls at a time, and stops
 counting one after 0.1 s. Questions about ids queue apart from commits and reads, and first sends apart from resends.
 
-A commit or a question waits for one coordinator for 1.5 s at most, plus time to upload a large commit. The cluster goes on with
-the id meanwhile. A read starts afresh with each send, so its patience still doubles, but beyond 1.5 s only for a coordinator that
-has just answered `/healthz`.
+A coordinator has a second to answer. After a silence, one patient send stays open, for twice as long each time, while others of a
+second go round the coordinators. So a frozen one is passed, and a slow answer is still heard. A read starts afresh with each
+send, so it is not sent again while the patient one's coordinator answers `/healthz`.
 
-**Test.** The last three tests of `tests/test_client_connections.py`.
+**Test.** The last four tests of `tests/test_client_connections.py`.
 
-**Cost.** During an outage an `AsyncClient` can have 800 connections open, and resends more often. It begins 320 calls a second
+**Cost.** During an outage an `AsyncClient` can have 900 connections open, and both clients resend more often. The blocking client
+starts a thread for a patient send, which may outlast its call by the rest of the timeout. `AsyncClient` begins 320 calls a second
 while all are stuck, so behind a crowd of thousands a new commit still waits for seconds.
 
-**Not chosen.** One limit on patience for every call would keep a read that takes longer from ever finishing.
+**An attempt that failed.** The first fix limited every wait to 1.5 s.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check delayed every answer by 1.7 s, and the first fix then never heard one, where the old client had.
+That led to the patient send, and to `test_answers_are_heard_however_slow_all_of_them_are`.

@@ -17,4 +17,5 @@ and `test_only_one_call_gets_the_value_of_a_body_that_only_writes` in `tests/tes
 **Cost.** One more round trip, for a body that only writes under a saved id. If the answer to the call that committed is lost, no
 call gets the value.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check raced six Python calls under one id, 60 times, and got one value each time. 2,400 concurrent
+reads all had different snapshots. It read the Rust client's fix, and did not run it.

@@ -11,11 +11,13 @@ stops every try that is on its way, and then reads the order. A call that is sto
 and tries again. Holds and orders name their event. [The guide](../docs/guide.md#what-to-do-on-unknown) had the same gap in its
 advice.
 
-**Test.** The last two tests of `tests/test_ticket_shop.py`.
+**Test.** The last three tests of `tests/test_ticket_shop.py`.
 
 **Cost.** A checkout has one more operation. A refusal costs a second commit and leaves a counter behind.
 
 **Not chosen.** One id, saved with the hold, is simpler. But an id has one outcome, so a buyer who was short of money could never
 pay for the seats that they hold, and a new id would have to be saved somewhere that every process sees.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check lost the answer to each of a checkout's commits. For the one that counts a refusal,
+`OutcomeUnknown` got out with that commit's id, and resolving it said "committed" of a sale that never was. The shop now raises
+`Unavailable` there.

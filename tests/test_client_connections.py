@@ -4,11 +4,11 @@ import asyncio
 import json
 import multiprocessing
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-import httpx
 import pytest
 
 import ledgerline
@@ -27,7 +27,7 @@ def absent(_):
 
 
 @contextmanager
-def coordinator(about_ids=committed, reads=absent):
+def coordinator(about_ids=committed, reads=absent, before=lambda: None):
     """Yields its address, and the caller's port for each request so far."""
     ports = []
 
@@ -36,6 +36,7 @@ def coordinator(about_ids=committed, reads=absent):
 
         def do_POST(self):
             ports.append(self.client_address[1])
+            before()
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "{}")
             if self.path.startswith("/v1/transactions"):
                 status, answer = about_ids(body.get("id") or self.path.split("/")[3][:36])
@@ -174,7 +175,6 @@ def test_tasks_that_wait_for_one_shard_hold_up_no_others():
 
 def test_threads_that_wait_for_one_shard_hold_up_no_others(monkeypatch):
     monkeypatch.setattr("ledgerline._calls.PATIENCE", PATIENCE)
-    monkeypatch.setattr("ledgerline._calls.LONGEST_PATIENCE", PATIENCE, raising=False)
     with ThreadPoolExecutor(120) as pool, stuck_reads() as (url, ports):
         client = Client(url, timeout=2 * PATIENCE)
         crowd = [pool.submit(client.read, LOOK) for _ in range(120)]
@@ -183,25 +183,30 @@ def test_threads_that_wait_for_one_shard_hold_up_no_others(monkeypatch):
         assert not any(call.done() for call in crowd)
 
 
-def test_no_frozen_coordinator_is_waited_for_long_but_a_long_read_gets_its_time(monkeypatch):
-    def longest_wait(call, is_frozen):
-        def send(_, request, **__):
-            waits.append(request.extensions["timeout"]["read"])
-            if len(waits) == 12:
-                raise KeyboardInterrupt
-            if is_frozen or request.url.path != "/healthz":
-                raise httpx.ReadTimeout("")
-            return httpx.Response(200)
+def each_call(url):
+    for kind, run in [(Client, lambda it: it), (AsyncClient, asyncio.run)]:
+        client = kind(url, timeout=PATIENCE / 3)
+        yield lambda client=client, run=run: run(client.commit(SALE))
+        yield lambda client=client, run=run: run(client.resolve(new_id()))
+        yield lambda client=client, run=run: run(client.read(LOOK))
 
-        waits = []
-        monkeypatch.setattr(httpx.Client, "send", send)
-        with pytest.raises(KeyboardInterrupt):
-            call(Client("a,b,c", timeout=600))
-        return max(waits)
 
-    def read(client):
-        client.read(LOOK)
+def test_a_long_outage_does_not_make_the_client_slow_to_ask_again(monkeypatch):
+    """If every wait were twice the last, the time would be up before the outage is."""
+    monkeypatch.setattr("ledgerline._calls.PATIENCE", 0.02)
+    monkeypatch.setattr("ledgerline._calls.back_off", lambda _: 0.0)
+    over = threading.Event()
+    with coordinator(before=lambda: len(ports) <= 16 and over.wait()) as (url, ports):
+        try:
+            for call in each_call(url):
+                ports.clear()
+                call()
+        finally:
+            over.set()
 
-    for call in (lambda it: it.resolve(new_id()), lambda it: it.commit(SALE), read):
-        assert longest_wait(call, is_frozen=True) < 5 / 3
-    assert longest_wait(read, is_frozen=False) > 30
+
+def test_answers_are_heard_however_slow_all_of_them_are(monkeypatch):
+    monkeypatch.setattr("ledgerline._calls.PATIENCE", 0.05)
+    with coordinator(before=lambda: time.sleep(0.3)) as (url, _):
+        for call in each_call(url):
+            call()

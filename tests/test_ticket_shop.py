@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from harness import payments, seats
-from ledgerline import Aborted, OutcomeUnknown, new_id
+from ledgerline import Aborted, OutcomeUnknown, Unavailable, new_id
 from ticket_shop import Refused, Shop
 
 BUYERS = [f"buyer-{number}" for number in range(12)]
@@ -113,3 +113,15 @@ def test_one_events_shop_neither_sells_nor_refunds_anothers_seats(shop, client):
     with pytest.raises(Refused, match="no such order"):
         jazz.refund(BUYERS[0], hold.order)
     assert client.read_all(payments.balance("jazz"), payments.balance("gala")) == [100, 10]
+
+
+def test_the_shop_gives_out_no_id_whose_commit_could_be_taken_for_a_sale(shop, client):
+    class LosesAnswersToCommits:
+        read = client.read
+
+        def commit(self, *ops):
+            raise OutcomeUnknown(client.commit(*ops).id, "no answer came")
+
+    hold = shop.hold("A", ["1"], seconds=600)
+    with pytest.raises(Unavailable):
+        Shop(LosesAnswersToCommits(), "gala", price=10).checkout(hold, "pauper")

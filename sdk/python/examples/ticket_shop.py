@@ -21,6 +21,7 @@ from ledgerline import (
     Equals,
     Kv,
     Ledger,
+    OutcomeUnknown,
     Transaction,
     Unavailable,
 )
@@ -93,8 +94,9 @@ class Shop:
         # Counting this refusal stops any that is on its way, and then the order says which.
         try:
             self.client.commit(seats.add(self.refusals, hold.order, 1))
-        except Aborted as abort:
-            raise Unavailable(f"an earlier checkout could not be stopped: {abort}") from abort
+        except (Aborted, OutcomeUnknown) as failure:
+            # That id must not get out: whoever resolved it would take this commit for the sale.
+            raise Unavailable("an earlier checkout may still be on its way") from failure
         if earlier := self.client.read(orders.get(buyer, hold.order)):
             if earlier.value["state"] != "paid":
                 raise Refused("this order was paid and has been refunded")

@@ -3,10 +3,11 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
-from ._connections import AsyncConnections, Local, Reply, Send, this_process
+from ._connections import AsyncConnections, Local, this_process
 from ._outcomes import Aborted, Committed
 from ._stores import Op, Page, Read
 
@@ -103,19 +104,16 @@ class AsyncClient:
         return await self._run(question, is_question=True)
 
     async def _run(self, call: Call[T], is_question: bool = False) -> T:
-        connections = self._connections.get()
-        reply: Reply | None = None
+        connections, result = self._connections.get(), None
         # A call's time starts with its first step, so none is lost in this queue.
         async with connections.place(is_question):
-            while True:
-                try:
-                    step = call.send(reply)
-                except StopIteration as end:
-                    return cast(T, end.value)
-                if isinstance(step, Send):
-                    reply = await connections.send(step)
-                else:
-                    await asyncio.sleep(step)
+            with closing(call):
+                while True:
+                    try:
+                        step = call.send(result)
+                    except StopIteration as end:
+                        return cast(T, end.value)
+                    result = await connections.take(step)
 
 
 class AsyncTransaction(Interactive):

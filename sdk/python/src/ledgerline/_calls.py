@@ -1,7 +1,6 @@
 """What each call does, without any I/O, so that both clients follow the same rules.
 
-A call is a generator. It yields a `Send` and is given the `Reply`, or it yields a number of
-seconds to sleep.
+A call is a generator. It yields each `Step` that it wants taken, and is given what came of that.
 """
 
 import math
@@ -17,7 +16,7 @@ from urllib.parse import quote
 
 import httpx
 
-from ._connections import Answer, Send, Silence
+from ._connections import Answer, Kind, Pending, Send, Silence, Start, Step, Wait
 from ._ids import DECIDING_HEADER, is_same_id, new_id_among
 from ._json import encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
@@ -25,11 +24,8 @@ from ._stores import Json, Op, Page, Read
 
 T = TypeVar("T")
 
-# How long the first coordinator has before the next is asked. It doubles with each silence.
+# How long one coordinator has before the next is asked.
 PATIENCE = 1.0
-# The cluster goes on with an id whoever is listening, so asking elsewhere loses nothing. With this
-# limit, frozen coordinators are passed within the five seconds that an outcome may take.
-LONGEST_PATIENCE = 1.5
 # In bytes a second. A large commit has the time that it would take at this rate, too.
 SLOW_UPLOAD = 400_000
 # A coordinator is left after this many answers on end that took twice as long as the quickest, and
@@ -46,7 +42,7 @@ ID_REUSED = 422
 NOT_TAKEN = (408, 429)
 
 
-Call: TypeAlias = Generator[Send | float, Any, T]
+Call: TypeAlias = Generator[Step, Any, T]
 
 
 class Results(list[Any]):
@@ -235,46 +231,71 @@ class Cluster:
     def _exchange(
         self, method: str, path: str, body: str | None, id: str | None, results: int = 0
     ) -> Call[Exchange]:
-        """The answer must be about `id`, or if that is None have so many `results`."""
-        exchange, deadline = Exchange(), time.monotonic() + self.timeout
-        accepts = partial(_is_answer, id, results)
-        # A read starts afresh with each send, so a long one must be given its time.
-        longest = LONGEST_PATIENCE + len(body or "") / SLOW_UPLOAD if id is not None else math.inf
-        patience, tries, first = PATIENCE, 0, self._favourite.index
-        while (left := deadline - time.monotonic()) > 0:
-            index = (first + tries) % len(self._urls)
-            url, reply = self._urls[index], None
-            if id is None and patience > LONGEST_PATIENCE:
-                # But so long a wait is only for a coordinator that has just shown life.
-                reply = yield Send("GET", f"{url}/healthz", None, min(left, PATIENCE), _is_up, True)
-                left = max(deadline - time.monotonic(), 0.001)
-            if not isinstance(reply, Silence):
-                timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
-                if body is None:
-                    target, content = f"{url}{path}?timeout_ms={timeout_ms}", None
-                else:
-                    target, content = (
-                        url + path,
-                        f'{body[:-1]},"timeout_ms":{timeout_ms}}}'.encode(),
-                    )
-                sent = time.monotonic()
-                reply = yield Send(method, target, content, min(left, patience), accepts, tries > 0)
-                if isinstance(reply, Silence) and reply.timed_out:
-                    patience = min(2 * patience, longest)
+        """The answer must be about `id`, or if that is None have so many `results`.
 
-            if isinstance(reply, Answer):
-                if reply.status < 500 and reply.status not in NOT_TAKEN:
-                    exchange.status, exchange.body = reply.status, reply.body
-                    self._favourite.note_answer(index, time.monotonic() - sent)
-                    if body is not None:
-                        self._deciding = reply.headers.get(DECIDING_HEADER, "")
-                    return exchange
-                reply = Silence(reply.body["detail"], reply.status not in NOT_TAKEN)
-            exchange.unanswered |= reply.may_have_arrived
-            exchange.failure = f"{url}: {reply.why}"
-            tries += 1
-            yield back_off(tries)
+        Silence may mean a frozen coordinator, which must be passed quickly, or a slow answer, which
+        must be waited for. So after one, a *patient* send stays open, for twice as long each time,
+        while short ones go round the coordinators.
+        """
+        exchange, deadline = Exchange(), time.monotonic() + self.timeout
+        accepts, first = partial(_is_answer, id, results), self._favourite.index
+        short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
+        patient: Pending | None = None
+
+        def send_to(index: int, wait: float, kind: Kind) -> Send:
+            url, left = self._urls[index] + path, max(deadline - time.monotonic(), 0.001)
+            timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
+            if body is None:
+                url, content = f"{url}?timeout_ms={timeout_ms}", None
+            else:
+                content = f'{body[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
+            return Send(method, url, content, min(wait, left), accepts, kind)
+
+        try:
+            while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
+                index, sent = (first + tries) % len(self._urls), time.monotonic()
+                if patient is None and silences:
+                    patient = yield Start(send_to(index, short * 2**silences, "patient"))
+                    patient_index, patient_sent, tries = index, sent, tries + 1
+                    yield Wait(patient, min(left, short))
+                    continue
+                if patient and patient.done():
+                    index, sent, reply, patient = (
+                        patient_index,
+                        patient_sent,
+                        patient.result(),
+                        None,
+                    )
+                elif patient and id is None and (yield from self._is_up(patient_index, left)):
+                    # A read starts afresh with each send, so more of them would only make work.
+                    yield Wait(patient, min(deadline - time.monotonic(), short))
+                    continue
+                else:
+                    reply = yield send_to(index, short, "again" if tries else "first")
+                    tries += 1
+
+                if isinstance(reply, Answer):
+                    if reply.status < 500 and reply.status not in NOT_TAKEN:
+                        exchange.status, exchange.body = reply.status, reply.body
+                        self._favourite.note_answer(index, time.monotonic() - sent)
+                        if body is not None:
+                            self._deciding = reply.headers.get(DECIDING_HEADER, "")
+                        break
+                    reply = Silence(reply.body["detail"], reply.status not in NOT_TAKEN)
+                exchange.unanswered |= reply.may_have_arrived
+                exchange.failure = f"{self._urls[index]}: {reply.why}"
+                silences += reply.timed_out and patient is None
+                yield back_off(tries)
+        finally:
+            if patient:
+                exchange.unanswered = True
+                patient.cancel()
         return exchange
+
+    def _is_up(self, index: int, left: float) -> Call[bool]:
+        url, wait = f"{self._urls[index]}/healthz", min(left, PATIENCE)
+        reply = yield Send("GET", url, None, wait, lambda status, _: status < 500, "again")
+        return isinstance(reply, Answer)
 
 
 def _is_answer(id: str | None, results: int, status: int, body: Json) -> bool:
@@ -286,10 +307,6 @@ def _is_answer(id: str | None, results: int, status: int, body: Json) -> bool:
     if "results" in body:
         return id is None and len(body["results"]) == results
     return "detail" in body and status >= 400 and status != ABORTED
-
-
-def _is_up(status: int, _: Json) -> bool:
-    return status < 500
 
 
 class Pages(Generic[T]):

@@ -6,13 +6,15 @@ That rule is why each is an `httpx` client of its own, and its pool is not relie
 """
 
 import asyncio
+import concurrent.futures
 import os
+import threading
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from typing import Any, Generic, TypeAlias, TypeVar
+from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
 import httpx
 
@@ -26,8 +28,8 @@ MOST_IDLE = 64
 WINDOW = 32
 # A call that has taken this long waits for the cluster, and must keep no other from beginning.
 STUCK = 0.1
-# For each of the four kinds of send. Together they fit the usual limit of 1,024 open files.
-MOST_SENDS = 200
+# For each `Kind`, of questions and of other calls. In all that fits the usual 1,024 open files.
+MOST_SENDS = 150
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,8 @@ class Silence:
 
 
 Reply: TypeAlias = Answer | Silence
+Kind: TypeAlias = Literal["first", "again", "patient"]
+Pending: TypeAlias = "concurrent.futures.Future[Reply] | asyncio.Future[Reply]"
 
 
 @dataclass(frozen=True)
@@ -57,7 +61,7 @@ class Send:
     timeout: float
     # Whether a status and a body can be Ledgerline's answer to this very request.
     accepts: Callable[[int, Json], bool]
-    is_resend: bool
+    kind: Kind
 
     def request(
         self, connection: httpx.Client | httpx.AsyncClient, timeout: float
@@ -74,6 +78,23 @@ class Send:
         if self.accepts(response.status_code, body):
             return Answer(response.status_code, body, response.headers)
         return Silence(f"HTTP {response.status_code}, which was no answer to this request")
+
+
+@dataclass(frozen=True)
+class Start:
+    """Begins a send, and gives its `Pending` reply at once."""
+
+    send: Send
+
+
+@dataclass(frozen=True)
+class Wait:
+    pending: Any
+    at_most: float
+
+
+# A `Send` gives its `Reply`. A number is so many seconds of sleep.
+Step: TypeAlias = Send | Start | Wait | float
 
 
 def _silence(failure: Exception) -> Silence:
@@ -124,7 +145,32 @@ class Connections:
         self._options, self._most_idle = options, MOST_IDLE
         self._idle: list[httpx.Client] = []
 
-    def send(self, send: Send) -> Reply:
+    def take(self, step: Step) -> "Reply | Pending | None":
+        if isinstance(step, Send):
+            return self._send(step)
+        if isinstance(step, Start):
+            return self._start(step.send)
+        if isinstance(step, Wait):
+            concurrent.futures.wait([step.pending], step.at_most)
+        else:
+            time.sleep(step)
+        return None
+
+    def _start(self, send: Send) -> Pending:
+        """A thread cannot be cancelled, so it runs until the send ends."""
+
+        def run() -> None:
+            try:
+                pending.set_result(self._send(send))
+            except Exception as failure:
+                pending.set_exception(failure)
+
+        pending: concurrent.futures.Future[Reply] = concurrent.futures.Future()
+        pending.set_running_or_notify_cancel()
+        threading.Thread(target=run, daemon=True).start()
+        return pending
+
+    def _send(self, send: Send) -> Reply:
         connection, reply = self._take_idle() or httpx.Client(**self._options), None
         try:
             reply = send.reply_in(connection.send(send.request(connection, send.timeout)))
@@ -185,8 +231,19 @@ class AsyncConnections:
             timer.cancel()
             leave()
 
-    async def send(self, send: Send) -> Reply:
-        room, began = self._rooms[send.content is None, send.is_resend], time.monotonic()
+    async def take(self, step: Step) -> "Reply | Pending | None":
+        if isinstance(step, Send):
+            return await self._send_in_turn(step)
+        if isinstance(step, Start):
+            return asyncio.create_task(self._send_in_turn(step.send))
+        if isinstance(step, Wait):
+            await asyncio.wait([step.pending], timeout=step.at_most)
+        else:
+            await asyncio.sleep(step)
+        return None
+
+    async def _send_in_turn(self, send: Send) -> Reply:
+        room, began = self._rooms[send.content is None, send.kind], time.monotonic()
         has_left = False
 
         async def in_turn() -> Reply:

@@ -4,10 +4,11 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
-from ._connections import Connections, Local, Reply, Send, this_process
+from ._connections import Connections, Local, this_process
 from ._outcomes import Aborted, Committed
 from ._stores import Op, Page, Read
 
@@ -120,16 +121,14 @@ class Client:
                 time.sleep(retries.pause_after(abort))
 
     def _run(self, call: Call[T]) -> T:
-        reply: Reply | None = None
-        while True:
-            try:
-                step = call.send(reply)
-            except StopIteration as end:
-                return cast(T, end.value)
-            if isinstance(step, Send):
-                reply = self._connections.get().send(step)
-            else:
-                time.sleep(step)
+        result = None
+        with closing(call):
+            while True:
+                try:
+                    step = call.send(result)
+                except StopIteration as end:
+                    return cast(T, end.value)
+                result = self._connections.get().take(step)
 
 
 class Transaction(Interactive):
