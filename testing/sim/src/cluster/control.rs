@@ -103,6 +103,7 @@ impl Cluster {
         self.harmed_groups.insert(group);
         let host = self.host(node);
         assert!(!host.is_up());
+        host.marks.remove(&group);
         host.doubt(group, Doubt::Harmed);
         std::mem::replace(host.drive.state().directory(group), files)
     }

@@ -13,6 +13,7 @@ mod inspect;
 pub mod network;
 pub mod page_cache;
 pub mod platter;
+pub mod spares;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

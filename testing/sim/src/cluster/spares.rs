@@ -1,0 +1,137 @@
+//! Machines and disks that come back from the past believing that they are current.
+//!
+//! Only the other members can expose those, and nothing can if none of them saw the seat go further.
+//! So each lever here says whether they have.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId};
+
+use super::platter::Directory;
+use super::{Cluster, Doubt, Host};
+use crate::trace;
+
+/// A replica's files, with its witness.
+pub struct Snapshot {
+    files: Directory,
+    witness: Option<Vec<u8>>,
+    last_index: u64,
+}
+
+/// A machine that has been replaced, and is paused with its memory intact.
+pub struct Original {
+    node: NodeId,
+    host: Host,
+    last_indexes: BTreeMap<GroupId, u64>,
+    has_an_empty_successor: bool,
+}
+
+impl Cluster {
+    /// Whether one more harmed disk, this node's, would still leave the group a majority of good ones.
+    pub fn can_spare(&mut self, node: NodeId, group: GroupId) -> bool {
+        let members = self.topology.group(group).members;
+        let others = members.into_iter().filter(|&member| member != node);
+        others.filter(|&it| self.doubt(it, group) == Some(Doubt::Harmed)).count()
+            < members.minority()
+    }
+
+    pub fn take_snapshot(&mut self, node: NodeId, group: GroupId) -> Option<Snapshot> {
+        let last_index = self.replica(node, group)?.last_index;
+        let mut drive = self.host(node).drive.state();
+        let witness = drive.witnesses.get(&group).cloned();
+        Some(Snapshot { files: drive.directory(group).copy(), witness, last_index })
+    }
+
+    /// The witness is put back too if the others can do without its word. The node must be down.
+    pub fn go_back(&mut self, node: NodeId, group: GroupId, snapshot: &Snapshot) {
+        self.swap_files(node, group, snapshot.files.copy());
+        if let Some(witness) = &snapshot.witness
+            && self.is_seen_beyond(node, group, snapshot.last_index)
+        {
+            trace!(self.now, "{node} gets the witness of those files");
+            let host = self.host(node);
+            host.drive.state().witnesses.insert(group, witness.clone());
+            host.gone_back.insert(group, snapshot.last_index);
+        }
+    }
+
+    /// Starts another machine in the node's place: on empty disks, or on copies of the original's.
+    pub fn replace(&mut self, node: NodeId, is_empty: bool) -> Option<Original> {
+        let replicas = self.status(node)?.replicas;
+        let can_go =
+            |it: &mut Self, group| it.doubt(node, group).is_none() && it.can_spare(node, group);
+        if !replicas.iter().all(|replica| can_go(self, replica.group)) || !self.host(node).is_up() {
+            return None;
+        }
+        trace!(self.now, "{node} is replaced; by an empty machine: {is_empty}");
+        self.pause(node);
+        let original = self.exchange(node, Host::default());
+        for group in replicas.iter().map(|it| it.group) {
+            if is_empty {
+                self.swap_files(node, group, Directory::default());
+            } else {
+                let files = original.drive.state().directory(group).copy();
+                *self.host(node).drive.state().directory(group) = files;
+                self.host(node).doubt(group, Doubt::Rebooted);
+            }
+        }
+        self.start(node);
+        let last_indexes = replicas.iter().map(|it| (it.group, it.last_index)).collect();
+        Some(Original { node, host: original, last_indexes, has_an_empty_successor: is_empty })
+    }
+
+    /// The successor has caught up and gone further. It stops for good, and the original runs again.
+    /// Otherwise nothing happens, and the original is handed back.
+    pub fn bring_back(&mut self, original: Original, unnoticed: Duration) -> Option<Original> {
+        let node = original.node;
+        let is_ready = original.last_indexes.iter().all(|(&group, &index)| {
+            let successor = self.replica(node, group);
+            successor.is_some_and(|it| it.standing == Standing::Sound && it.applied_index > index)
+                && self.doubt(node, group).is_none()
+                && self.can_spare(node, group)
+                && (original.has_an_empty_successor || self.is_seen_beyond(node, group, index))
+        });
+        if !is_ready {
+            return Some(original);
+        }
+        trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
+        self.crash(node);
+        self.exchange(node, original.host);
+        for (group, index) in original.last_indexes {
+            self.harmed_groups.insert(group);
+            self.host(node).doubt(group, Doubt::Harmed);
+            self.host(node).gone_back.insert(group, index);
+        }
+        self.resume(node, unnoticed);
+        None
+    }
+
+    /// Whether every other member with a good disk has logged that the node went beyond this index.
+    fn is_seen_beyond(&mut self, node: NodeId, group: GroupId, index: u64) -> bool {
+        let members = self.topology.group(group).members;
+        let seat = members.iter().position(|&it| it == node).expect("a member");
+        members.into_iter().filter(|&it| it != node).all(|other| {
+            self.status(other);
+            let host = self.host(other);
+            host.doubts.get(&group) == Some(&Doubt::Harmed)
+                || host.marks.get(&group).is_some_and(|marks| marks[seat] > index)
+        })
+    }
+
+    /// The new machine inherits the faults that are still to be repaired.
+    fn exchange(&mut self, node: NodeId, new: Host) -> Host {
+        let host = self.host(node);
+        let old = mem::replace(host, new);
+        host.life = host.life.max(old.life) + 1;
+        (host.disk_delay, host.rivals, host.stalled) =
+            (old.disk_delay, old.rivals, old.stalled.clone());
+        (host.clocks.skew_ms, host.clocks.jump_ms) = (old.clocks.skew_ms, old.clocks.jump_ms);
+        host.drive.state().full = old.drive.state().full;
+        host.was_sound = old.was_sound.clone();
+        // Their steps were on the agenda of its earlier life.
+        let lanes = host.process.iter_mut().flat_map(|it| it.lanes.values_mut());
+        lanes.for_each(|queue| queue.is_moving = false);
+        old
+    }
+}
