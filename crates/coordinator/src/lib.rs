@@ -34,8 +34,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, Stamps,
-    ToCoordinator, Tuning, work,
+    Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator,
+    Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -45,7 +45,7 @@ use self::dates::Dates;
 use self::driver::{Context, Driver};
 use self::questions::Question;
 use self::sealing::SealKey;
-use self::stamper::{Purpose, Stamper};
+use self::stamper::{Answer, Purpose, Stamper};
 use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
 
 const REMINDER_PERIOD: Duration = Duration::from_millis(250);
@@ -232,14 +232,13 @@ impl Coordinator {
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
             }
-            (ToCoordinator::Stamp { batch, count, above }, None) => {
+            (ToCoordinator::Stamp { batch, count }, None) => {
                 if let Some(catalog) = &mut self.catalog {
-                    catalog.hear_of(above);
                     catalog.stamp(from, batch, count, &mut self.shared);
                 }
             }
-            (ToCoordinator::Stamped { batch, term, stamps }, None) => {
-                self.handle_stamped(from, batch, term, stamps);
+            (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
+                self.handle_stamped(from, batch, Answer { term, stamps, seen });
             }
             (ToCoordinator::Reminder { issued, unix_ms }, None) => {
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
@@ -361,9 +360,9 @@ impl Coordinator {
             && topology.shards().iter().any(|it| it.id == shard && it.members.contains(&node))
     }
 
-    fn handle_stamped(&mut self, from: NodeId, batch: u64, term: Term, stamps: Option<Stamps>) {
+    fn handle_stamped(&mut self, from: NodeId, batch: u64, answer: Answer) {
         let Shared { stamper, topology, .. } = &mut self.shared;
-        self.stamped.extend(stamper.handle_answer(topology, from, batch, term, stamps));
+        self.stamped.extend(stamper.handle_answer(topology, from, batch, answer));
     }
 
     fn hand_out_stamps(&mut self) {

@@ -3,6 +3,7 @@
 //! The leader's timestamps are valid only if a majority, asked after the batch was closed,
 //! is still in the leader's term. Then no later leader existed when they were asked for, so each
 //! is above every timestamp that anyone had been given by then. No clock or lease is involved.
+//! An answer does not count if another one shows that its giver has gone back to an earlier state.
 //!
 //! A read waits for a batch that is closed after it has arrived. A commit need not wait: batches
 //! are fetched while its votes are under way, with a *spare* timestamp for every attempt that is in
@@ -11,7 +12,7 @@
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use ledgerline_model::{GroupId, Membership, NodeId, Term, Timestamp, Topology};
-use ledgerline_protocol::{AttemptId, Moment, Outbox, Stamps, ToCoordinator, timing};
+use ledgerline_protocol::{AttemptId, Moment, Outbox, Seen, Stamps, ToCoordinator, timing};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 /// A batch goes again after as long as it has already waited, within these bounds. Without that backoff,
@@ -63,18 +64,27 @@ struct Batch {
     purposes: Vec<Purpose>,
     /// One timestamp for each purpose, and then the spares.
     count: u32,
-    /// The highest timestamp seen when it was closed.
-    above: Timestamp,
     closed: Moment,
     resend_at: Moment,
     /// Each replica's latest.
     answers: [Option<Answer>; Membership::MOST],
 }
 
-struct Answer {
-    term: Term,
+pub struct Answer {
+    pub term: Term,
     /// Only a leader gives any.
-    stamps: Option<Stamps>,
+    pub stamps: Option<Stamps>,
+    pub seen: Vec<Seen>,
+}
+
+impl Batch {
+    /// The seat's answer, unless another shows that it is from a disk or a memory that has gone back.
+    fn credible(&self, seat: usize) -> Option<&Answer> {
+        let answer = self.answers[seat].as_ref()?;
+        let own = answer.seen.get(seat)?;
+        let mut others = self.answers.iter().flatten().filter_map(|it| it.seen.get(seat));
+        (!others.any(|seen| seen.exposes(own))).then_some(answer)
+    }
 }
 
 impl Stamper {
@@ -143,15 +153,13 @@ impl Stamper {
                 number,
                 purposes,
                 count,
-                above: self.issued,
                 closed: now,
                 resend_at: now,
                 answers,
             });
         }
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
-            let (number, count, above) = (batch.number, batch.count, batch.above);
-            let ask = ToCoordinator::Stamp { batch: number, count, above };
+            let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.count };
             let unasked = mem::take(&mut self.unasked);
             let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(unasked);
             let asked = replicas.filter(|(_, is_unasked)| !is_unasked);
@@ -168,16 +176,16 @@ impl Stamper {
         topology: &Topology,
         from: NodeId,
         number: u64,
-        term: Term,
-        stamps: Option<Stamps>,
+        answer: Answer,
     ) -> Vec<(Purpose, Timestamp)> {
         let members = topology.group(Topology::CATALOG).members;
         let seat = members.iter().position(|&node| node == from);
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(seat), Some(at)) = (seat, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
-        batch.answers[seat] = Some(Answer { term, stamps });
-        let agreeing = || batch.answers.iter().flatten().filter(|answer| answer.term == term);
+        let term = batch.answers[seat].insert(answer).term;
+        let credible = || (0..members.len()).filter_map(|seat| batch.credible(seat));
+        let agreeing = || credible().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
         let is_confirmed = agreeing().count() >= members.majority();
         let Some(Stamps { first, fences }) = stamps.filter(|_| is_confirmed) else {

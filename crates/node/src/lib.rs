@@ -175,6 +175,13 @@ impl Node {
         self.role.replicas().for_each(|replica| replica.handle_peer_gone(peer));
     }
 
+    /// To be called before any message that came on a new connection.
+    pub fn handle_connection(&mut self) {
+        if let Role::Store(shard) = &mut self.role {
+            shard.handle_connection();
+        }
+    }
+
     /// Ends a turn, and returns when the next is due even if nothing arrives.
     ///
     /// After a [`Fault`] from any method, the node and its output must be dropped.

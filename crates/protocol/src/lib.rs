@@ -13,6 +13,7 @@ mod message;
 mod plan;
 pub mod probe;
 mod request;
+mod seen;
 mod time;
 pub mod timing;
 mod tuning;
@@ -29,6 +30,7 @@ pub use message::{
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
 pub use request::{Admin, REMOVALS, Registry, Request, RequestId, Response, Unavailable, removals};
+pub use seen::Seen;
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
 pub use window::{ClientWindow, ClientWindows};

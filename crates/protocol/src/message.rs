@@ -132,13 +132,13 @@ pub enum ToCoordinator {
     Stamp {
         batch: u64,
         count: u32,
-        /// As [`Self::Issued`], which would come too late for a leader that has gone back.
-        above: Timestamp,
     },
     Stamped {
         batch: u64,
         term: Term,
         stamps: Option<Stamps>,
+        /// By seat, the sender's own included.
+        seen: Vec<crate::Seen>,
     },
     /// To every coordinator now and then.
     Reminder {

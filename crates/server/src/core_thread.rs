@@ -54,6 +54,7 @@ impl CoreThread {
         for arrival in network.receive(clock.now) {
             match arrival {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
+                Arrival::Connected => node.handle_connection(),
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
             }
         }

@@ -70,8 +70,9 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
         ],
         Coordinator(ToCoordinator::Stamp { batch, .. }) => {
             let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: [].into() });
+            let seen = vec![protocol::Seen::default(); 5];
             vec![
-                ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps }.into(),
+                ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps, seen }.into(),
                 ToCoordinator::Reminder { issued: Timestamp::MAX, unix_ms: u64::MAX }.into(),
             ]
         }

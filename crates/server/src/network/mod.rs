@@ -46,6 +46,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Arrival<M> {
+    /// A peer has said hello. Its messages follow.
+    Connected,
     Message(NodeId, M),
     /// The peer's last connection was closed from its end, or a dial was refused.
     Gone(NodeId),
@@ -291,6 +293,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                         recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
                     peer = Some(node);
                     greeting = Some(theirs);
+                    arrivals.push(Arrival::Connected);
                 }
                 Ok(if peer.is_some_and(is_outsider) {
                     outsider::FRAME_BYTES

@@ -97,6 +97,11 @@ impl Cluster {
         }
     }
 
+    /// The node's connections are made anew, as they must be after it was resumed from a snapshot.
+    pub fn reconnect(&mut self, node: NodeId) {
+        self.process(node).into_iter().for_each(Process::reconnect);
+    }
+
     /// Puts other files in the place of a replica's own, and returns those. The node must be down.
     pub fn swap_files(&mut self, node: NodeId, group: GroupId, files: Directory) -> Directory {
         trace!(self.now, "{node} gets other files for group {group}");

@@ -162,6 +162,13 @@ impl Directory {
         Self { synced: files.clone(), files, rotted, ..Self::default() }
     }
 
+    /// As if the log had been cut back to this one's, and the table files had been left alone.
+    pub fn with_runs_of(mut self, newer: &Self) -> Self {
+        let runs = newer.copy().files.into_iter().filter(|(name, _)| name.starts_with("run-"));
+        self.files.extend(runs);
+        self.copy()
+    }
+
     /// Flips a bit, most likely one that means something: log files are mostly padding.
     pub fn rot(&mut self, dice: &mut Dice) {
         let used = self.files.iter().filter(|(name, _)| *name != BALLAST).map(|(_, file)| file);

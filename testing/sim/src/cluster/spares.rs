@@ -103,6 +103,7 @@ impl Cluster {
             self.host(node).doubt(group, Doubt::Harmed);
             self.host(node).gone_back.insert(group, index);
         }
+        self.reconnect(node);
         self.resume(node, unnoticed);
         None
     }

@@ -20,6 +20,7 @@ struct End {
     network: Network<String>,
     sleeper: Sleeper,
     arrivals: Vec<Arrival<String>>,
+    has_connected: bool,
 }
 
 fn cluster() -> (ClusterFile, [TcpListener; 3]) {
@@ -55,14 +56,20 @@ impl End {
         let (sleeper, topology) = (Sleeper::new().unwrap(), Topology::new(file.clone()).unwrap());
         let network =
             Network::new(listener, None, topology.into(), me, sleeper.registry().unwrap());
-        Self { network: network.unwrap(), sleeper, arrivals: Vec::new() }
+        Self { network: network.unwrap(), sleeper, arrivals: Vec::new(), has_connected: false }
     }
 
     fn turn(&mut self) {
         let soon = os::monotonic() + Duration::from_micros(200);
         let clock = self.sleeper.sleep_until(soon, |event| self.network.handle_event(event));
         let now = clock.unwrap().now;
-        self.arrivals.extend(self.network.receive(now));
+        for arrival in self.network.receive(now) {
+            match arrival {
+                Arrival::Connected => self.has_connected = true,
+                Arrival::Message(..) if !self.has_connected => panic!("a message came unannounced"),
+                arrival => self.arrivals.push(arrival),
+            }
+        }
         self.network.flush(now);
     }
 
