@@ -12,7 +12,7 @@ on, so the two that came later were stuck too.
 **Decision.** A replica of five that is catching up without a leader goes on asking, and keeps the lowest floor of any complete round. Answers
 to it name only what is on disk. The four now commit after 0.4 s on real processes (one run).
 
-`testing/models/rejoin-of-five.rs` was extended first. It explores every interleaving within small bounds.
+The model (now `testing/models/old-disks.rs`) was extended first. It explores every interleaving within small bounds.
 
 | rule | the model says |
 |---|---|

@@ -181,6 +181,15 @@ impl Directory {
         content.flip_bit(used.saturating_sub(dice.usize(..32)), dice.u32(..8));
     }
 
+    /// Flips a bit in the last frame of a log that is still within its first file.
+    pub fn rot_end_of_log(&mut self) {
+        let file = &self.files["log-0"];
+        self.rotted.push(Arc::downgrade(&file.0));
+        let mut content = file.content();
+        let last = content.bytes.iter().rposition(|&byte| byte != 0).expect("it has a frame");
+        content.flip_bit(last, 0);
+    }
+
     /// Whether a flipped bit could still be read, now or after a power loss.
     pub fn is_rotten(&self) -> bool {
         let open: Vec<_> = self.rotted.iter().filter_map(Weak::upgrade).map(Inode).collect();

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_model::status::Standing;
-use ledgerline_model::{NodeId, Transaction};
-use ledgerline_protocol::Admin;
+use ledgerline_model::{GroupId, NodeId, Transaction};
+use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Doubt;
 use ledgerline_sim::cluster::drive::Operation;
@@ -180,5 +180,25 @@ fn damage_that_nobody_reads_is_found_and_repaired() -> Result<()> {
     let seats = script.group_of(rotten);
     script.run_for(ms(15_000));
     ensure!(script.cluster.doubt(rotten, seats).is_none(), "the damage is still there");
+    script.finish()
+}
+
+/// The sale is on the leader, which stays away, and in the last frame of one other log.
+#[test]
+fn a_word_for_a_rebooted_replica_does_not_cover_a_broken_last_write() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    script.run_for(ms(500));
+    script.cluster.cut_power(C0);
+    script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
+    [C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.cluster.host(C1).drive.state().directory(group).rot_end_of_log();
+    for _ in 0..2 {
+        [C0, C1].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(500));
+        let response = script.cluster.admin(C1, Admin::VouchRebooted(group));
+        ensure!(matches!(response, Some(Response::Rejected(_))), "it said {response:?}");
+        script.cluster.cut_power(C1);
+    }
+    script.cluster.host(C1).doubt(group, Doubt::Harmed);
     script.finish()
 }
