@@ -130,6 +130,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         let mut sip = ReadBuf::new(&mut sip[..buffer.remaining().min(SIP_BYTES)]);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut sip))?;
         buffer.put_slice(sip.filled());
+        self.standing.inflow.count(sip.filled().len());
         self.has_just_read = true;
         Poll::Ready(Ok(()))
     }

@@ -15,6 +15,9 @@ use tokio::time::{Instant, sleep};
 
 /// Over all connections.
 pub const UNREAD_BYTES: usize = 256 << 20;
+/// What a stream that is behind may hold besides: the rest of a frame, and trailers, which take some
+/// seventy bytes for each that was sent.
+const STREAM_BYTES: usize = 256 << 10;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// As long as a call may take, and as long as a client may leave its answers uncollected.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -69,14 +72,13 @@ impl Inflow {
         loop {
             if self.readers().is_empty() {
                 self.opened.notified().await;
-                (read, caught_up) = (self.arrived.load(Relaxed), Instant::now());
-                seen = read;
+                caught_up = Instant::now();
             }
             sleep(INTERVAL).await;
             let arrived = self.arrived.load(Relaxed);
             drop(charge.take());
-            if self.is_behind() {
-                let bytes = (arrived - read).min(WINDOW_BYTES as usize);
+            if let streams @ 1.. = self.streams_behind() {
+                let bytes = (arrived - read).min(WINDOW_BYTES as usize) + streams * STREAM_BYTES;
                 charge = budget.try_acquire_many(bytes as u32).ok();
                 if charge.is_none() || caught_up.elapsed() > PATIENCE {
                     return;
@@ -88,11 +90,10 @@ impl Inflow {
         }
     }
 
-    fn is_behind(&self) -> bool {
-        let mut is_behind = false;
-        self.readers()
-            .retain(|it| it.upgrade().inspect(|it| is_behind |= it.is_behind()).is_some());
-        is_behind
+    fn streams_behind(&self) -> usize {
+        let mut readers = self.readers();
+        readers.retain(|reader| reader.strong_count() > 0);
+        readers.iter().filter_map(Weak::upgrade).filter(|reader| reader.is_behind()).count()
     }
 
     fn readers(&self) -> MutexGuard<'_, Vec<Weak<Reader>>> {
@@ -111,7 +112,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_stream_that_is_not_read_is_charged_and_has_a_deadline_and_an_idle_one_has_neither() {
         let lasts = async |bytes, is_read| {
-            let (inflow, budget, began) = (Inflow::default(), Semaphore::new(100), Instant::now());
+            let (inflow, budget, began) =
+                (Inflow::default(), Semaphore::new(STREAM_BYTES + 100), Instant::now());
             let reader = inflow.open();
             let sending = async {
                 sleep(INTERVAL / 2).await;

@@ -1,6 +1,6 @@
 //! Hostile input costs bounded memory, stops no node and changes no data.
 
-use std::{fs, io::Read, io::Write, thread, time::Duration};
+use std::{fs, io::Read, io::Write, thread, time::Duration, time::Instant};
 
 use futures_util::{StreamExt, stream};
 use ledgerline_client::{Client, Credentials};
@@ -149,6 +149,42 @@ async fn streams_that_last_keep_nothing_of_their_largest_messages() {
     }
     let grown = peak_mib(&cluster, node) - before;
     assert!(grown < 250, "100 idle streams took {grown} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_sent_on_streams_that_cannot_be_read_shares_one_budget() {
+    let cluster = Cluster::small().await;
+    let wire = Wire::to(&cluster, cluster.group("catalog").members[0]);
+    // With no window for replies, one call is enough to stop a stream. Then 7 MiB follow it.
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend(frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]));
+    bytes.extend(frame(
+        1,
+        4,
+        1,
+        b"\x83\x86\x04\x20/ledgerline.v1.Ledgerline/Stream\x01\x09localhost",
+    ));
+    bytes.extend(frame(0, 0, 1, &[0, 0, 0, 0, 2, 0x0a, 0]));
+    let flood = frame(0, 0, 1, &[0; 16 << 10]).repeat(7 * 64);
+    let mut held = Vec::from_iter((0..60).map(|_| {
+        let mut stream = wire.begin_with(&bytes);
+        // The node's settings and its window, which are acknowledged, and then its response.
+        let mut head = [0; 9];
+        while head[3] != 1 {
+            stream.read_exact(&mut head).unwrap();
+            stream.read_exact(&mut vec![0; head[2].into()]).unwrap();
+        }
+        let _ = stream.write_all(&[&frame(4, 1, 0, &[])[..], &flood].concat());
+        stream
+    }));
+    // Sooner than a connection is closed for collecting nothing.
+    let deadline = Instant::now() + Duration::from_secs(25);
+    while held.len() > 256 / 7 {
+        assert!(Instant::now() < deadline, "{} connections hold 7 MiB each", held.len());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        held.retain_mut(|stream| stream.write_all(&frame(6, 0, 0, &[0; 8])).is_ok());
+    }
+    assert!(held.len() > 8, "it hung up though there was room");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

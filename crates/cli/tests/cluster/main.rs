@@ -21,5 +21,6 @@ mod mishaps;
 mod on_sale;
 mod sales;
 mod stuck;
+mod taken_over;
 mod told;
 mod wire;

@@ -2,6 +2,7 @@ use std::{cell::RefCell, fs, path::PathBuf, sync::Arc};
 
 use ledgerline_model::StoreKind;
 use ledgerline_model::cluster::{ClusterFile, StoreEntry};
+use rustls::SignatureScheme::ECDSA_NISTP256_SHA256;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConnection, Connection, ServerConnection};
@@ -89,6 +90,14 @@ fn shake_hands(dialler: &NodeTls, listener: &NodeTls) -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_certificate_is_for_one_node_of_one_cluster_whoever_signed_it() {
+    let (node, schemes) = (certified_through(0).unwrap(), [ECDSA_NISTP256_SHA256]);
+    let own = node.dial.client_auth_cert_resolver.resolve(&[], &schemes).unwrap();
+    let is_for = |(cluster, node)| tls::is_for(&own.cert, &tls::identity(cluster, node));
+    assert_eq!([("test", "c0"), ("test", "c1"), ("other", "c0")].map(is_for), [true, false, false]);
+}
+
 /// The padded chains are valid, so only a measurement that comes before the search can refuse them.
 #[test]
 fn a_long_chain_is_refused_unread_from_either_end_and_a_short_one_is_accepted() {
@@ -98,7 +107,7 @@ fn a_long_chain_is_refused_unread_from_either_end_and_a_short_one_is_accepted() 
     assert!(refusal.contains("2 intermediate certificates"), "{refusal}");
 
     let node = certified_through(0).unwrap();
-    let schemes = [rustls::SignatureScheme::ECDSA_NISTP256_SHA256];
+    let schemes = [ECDSA_NISTP256_SHA256];
     let own = node.dial.client_auth_cert_resolver.resolve(&[], &schemes).unwrap();
     let other = |names| {
         let certificate = params("x", vec!["host".into(); names]).unwrap();
