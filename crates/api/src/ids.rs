@@ -7,8 +7,8 @@
 use std::{iter, sync::Arc, time::Duration};
 
 use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
-use ledgerline_protocol::{Request, Response};
-use tokio::sync::watch;
+use ledgerline_protocol::{Request, Response, Unavailable};
+use tokio::{sync::watch, time::Instant};
 
 use crate::{NodeHandle, STATUS_TIMEOUT};
 
@@ -16,6 +16,22 @@ use crate::{NodeHandle, STATUS_TIMEOUT};
 const HEADER: &str = "ledgerline-deciding";
 /// Short beside the second that it takes the node to miss a leader.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a request that needs an id looks whether the node knows the date yet.
+const DATE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns the date, and what is left of the timeout. A node that has just started does not know it.
+pub async fn await_date(node: &NodeHandle, timeout: Duration) -> Result<(u64, Duration), Response> {
+    let deadline = Instant::now() + timeout;
+    while let Some(left) =
+        deadline.checked_duration_since(Instant::now()).filter(|it| !it.is_zero())
+    {
+        if let Some(date_ms) = node.date_ms() {
+            return Ok((date_ms, left));
+        }
+        tokio::time::sleep(DATE_INTERVAL.min(left)).await;
+    }
+    Err(Response::Unavailable(Unavailable::TimedOut))
+}
 
 pub struct Ids {
     topology: Arc<Topology>,
@@ -28,11 +44,10 @@ impl Ids {
         Self { topology, avoided: watch::Sender::default() }
     }
 
-    /// It has the node's date, since the other coordinators would refuse or soon forget an id that
-    /// was dated by a wrong clock.
-    pub fn draw(&self, node: &NodeHandle) -> TxnId {
-        let date_ms = node.date_ms();
-        let generate = || date_ms.map_or_else(TxnId::generate, TxnId::generate_at);
+    /// `date_ms` is the node's, since an id that was dated by a wrong clock would be refused, or soon
+    /// be forgotten.
+    pub fn draw(&self, date_ms: u64) -> TxnId {
+        let generate = || TxnId::generate_at(date_ms);
         let avoided = self.avoided.borrow();
         let is_decidable = |&id: &TxnId| !avoided.contains(&self.topology.decision_group_of(id));
         iter::repeat_with(generate).find(is_decidable).expect("ids never end")

@@ -7,47 +7,57 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
-use ledgerline_protocol::{Clock, Moment, Response, Unavailable};
+use ledgerline_protocol::{Clock, Moment, Response};
 
 /// A clock that was wrong when its node fell silent must not go on counting.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// This node's two clocks have not moved apart by so much unless one has jumped or stood still.
-const JUMP_MS: u64 = 1_000;
+const JUMP_MS: i64 = 1_000;
 
 /// A date in milliseconds, less this node's monotonic clock. It stays the same as time passes.
 type Offset = i64;
 
 pub struct Dates {
     majority: usize,
+    /// Bounds that are no further apart than this say what the date is, for all that it matters.
+    narrow_ms: u64,
     now: Moment,
     own: Offset,
+    last_jump: Option<Moment>,
     /// What each coordinator last said, this one included, and when that was heard.
     heard: BTreeMap<NodeId, (Offset, Moment)>,
     /// Those offsets, in order.
     sorted: Vec<Offset>,
-    /// It is kept within the bounds, and moves no further. So it stays right while they are wide.
-    best: Option<Offset>,
+    /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
+    /// then kept within them and moves no further, so it stays right while they are wide.
+    believed: Option<Offset>,
 }
 
 impl Dates {
     pub fn new(topology: &Topology) -> Self {
-        let (now, own, heard, sorted, best) = Default::default();
+        let (now, own, last_jump, heard, sorted, believed) = Default::default();
         let majority = topology.coordinators().len() / 2 + 1;
-        Self { majority, now, own, heard, sorted, best }
+        let quarter_retention_ms = topology.file().retention.outcomes_s.saturating_mul(250);
+        let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
+        Self { majority, narrow_ms, now, own, last_jump, heard, sorted, believed }
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = clock.now;
         let own = self.offset_of(clock.unix_ms);
-        if own.abs_diff(std::mem::replace(&mut self.own, own)) > JUMP_MS {
-            // If the machine was suspended, all that it has heard is older than it seems.
-            self.heard.clear();
-            self.sort();
+        if own - std::mem::replace(&mut self.own, own) > JUMP_MS {
+            // If the machine was suspended, all that it has heard is older than it seems. But a
+            // clock that keeps jumping is simply wrong, and must not keep this node from hearing.
+            if self.last_jump.replace(self.now).is_none_or(|last| self.now - last > FORGET_AFTER) {
+                self.heard.clear();
+                self.sort();
+            }
         }
     }
 
-    pub fn hear(&mut self, coordinator: NodeId, unix_ms: u64) {
+    pub fn hear(&mut self, coordinator: NodeId, unix_ms: u64, believed_ms: Option<u64>) {
         self.heard.insert(coordinator, (self.offset_of(unix_ms), self.now));
+        self.believed = self.believed.or(believed_ms.map(|it| self.offset_of(it)));
         self.sort();
     }
 
@@ -56,21 +66,15 @@ impl Dates {
         self.bounds().map(|(earliest, latest)| self.date_of(earliest)..=self.date_of(latest))
     }
 
-    /// A guess, which is good for dating a new id but not for refusing one.
-    pub fn best_ms(&self) -> u64 {
-        self.date_of(self.best.unwrap_or(self.own))
+    /// It is good for dating a new id, but not for refusing one.
+    pub fn believed_ms(&self) -> Option<u64> {
+        self.believed.map(|it| self.date_of(it))
     }
 
-    /// The answer for an id that must not get an outcome, because that would be kept for too long.
-    pub fn refusal_of(&self, id: TxnId) -> Option<Response> {
-        if self.bounds_ms().is_some_and(|bounds| is_far_ahead(id, *bounds.end())) {
-            let invalid = Invalid::new("id", "is dated hours ahead of the coordinators' clocks");
-            return Some(Response::Rejected(invalid.into()));
-        }
-        // No clock speaks for it, but too few have been heard to be sure.
-        let mut known = self.sorted.iter().chain([&self.own]).chain(&self.best);
-        let is_doubtful = known.all(|&it| is_far_ahead(id, self.date_of(it)));
-        is_doubtful.then_some(Response::Unavailable(Unavailable::Stalled))
+    /// The outcome of such an id would be kept for too long. That is a lesser harm than to refuse
+    /// a good one, so it takes a majority to say so.
+    pub fn is_from_the_future(&self, id: TxnId) -> bool {
+        self.bounds_ms().is_some_and(|bounds| is_far_ahead(id, *bounds.end()))
     }
 
     fn sort(&mut self) {
@@ -79,7 +83,8 @@ impl Dates {
         self.sorted.extend(self.heard.values().map(|(offset, _)| offset));
         self.sorted.sort_unstable();
         if let Some((earliest, latest)) = self.bounds() {
-            self.best = Some(self.best.unwrap_or(self.own).clamp(earliest, latest));
+            let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(self.own);
+            self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));
         }
     }
 
@@ -97,6 +102,60 @@ impl Dates {
     }
 }
 
+pub fn from_the_future() -> Response {
+    Response::Rejected(
+        Invalid::new("id", "is dated hours ahead of the coordinators' clocks").into(),
+    )
+}
+
 pub fn is_far_ahead(id: TxnId, unix_ms: u64) -> bool {
     id.unix_ms() > unix_ms + limits::ID_AHEAD.as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::StoreKind;
+    use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+
+    use super::*;
+
+    const RIGHT_MS: u64 = 1_800_000_000_000;
+    const WRONG_MS: u64 = RIGHT_MS - 2 * 24 * 3_600_000;
+
+    /// The first of three coordinators, which has just started under a slow clock.
+    fn started() -> Dates {
+        let members = |group: &str| Vec::from([0, 1, 2].map(|seat| format!("{group}{seat}")));
+        let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
+        let store =
+            StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
+        let file = ClusterFile {
+            id: "test".into(),
+            security: None,
+            retention: Default::default(),
+            catalog: members("c"),
+            decision_groups: vec![members("c")],
+            stores: vec![store],
+            nodes: ["c", "s"].into_iter().flat_map(members).map(node).collect(),
+        };
+        let mut dates = Dates::new(&Topology::new(file).unwrap());
+        dates.set_clock(Clock { unix_ms: WRONG_MS, ..Clock::default() });
+        dates.hear(NodeId(0), WRONG_MS, None);
+        dates
+    }
+
+    #[test]
+    fn of_two_clocks_that_disagree_neither_is_believed() {
+        let mut dates = started();
+        dates.hear(NodeId(1), RIGHT_MS, None);
+        assert_eq!(dates.believed_ms(), None);
+        dates.hear(NodeId(2), RIGHT_MS, None);
+        assert_eq!(dates.believed_ms(), Some(RIGHT_MS));
+    }
+
+    #[test]
+    fn unless_the_other_has_had_the_date_from_a_majority() {
+        let mut dates = started();
+        dates.hear(NodeId(1), RIGHT_MS, Some(RIGHT_MS));
+        assert_eq!(dates.believed_ms(), Some(RIGHT_MS));
+    }
 }

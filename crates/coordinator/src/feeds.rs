@@ -7,13 +7,17 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Branch, Commit, Fence, Place, Receipt, Seal, ToShard, WritesHash, work};
+use ledgerline_protocol::{
+    Branch, Commit, Fence, PageSize, Place, Receipt, Seal, ToShard, WritesHash, work,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::cost;
 
 /// At least what a commit takes besides its body.
 const COMMIT_BYTES: usize = 96;
+/// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
+const SMALL_PAGE_BYTES: usize = 2 << 10;
 
 /// Indexed by group.
 #[derive(Serialize, Deserialize)]
@@ -191,14 +195,19 @@ impl Feed {
     /// With the commits after the fence's place, or as many as fit.
     pub fn answer(&self, fence: Fence, as_of: Term, seal: Seal, most_bytes: usize) -> ToShard {
         let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
-        let mut room = most_bytes;
+        let is_small = fence.size == PageSize::Small;
+        let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
         let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
-            let fits = room > 0;
+            if room == 0 || is_small && room < size(&commit.body) {
+                return None;
+            }
             work::charge(cost::VISIT + commit.body.len() as u64 / 4);
             room = room.saturating_sub(size(&commit.body));
-            fits.then(|| commit.clone())
+            Some(commit.clone())
         });
-        fence.answer(self.fence, as_of, commits.collect(), Receipt { place: self.end, seal })
+        let commits = Vec::from_iter(commits);
+        let has_more = first + commits.len() < self.commits.len();
+        fence.answer(self.fence, as_of, commits, has_more, Receipt { place: self.end, seal })
     }
 }
 

@@ -8,9 +8,10 @@
 //! The other calls are held here, where a timeout removes them at no cost to the leader. The newest
 //! goes first, because the oldest would get its answer too late. Resolves go before new work,
 //! since they end somebody's doubt. But the others keep a share, or clients that never stop asking
-//! would stop all commits.
+//! would stop all commits. An outcome is owed in five seconds however many others are wanted, so
+//! resolves that are overdue have every second place, oldest first.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::timing::PROBE_AFTER;
 use ledgerline_protocol::{Moment, Tuning};
@@ -24,6 +25,9 @@ const TURNS: u64 = 2;
 const LEAST: u64 = 32;
 /// While both kinds are held, one in so many of the requests that go is not a resolve. Measured: `journal/forwarding.md`.
 const OTHERS_EVERY: u64 = 8;
+/// A caller who has waited for this long is patient enough for a late answer. To send the oldest
+/// sooner spends a slow leader's time on callers who are about to give up.
+const OVERDUE: Duration = Duration::from_millis(500);
 
 pub struct Forwarding {
     most: u64,
@@ -32,8 +36,8 @@ pub struct Forwarding {
     pinged: u64,
     read: u64,
     last_ping: Moment,
-    /// The numbers of the calls that are held, by [`Kind`].
-    held: [BTreeSet<u64>; 2],
+    /// The numbers of the calls that are held, by [`Kind`], and when each began.
+    held: [BTreeMap<u64, Moment>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -50,12 +54,12 @@ impl Forwarding {
     }
 
     /// Returns true if the call's request may be sent now. Otherwise it is held.
-    pub fn offer(&mut self, number: u64, kind: Kind) -> bool {
+    pub fn offer(&mut self, number: u64, kind: Kind, began: Moment) -> bool {
         let may_go = self.has_room() && !self.holds_any();
         if may_go {
             self.sent += 1;
         } else {
-            self.held[kind as usize].insert(number);
+            self.held[kind as usize].insert(number, began);
         }
         may_go
     }
@@ -65,7 +69,7 @@ impl Forwarding {
     }
 
     /// The next held call whose request may be sent.
-    pub fn release(&mut self) -> Option<u64> {
+    pub fn release(&mut self, now: Moment) -> Option<u64> {
         if !self.has_room() {
             return None;
         }
@@ -73,7 +77,12 @@ impl Forwarding {
             true => [Kind::Other, Kind::Resolve],
             false => [Kind::Resolve, Kind::Other],
         };
-        let number = kinds.into_iter().find_map(|kind| self.held[kind as usize].pop_last())?;
+        let oldest = self.held[Kind::Resolve as usize].first_entry();
+        let (number, _) = match oldest.filter(|it| self.sent % 2 == 1 && now - *it.get() >= OVERDUE)
+        {
+            Some(overdue) => overdue.remove_entry(),
+            None => kinds.into_iter().find_map(|kind| self.held[kind as usize].pop_last())?,
+        };
         self.sent += 1;
         Some(number)
     }
@@ -122,7 +131,7 @@ mod tests {
 
     fn full() -> Forwarding {
         let mut forwarding = Forwarding::new(&Tuning { turn_work: 1, ..Tuning::default() });
-        assert!((0..LEAST).all(|number| forwarding.offer(number, Kind::Other)));
+        assert!((0..LEAST).all(|number| forwarding.offer(number, Kind::Other, NOW)));
         forwarding
     }
 
@@ -130,21 +139,32 @@ mod tests {
     fn only_an_echo_makes_room_and_a_ping_is_repeated_until_one_comes() {
         let mut forwarding = full();
         (0..LEAST).for_each(|number| forwarding.forget(number, Kind::Other));
-        assert!(!forwarding.offer(100, Kind::Other));
+        assert!(!forwarding.offer(100, Kind::Other, NOW));
         let pings = [0, 0, 1].map(|times| forwarding.poll_ping(NOW + PROBE_AFTER * times));
-        assert_eq!((pings, forwarding.release()), ([Some(LEAST), None, Some(LEAST)], None));
+        assert_eq!((pings, forwarding.release(NOW)), ([Some(LEAST), None, Some(LEAST)], None));
         forwarding.handle_echo(LEAST);
-        assert_eq!(forwarding.release(), Some(100));
+        assert_eq!(forwarding.release(NOW), Some(100));
+    }
+
+    #[test]
+    fn an_overdue_resolve_goes_though_newer_ones_keep_coming_faster_than_there_is_room() {
+        let (mut forwarding, now) = (full(), NOW + OVERDUE);
+        assert!((100..110).all(|number| !forwarding.offer(number, Kind::Resolve, NOW)));
+        assert!((110..1_000).all(|number| !forwarding.offer(number, Kind::Resolve, now)));
+        forwarding.handle_new_leader();
+        let mut released = Vec::from_iter(iter::from_fn(|| forwarding.release(now)));
+        released.sort();
+        assert_eq!(released, Vec::from_iter((100..110).chain(978..1_000)));
     }
 
     #[test]
     fn resolves_go_first_but_leave_a_share_and_the_newest_of_each_kind_goes_first() {
         let mut forwarding = full();
-        assert!((100..109).all(|number| !forwarding.offer(number, Kind::Resolve)));
-        assert!((200..203).all(|number| !forwarding.offer(number, Kind::Other)));
+        assert!((100..109).all(|number| !forwarding.offer(number, Kind::Resolve, NOW)));
+        assert!((200..203).all(|number| !forwarding.offer(number, Kind::Other, NOW)));
         forwarding.forget(101, Kind::Resolve);
         forwarding.handle_new_leader();
-        let released = Vec::from_iter(iter::from_fn(|| forwarding.release()));
+        let released = Vec::from_iter(iter::from_fn(|| forwarding.release(NOW)));
         assert_eq!(released, [202, 108, 107, 106, 105, 104, 103, 102, 201, 100, 200]);
     }
 }

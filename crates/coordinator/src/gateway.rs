@@ -96,7 +96,7 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
 
 fn is_oddly_dated(id: TxnId, shared: &Shared) -> bool {
     let half_retention_ms = shared.topology.file().retention.outcomes_s.saturating_mul(500);
-    let date_ms = shared.dates.best_ms();
+    let date_ms = shared.dates.believed_ms().unwrap_or(shared.clock.unix_ms);
     date_ms.saturating_sub(id.unix_ms()) > half_retention_ms || dates::is_far_ahead(id, date_ms)
 }
 
@@ -176,9 +176,9 @@ impl Gateway {
             (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _) => return,
             _ if !shared.topology.is_coordinator(from) => return,
             (Work::Vet(plan), Response::Undecided)
-                if let Some(refusal) = shared.dates.refusal_of(plan.key.id) =>
+                if shared.dates.is_from_the_future(plan.key.id) =>
             {
-                refusal
+                dates::from_the_future()
             }
             (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {
                 let work = Work::Forward(Request::Commit(plan.clone()));
@@ -342,7 +342,7 @@ impl Gateway {
             let slice = shared.budget.slice();
             while forwarding.can_release()
                 && shared.budget.allows(slice)
-                && let Some(number) = forwarding.release()
+                && let Some(number) = forwarding.release(shared.clock.now)
             {
                 let call = self.calls.get_mut(&number).expect("a call that ends is forgotten");
                 call.send(number, self.elections, shared);
@@ -455,7 +455,7 @@ impl Call {
         topology: &Topology,
     ) -> bool {
         self.work.forwarded_as(topology).is_none_or(|(group, kind)| {
-            forwarding.get_mut(&group).expect("it decides").offer(number, kind)
+            forwarding.get_mut(&group).expect("it decides").offer(number, kind, self.began)
         })
     }
 

@@ -240,10 +240,10 @@ impl Coordinator {
             (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
                 self.handle_stamped(from, batch, Answer { term, stamps, seen });
             }
-            (ToCoordinator::Reminder { issued, unix_ms }, None) => {
+            (ToCoordinator::Reminder { issued, unix_ms, believed_ms }, None) => {
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
-                    self.shared.dates.hear(from, unix_ms);
+                    self.shared.dates.hear(from, unix_ms, believed_ms);
                 } else {
                     // A gateway that is in no group hears the date only by asking.
                     self.shared.send(from, self.reminder());
@@ -300,9 +300,9 @@ impl Coordinator {
         self.deciders.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
     }
 
-    /// The date to put in a new id, which this node's own clock may not know.
-    pub fn date_ms(&self) -> u64 {
-        self.shared.dates.best_ms()
+    /// The date to put in a new id, once it is known. This node's own clock may be wrong.
+    pub fn date_ms(&self) -> Option<u64> {
+        self.shared.dates.believed_ms()
     }
 
     pub fn parked(&self) -> usize {
@@ -350,7 +350,11 @@ impl Coordinator {
     fn reminder(&self) -> ToCoordinator {
         let commits = self.deciders.iter().map(Decider::newest_commit);
         let issued = commits.fold(self.shared.stamper.issued(), Timestamp::max);
-        ToCoordinator::Reminder { issued, unix_ms: self.shared.clock.unix_ms }
+        ToCoordinator::Reminder {
+            issued,
+            unix_ms: self.shared.clock.unix_ms,
+            believed_ms: self.date_ms(),
+        }
     }
 
     /// A store node speaks only for itself and its own shard. A coordinator may pass that on.

@@ -211,9 +211,9 @@ impl Node {
         if let Role::Coordinator(coordinator) = &self.role { coordinator.parked() } else { 0 }
     }
 
-    /// On a coordinator, the date to put in a new id.
+    /// On a coordinator, the date to put in a new id, once it is known.
     pub fn date_ms(&self) -> Option<u64> {
-        if let Role::Coordinator(it) = &self.role { Some(it.date_ms()) } else { None }
+        if let Role::Coordinator(it) = &self.role { it.date_ms() } else { None }
     }
 
     /// Notes how long the driver took over the turn that has just ended, and whether it left input

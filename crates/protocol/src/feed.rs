@@ -66,6 +66,15 @@ pub struct Fence {
     pub asker: NodeId,
     /// The leader has the feed up to here.
     pub after: Place,
+    pub size: PageSize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageSize {
+    /// So little that every replica may be asked, again and again. That may be no commit at all.
+    Small,
+    /// As much as one message should carry, and at least one commit.
+    Full,
 }
 
 impl Fence {
@@ -76,14 +85,25 @@ impl Fence {
         in_force: Term,
         as_of: Term,
         commits: Vec<Commit>,
+        has_more: bool,
         end: Receipt,
     ) -> ToShard {
-        let Self { group, leader, after, .. } = *self;
+        let Self { group, leader, after, size, .. } = *self;
         if leader.term != in_force {
             return ToShard::Superseded(in_force);
         }
         let Receipt { place: end, seal } = end;
-        ToShard::Page(Page { group, term: leader.term, as_of, after, commits, end, seal })
+        ToShard::Page(Page {
+            group,
+            term: leader.term,
+            as_of,
+            after,
+            size,
+            commits,
+            has_more,
+            end,
+            seal,
+        })
     }
 }
 
@@ -96,7 +116,10 @@ pub struct Page {
     pub as_of: Term,
     /// As in the [`Fence`] that this answers.
     pub after: Place,
+    pub size: PageSize,
     pub commits: Vec<Commit>,
+    /// The sender has commits that did not fit.
+    pub has_more: bool,
     /// The feed cannot grow beyond this until the new leader votes.
     pub end: Place,
     /// On `end`.

@@ -146,6 +146,8 @@ pub enum ToCoordinator {
         issued: Timestamp,
         /// What the sender's wall clock says.
         unix_ms: u64,
+        /// The date as the sender has had it from a majority, if it has.
+        believed_ms: Option<u64>,
     },
     /// From a decision group's leader to its followers, now and then, in place of [`Message::Leads`].
     Halted(GroupId, Halt),

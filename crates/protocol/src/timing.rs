@@ -20,6 +20,9 @@ pub const TIMELY: Duration = Duration::from_millis(250);
 /// A request that has had no answer is sent again.
 pub const RESEND_AFTER: Duration = Duration::from_millis(400);
 
+/// A shard drops a read that its gateway has not sent again for this long.
+pub const READ_LEASE: Duration = Duration::from_millis(1_500);
+
 /// A shard asks about an attempt that has held keys for so long...
 pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(500);
 /// ...and asks again this often...
@@ -49,6 +52,8 @@ const _: () = {
     assert!(PROBE_AFTER.as_millis() + TIMELY.as_millis() < ADMISSION_WAIT.as_millis());
     // A branch that was lost is sent again before the other shards begin to ask about the attempt.
     assert!(RESEND_AFTER.as_millis() < IN_DOUBT_AFTER.as_millis());
+    // A read outlasts the loss of two repeats.
+    assert!(3 * RESEND_AFTER.as_millis() < READ_LEASE.as_millis());
     // A shard asks twice by itself before it troubles its followers.
     let two_inquiries = IN_DOUBT_AFTER.as_millis() + 2 * INQUIRE_AGAIN_AFTER.as_millis();
     assert!(two_inquiries <= ASK_FOR_HELP_AFTER.as_millis());

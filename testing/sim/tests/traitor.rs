@@ -31,7 +31,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
     let variants: Vec<protocol::Message> = match message {
         // In the name of the shard's own replica, and in that of the traitor's.
         Coordinator(ToCoordinator::Fence(fence)) if fence.shard != own.id => {
-            let Fence { group, leader, after, .. } = *fence;
+            let Fence { group, leader, after, size, .. } = *fence;
             let last = Fence { leader: Leader { term: Term(u64::MAX), ..leader }, ..*fence };
             let (term, as_of) = (leader.term, Term(u64::MAX));
             let empty = Page {
@@ -39,7 +39,9 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                 term,
                 as_of,
                 after,
+                size,
                 commits: Vec::new(),
+                has_more: false,
                 end: after,
                 seal: Seal::default(),
             };
@@ -73,7 +75,12 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             let seen = vec![protocol::Seen::default(); 5];
             vec![
                 ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps, seen }.into(),
-                ToCoordinator::Reminder { issued: Timestamp::MAX, unix_ms: u64::MAX }.into(),
+                ToCoordinator::Reminder {
+                    issued: Timestamp::MAX,
+                    unix_ms: u64::MAX,
+                    believed_ms: Some(0),
+                }
+                .into(),
             ]
         }
         Request(id, _, timeout) => {

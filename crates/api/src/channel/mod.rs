@@ -19,7 +19,7 @@ use std::sync::atomic::{
 };
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::{future::poll_fn, mem, time::Duration};
+use std::{future::poll_fn, mem, ops::Deref, time::Duration};
 
 use ledgerline_model::TxnId;
 use ledgerline_protocol::timing::PROMISE;
@@ -40,6 +40,8 @@ const GRACE: Duration = Duration::from_millis(250);
 /// The node's timers give it several turns a second. Its peers replace a leader that has taken none
 /// for about this long, so from here on it is of no use to them.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// A review looks at every request, so callers that keep leaving cause one only this often.
+const DEPARTURES_EVERY: Duration = Duration::from_millis(250);
 /// Over all streams. A call counts until its reply is in a frame, and takes some 200 bytes by then.
 const UNANSWERED_CALLS: usize = 512 << 10;
 
@@ -55,6 +57,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         shed: Default::default(),
         phase: watch::Sender::default(),
         needs_review: AtomicBool::new(false),
+        has_departures: AtomicBool::new(false),
         wake: Box::new(wake),
     });
     let inbox = Inbox {
@@ -63,6 +66,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         unanswered: Slab::new(),
         serial: 0,
         first_lapse: None,
+        last_review: Instant::now(),
         to_wake: Vec::new(),
     };
     (NodeHandle { shared, lease: Lease::default() }, inbox)
@@ -82,6 +86,8 @@ struct Shared {
     phase: watch::Sender<Phase>,
     /// Some request that the node has taken may have lost its warrant.
     needs_review: AtomicBool,
+    /// Some caller has left before all its requests were answered.
+    has_departures: AtomicBool,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -149,8 +155,9 @@ impl NodeHandle {
         &self.lease
     }
 
-    pub(crate) fn mailbox(&self) -> Mailbox {
-        Mailbox(Arc::new(Slot { lease: self.lease.clone(), ..Slot::default() }))
+    pub(crate) fn mailbox(&self) -> OwnMailbox {
+        let slot = Slot { lease: self.lease.clone(), ..Slot::default() };
+        OwnMailbox(Mailbox(Arc::new(slot)), self.shared.clone())
     }
 
     /// From now on no commit, read or question about an id is begun. Each connection is asked to
@@ -256,7 +263,7 @@ impl NodeHandle {
         }
     }
 
-    /// The date by most coordinators' clocks, once the node has taken a turn.
+    /// The date by most coordinators' clocks, once the node has heard enough of them.
     pub(crate) fn date_ms(&self) -> Option<u64> {
         lock(&self.shared.date).map(|(unix_ms, then)| unix_ms + then.elapsed().as_millis() as u64)
     }
@@ -295,6 +302,7 @@ pub struct Inbox {
     serial: u64,
     /// No warrant of the unanswered lapses before this.
     first_lapse: Option<Instant>,
+    last_review: Instant,
     to_wake: Vec<Waker>,
 }
 
@@ -322,13 +330,13 @@ impl Inbox {
         let now = Instant::now();
         *lock(&self.shared.last_turn) = now;
         let phase = *self.shared.phase.borrow();
-        let Self { shared, taken, unanswered, serial, first_lapse, to_wake } = self;
+        let Self { shared, taken, unanswered, serial, first_lapse, to_wake, .. } = self;
         taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
             let about = letter.about();
             let (Letter { tag, request, timeout }, lease) = (letter, &mailbox.0.lease);
             let (warrant, mut timeout) =
                 (Warrant::of(&request), timeout.saturating_sub(now - since));
-            let refusal = match warrant.may_begin(lease, phase, now) {
+            let refusal = match warrant.may_begin(&mailbox, phase, now) {
                 Err(refusal) => Some(Delivery::new(tag, refusal)),
                 Ok(()) => timeout.is_zero().then(|| shared.shed(tag, Shed::TimedOutInQueue)),
             };
@@ -357,15 +365,18 @@ impl Inbox {
     pub fn withdraw(&mut self) -> BTreeSet<RequestId> {
         let (now, mut withdrawn) = (Instant::now(), BTreeSet::new());
         let has_lapsed = self.first_lapse.is_some_and(|lapse| lapse <= now);
-        if !self.shared.needs_review.swap(false, Acquire) && !has_lapsed {
+        let has_departures = now - self.last_review >= DEPARTURES_EVERY
+            && self.shared.has_departures.swap(false, Acquire);
+        if !self.shared.needs_review.swap(false, Acquire) && !has_lapsed && !has_departures {
             return withdrawn;
         }
+        self.last_review = now;
         let phase = *self.shared.phase.borrow();
         self.first_lapse = None;
         for (_, place) in &mut self.unanswered {
             let Some(Begun { id, mailbox, tag, warrant, .. }) = place else { continue };
             let lease = &mailbox.0.lease;
-            if let Err(cause) = warrant.may_go_on(lease, phase, now) {
+            if let Err(cause) = warrant.may_go_on(mailbox, phase, now) {
                 let delivery = Delivery::new(*tag, Response::Unavailable(cause));
                 self.to_wake.extend(mailbox.deliver(delivery));
                 withdrawn.insert(*id);
@@ -415,6 +426,29 @@ struct Slot {
     /// What this mailbox's client has yet to collect.
     answers: Account,
     lease: Lease,
+    has_left: AtomicBool,
+}
+
+/// The caller's own hold on its mailbox. To drop this is to leave.
+pub(crate) struct OwnMailbox(Mailbox, Arc<Shared>);
+
+impl Deref for OwnMailbox {
+    type Target = Mailbox;
+
+    fn deref(&self) -> &Mailbox {
+        &self.0
+    }
+}
+
+impl Drop for OwnMailbox {
+    fn drop(&mut self) {
+        let Self(Mailbox(slot), shared) = self;
+        slot.has_left.store(true, Release);
+        // Each request that is unanswered holds the mailbox too.
+        if Arc::strong_count(slot) > 1 {
+            shared.has_departures.store(true, Release);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -459,7 +493,7 @@ mod tests {
     use std::task::Wake;
 
     use ledgerline_model::Timestamp;
-    use ledgerline_protocol::{Gathered, Readings};
+    use ledgerline_protocol::{Gathered, Readings, TxnKey};
 
     use super::queue::{QUEUED_REQUESTS, REQUESTS_PER_TURN};
     use super::*;
@@ -480,6 +514,22 @@ mod tests {
     fn letters(count: usize, request: Request) -> impl Iterator<Item = Letter> {
         let timeout = Duration::from_secs(600);
         (0..count as u64).map(move |tag| Letter { tag, request: request.clone(), timeout })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_reads_of_a_caller_who_has_left_are_withdrawn_and_nothing_else() {
+        let (handle, mut inbox) = channel(|| ());
+        let (leaver, stayer) = (handle.mailbox(), handle.mailbox());
+        handle.submit(&leaver, letters(1, work()));
+        let read = inbox.drain().map(|(id, ..)| id).collect();
+        let txn = TxnKey { id: TxnId::generate(), app: Default::default() };
+        handle.submit(&leaver, letters(1, Request::Resolve(txn)));
+        handle.submit(&stayer, letters(1, work()));
+        assert_eq!(inbox.drain().count(), 2);
+        handle.submit(&leaver, letters(1, work()));
+        drop(leaver);
+        sleep(DEPARTURES_EVERY).await;
+        assert_eq!((inbox.withdraw(), inbox.drain().count()), (read, 0));
     }
 
     #[test]

@@ -1,9 +1,12 @@
-//! Whether a request may begin, and may go on. Its token can be revoked while it waits, and the node
-//! can be told to leave.
+//! Whether a request may begin, and may go on. Its token can be revoked while it waits, its caller
+//! can go away, and the node can be told to leave.
+
+use std::sync::atomic::Ordering::Acquire;
 
 use ledgerline_protocol::{Admin, Request, Response, Unavailable};
 use tokio::time::Instant;
 
+use super::{Mailbox, Slot};
 use crate::lease::Lease;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +25,8 @@ pub struct Warrant {
     needs_verified_token: bool,
     /// As against what the node asks of itself, and needs in order to leave.
     is_work: bool,
+    /// It is only for its answer, and may be costly.
+    needs_caller: bool,
 }
 
 impl Warrant {
@@ -34,7 +39,7 @@ impl Warrant {
             }
             Request::Registry | Request::Admin(..) => (true, false),
         };
-        Self { needs_verified_token, is_work }
+        Self { needs_verified_token, is_work, needs_caller: matches!(request, Request::Read(_)) }
     }
 
     /// When it lapses, unless the lease is renewed first.
@@ -42,7 +47,11 @@ impl Warrant {
         lease.end().filter(|_| self.needs_verified_token)
     }
 
-    pub fn may_begin(self, lease: &Lease, phase: Phase, now: Instant) -> Result<(), Response> {
+    pub fn may_begin(self, mailbox: &Mailbox, phase: Phase, now: Instant) -> Result<(), Response> {
+        let Slot { lease, has_left, .. } = &*mailbox.0;
+        if self.needs_caller && has_left.load(Acquire) {
+            return Err(Response::Unavailable(Unavailable::TimedOut));
+        }
         if self.needs_verified_token { lease.is_verified(now) } else { lease.is_unrevoked() }?;
         if self.is_work && phase >= Phase::Leaving {
             return Err(Response::Unavailable(Unavailable::Stalled));
@@ -51,8 +60,13 @@ impl Warrant {
     }
 
     /// The refusal is never a rejection, because the request may have had its effect already.
-    pub fn may_go_on(self, lease: &Lease, phase: Phase, now: Instant) -> Result<(), Unavailable> {
-        match self.may_begin(lease, Phase::Serving, now) {
+    pub fn may_go_on(
+        self,
+        mailbox: &Mailbox,
+        phase: Phase,
+        now: Instant,
+    ) -> Result<(), Unavailable> {
+        match self.may_begin(mailbox, Phase::Serving, now) {
             Err(Response::Unavailable(cause)) => Err(cause),
             Err(_) => Err(Unavailable::TimedOut),
             Ok(()) if self.is_work && phase == Phase::GivingUp => Err(Unavailable::TimedOut),

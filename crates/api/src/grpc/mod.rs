@@ -17,7 +17,7 @@ use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
 use crate::caller::{self, Caller, Denial, Need};
-use crate::{Api, UNDECIDED, routes::Route, uploads::Framing};
+use crate::{Api, UNDECIDED, ids, routes::Route, uploads::Framing};
 
 type Served<T> = Result<tonic::Response<T>, Status>;
 
@@ -65,10 +65,13 @@ impl Ledgerline for Api {
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let (api, caller, mut request) = self.admit(request)?;
+        let mut timeout = timeout(request.timeout_ms).map_err(rejected)?;
         if request.id.is_empty() {
-            request.id = self.ids.draw(&self.node).to_bytes().into();
+            let date_ms;
+            (date_ms, timeout) = ids::await_date(&self.node, timeout).await.map_err(failure)?;
+            request.id = self.ids.draw(date_ms).to_bytes().into();
         }
-        let (id, timeout) = (request.id.clone(), timeout(request.timeout_ms).map_err(rejected)?);
+        let id = request.id.clone();
         let bytes = request.encoded_len() + bytes_of(&request.ops) + bytes_of(&request.reads);
         let topology = self.topology.clone();
         let decode = move || caller.commit(&topology, &request.try_into()?);

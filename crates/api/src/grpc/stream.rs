@@ -29,7 +29,7 @@ use tonic::Status;
 
 use super::timeout;
 use crate::caller::{Caller, Denial};
-use crate::channel::{Delivery, Letter, Mailbox};
+use crate::channel::{Delivery, Letter, Mailbox, OwnMailbox};
 use crate::costly::{Costly, is_costly};
 use crate::{Api, UNDECIDED, answers::Charge, uploads::PREFIX_BYTES};
 
@@ -43,7 +43,7 @@ struct Session {
     calls: Option<Body>,
     /// What the stream ends with, after the replies to all the calls that were read.
     ending: Option<Status>,
-    mailbox: Mailbox,
+    mailbox: OwnMailbox,
     window: ClientWindow,
     /// Responses that have yet to be sent.
     ready: VecDeque<Delivery>,

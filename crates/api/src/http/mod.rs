@@ -10,6 +10,8 @@ pub(crate) mod requests;
 pub(crate) mod responses;
 mod tokens;
 
+use std::{sync::Arc, time::Duration};
+
 use axum::body::HttpBody;
 use axum::extract::{Extension, State};
 use axum::routing::{delete, get, post};
@@ -20,7 +22,7 @@ use ledgerline_protocol::Response;
 
 use crate::answers;
 use crate::caller::{Caller, Need};
-use crate::{Api, UNDECIDED, routes::Route};
+use crate::{Api, UNDECIDED, ids, routes::Route};
 pub use console::Console;
 use decode::{Body, Segment, Timeout};
 pub use problem::Problem;
@@ -94,13 +96,24 @@ async fn commit(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (bytes, topology) = (body.0.len(), api.topology.clone());
-    let (ids, node) = (api.ids.clone(), api.node.clone());
-    let decode = move || {
-        let (transaction, timeout) = requests::commit_with(&body.0, || ids.draw(&node))?;
-        Ok::<_, Invalid>((transaction.id, caller.commit(&topology, &transaction), timeout))
+    let (bytes, body, mut patience) = (body.0.len(), Arc::new(body), Duration::MAX);
+    let (id, plan, timeout) = loop {
+        let (topology, ids, date_ms) = (api.topology.clone(), api.ids.clone(), api.node.date_ms());
+        let (body, caller) = (body.clone(), caller.clone());
+        let decode = move || {
+            let new_id = || date_ms.map(|it| ids.draw(it));
+            let (transaction, timeout) = requests::commit_with(&body.0, new_id)?;
+            Ok::<_, Invalid>((
+                transaction.map(|it| (it.id, caller.commit(&topology, &it))),
+                timeout,
+            ))
+        };
+        match api.costly.decode(bytes, decode).await?? {
+            (Some((id, plan)), timeout) => break (id, plan, timeout.min(patience)),
+            (None, timeout) => (_, patience) = ids::await_date(&api.node, timeout).await?,
+        }
     };
-    let (id, plan, timeout) = api.costly.decode(bytes, decode).await??;
+    drop(body);
     let told = tell(id, api.call(plan, timeout).await, StatusCode::CONFLICT)?;
     Ok((api.ids.header(), told))
 }

@@ -18,20 +18,20 @@ const OPS: (&str, usize) = ("ops", limits::OPS);
 const READS: (&str, usize) = ("reads", limits::READS);
 
 pub fn commit(body: &[u8]) -> Result<(Transaction, Duration), Invalid> {
-    commit_with(body, TxnId::generate)
+    let (transaction, timeout) = commit_with(body, || Some(TxnId::generate()))?;
+    Ok((transaction.expect("it has been given an id"), timeout))
 }
 
-/// `new_id` is for a request that has none.
+/// `new_id` is for a request that has none. If that gives none either, there is no transaction.
 pub fn commit_with(
     body: &[u8],
-    new_id: impl FnOnce() -> TxnId,
-) -> Result<(Transaction, Duration), Invalid> {
+    new_id: impl FnOnce() -> Option<TxnId>,
+) -> Result<(Option<Transaction>, Duration), Invalid> {
     let Commit { id, timeout_ms, ops, snapshot, reads, conditions_first } = decode::object(body)?;
     let ops = decode::list(OPS, &ops, Op::into_model)?;
     let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
     let basis = Basis::of(snapshot, reads, conditions_first.unwrap_or(false))?;
-    let id = id.unwrap_or_else(new_id);
-    Ok((Transaction { id, ops, basis }, caller::timeout(timeout_ms)?))
+    Ok((id.or_else(new_id).map(|id| Transaction { id, ops, basis }), caller::timeout(timeout_ms)?))
 }
 
 pub fn reads(body: &[u8]) -> Result<(ReadRequest, Duration), Invalid> {

@@ -99,6 +99,24 @@ async fn an_id_that_the_server_makes_has_the_clusters_date_and_not_this_machines
     assert!((date_ms..date_ms + 60_000).contains(&id.unix_ms()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_id_is_made_before_the_node_knows_the_date() {
+    let (node, mut inbox) = channel(|| ());
+    let op = json!({"op": "ledger.open", "store": "payments", "account": "a"});
+    let body = json!({"timeout_ms": 1_000, "ops": [op]}).to_string();
+    let (status, _, problem) = post_to(node.clone(), "/v1/transactions", body.clone()).await;
+    assert_eq!((status, problem.get("id")), (504, None));
+
+    let date_ms = TxnId::generate().unix_ms() - 365 * 24 * 3_600_000;
+    let learn = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        inbox.set_date(Some(date_ms));
+    };
+    let ((.., unknown), ()) = tokio::join!(post_to(node, "/v1/transactions", body), learn);
+    let id: TxnId = unknown["id"].as_str().unwrap().parse().unwrap();
+    assert!((date_ms..date_ms + 1_000).contains(&id.unix_ms()));
+}
+
 #[tokio::test]
 async fn bad_input_gets_a_problem_that_names_the_field() {
     let long = |bytes: usize| format!("\"{}\"", "x".repeat(bytes + 1));

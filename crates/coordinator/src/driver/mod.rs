@@ -39,7 +39,7 @@ use crate::budget::cost;
 use crate::feeds::{self, Room};
 use crate::outcomes::{self, Decided, Record, State};
 use crate::timers::{Timers, Walk};
-use crate::{Caller, Shared};
+use crate::{Caller, Shared, dates};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
 const ASKERS: usize = 16;
@@ -376,8 +376,8 @@ impl Driver {
     fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
         let asker = Asker { caller, digest: None };
         if !self.join(txn, asker) {
-            if let Some(refusal) = cx.shared.dates.refusal_of(txn.id) {
-                return Err(refusal);
+            if cx.shared.dates.is_from_the_future(txn.id) {
+                return Err(dates::from_the_future());
             } else if self.pending.len() >= cx.shared.tuning.transactions {
                 return Err(shed(Unavailable::Overloaded, cx));
             }

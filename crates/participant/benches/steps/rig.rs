@@ -216,7 +216,7 @@ impl Rig {
         }
     }
 
-    fn send_page(&mut self, Fence { group, leader, after, .. }: Fence) {
+    fn send_page(&mut self, Fence { group, leader, after, size, .. }: Fence) {
         let feed = if group == DECISIONS { &self.feed[..] } else { &[] };
         let commits = feed[after.0 as usize..].iter().take(COMMITS_PER_PAGE).cloned().collect();
         let (term, end) = (leader.term, Place(feed.len() as u64));
@@ -225,7 +225,9 @@ impl Rig {
             term,
             as_of: Term(1),
             after,
+            size,
             commits,
+            has_more: false,
             end,
             seal: Default::default(),
         }));

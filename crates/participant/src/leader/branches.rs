@@ -30,6 +30,10 @@ pub struct Branch {
     pub evaluation: Option<Box<Evaluation>>,
     /// The wait queue that it is in. It keeps its place there while it is evaluated again.
     pub obstacle: Option<Obstacle>,
+    /// How often it has gone from one queue to another.
+    pub moves: u8,
+    /// The queues of other keys, in which it has kept its place since that happened too often.
+    pub kept_places: Vec<Obstacle>,
     /// Its coordinator has been told that it waits for a key.
     pub is_reported: bool,
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_model::{NodeId, Query};
+use ledgerline_protocol::timing::READ_LEASE;
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe};
 use ledgerline_storage::Fault;
@@ -23,6 +24,7 @@ pub struct Read {
     ticket: Ticket,
     /// The gateway, and its number for the read.
     sender: (NodeId, u64),
+    /// Each repeat moves it on, so a read ends soon after its gateway has stopped asking.
     deadline: Moment,
     queries_bytes: usize,
     share: Share,
@@ -48,7 +50,7 @@ enum State {
 #[derive(Default)]
 pub struct Reads {
     by_ticket: BTreeMap<Ticket, Box<Read>>,
-    senders: BTreeSet<(NodeId, u64)>,
+    senders: BTreeMap<(NodeId, u64), Ticket>,
     deadlines: BTreeSet<(Moment, Ticket)>,
     /// The blocker's ticket, and the read's.
     blocked: BTreeSet<(Ticket, Ticket)>,
@@ -56,7 +58,7 @@ pub struct Reads {
 
 impl Reads {
     fn insert(&mut self, read: Read) {
-        self.senders.insert(read.sender);
+        self.senders.insert(read.sender, read.ticket);
         self.deadlines.insert((read.deadline, read.ticket));
         if let State::Blocked(blocker) = read.state {
             self.blocked.insert((blocker, read.ticket));
@@ -107,8 +109,11 @@ impl Leader {
             probe!("a fenced leader is asked to read");
             return Ok(());
         }
-        if self.reads.senders.contains(&(from, number)) {
+        let deadline = cx.now + patience.min(READ_LEASE);
+        if let Some(&ticket) = self.reads.senders.get(&(from, number)) {
             probe!("a read is sent again while it is under way");
+            let read = self.reads.remove(ticket).expect("it is indexed");
+            self.reads.insert(Read { deadline, ..read });
             return Ok(());
         }
         work::charge(BYTE_WORK * encoded.len() as Work);
@@ -119,7 +124,7 @@ impl Leader {
         let read = Read {
             ticket: self.take_ticket(),
             sender: (from, number),
-            deadline: cx.now + patience,
+            deadline,
             queries_bytes: encoded.len(),
             share: Share::empty(flow),
             state: State::Queued(cx.now),

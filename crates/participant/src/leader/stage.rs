@@ -51,6 +51,8 @@ impl Leader {
             is_scheduled: false,
             evaluation: None,
             obstacle: None,
+            moves: 0,
+            kept_places: Vec::new(),
             is_reported: false,
         });
         if self.can_run_at_once(flow, cx) {
@@ -210,9 +212,7 @@ impl Leader {
             evaluation.abandon(&mut self.keys.locks);
             self.unblock_reads(branch.ticket, now);
         }
-        if let Some(obstacle) = branch.obstacle.take() {
-            self.keys.locks.queues.leave(&obstacle, branch.ticket);
-        }
+        self.leave_queues(branch);
         self.long_branches.release(branch.ticket);
         self.fetches.forget(branch.ticket);
         self.memory.release(&mut branch.share);

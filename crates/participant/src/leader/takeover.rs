@@ -5,6 +5,11 @@
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
 //! The catalog logs a fence too, which keeps the predecessors from answering reads.
 //!
+//! It keeps asking every replica, but only for a small page. The rest of a long feed it has from one
+//! of those that answer, a full page at a time. If a page is late, it turns to the next replica that
+//! answers. That answer cannot have overtaken a full page from the same replica, so however slow a
+//! link is, pages do not pile up in it.
+//!
 //! The replay takes as many turns as it needs, and its results are logged as it goes. If this leader
 //! fails too, its successor therefore has less to do, not more.
 //!
@@ -18,11 +23,11 @@
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
 use ledgerline_model::{GroupId, Limits, NodeId, Term, status::Halt};
-use ledgerline_protocol::timing::ASK_FOR_HELP_AFTER;
+use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
-    self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, Place, Receipt,
-    ToCoordinator, ToShard, codec, probe,
+    self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, PageSize, Place,
+    Receipt, ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::Fetches;
 use ledgerline_storage::Fault;
@@ -72,6 +77,8 @@ struct Feed {
     /// How far it has been read.
     after: Place,
     is_complete: bool,
+    /// The last request for a full page: whom it went to, after which place, and when.
+    asked: Option<(NodeId, Place, Moment)>,
     /// Its commits up to here have been rehearsed.
     rehearsed: Place,
 }
@@ -104,9 +111,9 @@ impl Feed {
         Place(self.after.0.saturating_sub(self.commits.len() as u64))
     }
 
-    fn fence(&self, group: GroupId, term: Term, cx: &Context) -> Fence {
+    fn fence(&self, group: GroupId, term: Term, size: PageSize, cx: &Context) -> Fence {
         let (shard, leader) = (cx.replica.group(), protocol::Leader { node: cx.setup.me, term });
-        Fence { group, shard, leader, asker: cx.setup.me, after: self.after }
+        Fence { group, shard, leader, asker: cx.setup.me, after: self.after, size }
     }
 }
 
@@ -120,6 +127,7 @@ impl Takeover {
                     commits: VecDeque::new(),
                     after,
                     is_complete: false,
+                    asked: None,
                     rehearsed: Place::default(),
                 },
             )
@@ -143,7 +151,7 @@ impl Takeover {
         self.feeds.iter().filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)
     }
 
-    /// Returns whether the page was the one that it was waiting for.
+    /// Returns whether the page was one that it could use.
     pub fn handle_page(
         &mut self,
         from: NodeId,
@@ -151,19 +159,29 @@ impl Takeover {
         log: &mut Progress,
         cx: &mut Context,
     ) -> bool {
-        let Page { group, term, after, commits, end, seal, .. } = page;
+        let Page { group, term, after, size, mut commits, has_more, end, seal, .. } = page;
         let feed = self.feeds.get_mut(&group).filter(|_| term == self.term);
-        let Some(feed) = feed.filter(|feed| feed.after == after && !feed.is_complete) else {
+        let Some(feed) = feed.filter(|feed| after <= feed.after && !feed.is_complete) else {
             return false;
         };
         // It covers all that is replayed. A leader that halts instead logs nothing.
         log.keep_receipt(group, Receipt { place: end, seal });
-        feed.after = commits.last().map_or(end, |last| last.place);
+        // A small page may have brought the first of them meanwhile.
+        commits.retain(|commit| commit.place > feed.after);
+        match commits.last() {
+            Some(last) => feed.after = last.place,
+            None if after == feed.after && !has_more => feed.after = end,
+            None => {}
+        }
         feed.is_complete = feed.after == end;
         feed.commits.extend(commits);
-        if !feed.is_complete {
+        let is_time_to_ask = feed.asked.is_none_or(|(whom, place, when)| {
+            (size, from, after) == (PageSize::Full, whom, place) || cx.now - when >= RESEND_AFTER
+        });
+        if !feed.is_complete && is_time_to_ask {
             probe!("a feed takes several pages");
-            let fence = feed.fence(group, term, cx);
+            feed.asked = Some((from, feed.after, cx.now));
+            let fence = feed.fence(group, term, PageSize::Full, cx);
             // The next is asked for by the same way, which may be through a follower.
             let next = if cx.setup.topology.is_coordinator(from) {
                 ToCoordinator::Fence(fence).into()
@@ -222,7 +240,7 @@ impl Takeover {
         }
         let needs_help = cx.now - *since >= ASK_FOR_HELP_AFTER;
         for (&group, feed) in self.feeds.iter().filter(|(_, feed)| !feed.is_complete) {
-            let fence = feed.fence(group, self.term, cx);
+            let fence = feed.fence(group, self.term, PageSize::Small, cx);
             ask_for_page(fence, cx.setup, cx.out);
             if needs_help {
                 cx.tell_followers(ToShard::Fence(fence));

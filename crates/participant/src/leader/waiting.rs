@@ -1,5 +1,7 @@
 //! A branch that cannot be voted on at once waits for the thread, a key or the disk, but not for long.
 
+use std::mem;
+
 use ledgerline_protocol::timing::BRANCH_WAIT;
 use ledgerline_protocol::{Reply, probe};
 use ledgerline_storage::{Fault, Miss};
@@ -12,6 +14,10 @@ use crate::locks::{Lane, Obstacle};
 
 /// One key's queue may grow to this many times the places that are still free in all queues.
 const QUEUE_SHARE: usize = 4;
+/// A branch that finds another key in its way gives up its place for the first, which would
+/// otherwise stand idle. But two busy keys may never be free at once. So after this many moves it
+/// keeps its places. Only younger branches wait for those, which can close no cycle.
+const FREE_MOVES: u8 = 2;
 
 impl Leader {
     /// Has a branch that is new, or has just been paused, wait for the thread.
@@ -58,20 +64,37 @@ impl Leader {
     ) {
         self.long_branches.release(branch.ticket);
         let queues = &mut self.keys.locks.queues;
-        if let Some(earlier) = &branch.obstacle {
-            if obstacle.lane == Lane::Confirm && earlier.key == obstacle.key {
-                // The key has changed hands and the read still holds, so being overtaken would not
-                // end in a conflict. It would only starve.
-                obstacle.lane = Lane::Exclusive;
-            }
-            if *earlier == obstacle {
-                queues.stay(&obstacle, branch.ticket);
-                return self.branches.insert(branch);
+        let keeps_places = branch.moves >= FREE_MOVES && !room::is_room(&obstacle);
+        let is_same_key = |place: &Obstacle| place.key == obstacle.key;
+        if obstacle.lane == Lane::Confirm
+            && (keeps_places || branch.obstacle.as_ref().is_some_and(is_same_key))
+        {
+            // The key has changed hands and the read may still hold, so being overtaken need not
+            // end in a conflict. It could starve.
+            obstacle.lane = Lane::Exclusive;
+        }
+        match &branch.obstacle {
+            Some(earlier) if *earlier == obstacle => {}
+            Some(_) => branch.moves = branch.moves.saturating_add(1),
+            None => cx.stats.queued += 1,
+        }
+        let mut has_place = false;
+        for place in branch.obstacle.take().into_iter().chain(mem::take(&mut branch.kept_places)) {
+            let is_kept = keeps_places && place.lane != Lane::Confirm && !room::is_room(&place);
+            if place == obstacle {
+                queues.stay(&place, branch.ticket);
+                has_place = true;
+            } else if is_kept && place.key != obstacle.key {
+                probe!("a waiter keeps its place for one key while it waits for another");
+                queues.stay(&place, branch.ticket);
+                branch.kept_places.push(place);
+            } else {
+                queues.leave(&place, branch.ticket);
             }
         }
-        match branch.obstacle.take() {
-            Some(earlier) => queues.leave(&earlier, branch.ticket),
-            None => cx.stats.queued += 1,
+        if has_place {
+            branch.obstacle = Some(obstacle);
+            return self.branches.insert(branch);
         }
         let free = cx.setup.tuning.waiters.saturating_sub(queues.waiters());
         let bytes = branch.bytes();
@@ -95,9 +118,9 @@ impl Leader {
     pub(super) fn await_fetch(&mut self, mut branch: Box<Branch>, miss: Miss, cx: &mut Context) {
         probe!("a branch waits for the disk");
         self.long_branches.release(branch.ticket);
-        if let Some(obstacle) = branch.obstacle.take() {
+        if branch.obstacle.is_some() {
             probe!("a waiter leaves its queue to wait for the disk");
-            self.keys.locks.queues.leave(&obstacle, branch.ticket);
+            self.leave_queues(&mut branch);
         }
         let bytes = branch.bytes();
         if !self.memory.resize(&mut branch.share, bytes) {
@@ -105,6 +128,12 @@ impl Leader {
         }
         self.fetches.wait(branch.ticket, miss);
         self.branches.insert(branch);
+    }
+
+    pub(super) fn leave_queues(&mut self, branch: &mut Branch) {
+        for place in branch.obstacle.take().into_iter().chain(branch.kept_places.drain(..)) {
+            self.keys.locks.queues.leave(&place, branch.ticket);
+        }
     }
 
     /// Wakes the waiters whom no finish will wake.

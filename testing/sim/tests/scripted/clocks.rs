@@ -218,12 +218,10 @@ fn a_slow_clock_that_hears_no_other_calls_no_id_invalid() -> Result<()> {
     script.hold(|(from, to), text| from != to && text.contains("Reminder"));
     script.bootstrap()?;
     script.run_for(ms(1_000));
-    let ask = dated(&mut script, 0);
-    let response = script.call(C2, ask.clone(), PROMISE);
-    ensure!(!matches!(response, Some(Response::Rejected(_))), "{response:?}");
-    script.lose_held();
-    script.run_for(ms(300));
+    let (ask, id) = (dated(&mut script, 0), script.new_id(0));
     script.decide(C2, ask)?;
+    resolves_in_time(&mut script, id, &[C2])?;
+    script.lose_held();
     script.finish()
 }
 
@@ -246,6 +244,26 @@ fn clocks_that_all_jump_back_revive_no_id_whose_outcome_is_gone() -> Result<()> 
     [C0, C1, C2].into_iter().for_each(|node| script.cluster.host(node).clocks.jump_ms = -60_000);
     script.run_for(ms(1_000));
     let lookup = script.call(C0, Ask::Lookup(ask.id().expect("a commit")), ms(1_000));
+    ensure!(matches!(lookup, Some(Response::Rejected(Rejection::IdExpired))), "{lookup:?}");
+    script.finish()
+}
+
+#[test]
+fn a_leaders_clock_that_keeps_jumping_does_not_keep_outcomes() -> Result<()> {
+    let mut script = Script(Sim::new(forgetful(4), Dice::new(0)));
+    let run_fast = |script: &mut Script, turns| {
+        for _ in 0..turns {
+            script.cluster.host(C2).clocks.jump_ms += 10_000;
+            script.run_for(ms(1));
+        }
+    };
+    script.hold(|(_, to), text| to == C2 && text.contains("Reminder"));
+    script.bootstrap()?;
+    run_fast(&mut script, 300);
+    script.lose_held();
+    let first = script.new_id(0);
+    run_fast(&mut script, 6_000);
+    let lookup = script.call(C0, Ask::Lookup(first), ms(10));
     ensure!(matches!(lookup, Some(Response::Rejected(Rejection::IdExpired))), "{lookup:?}");
     script.finish()
 }

@@ -1,5 +1,7 @@
 //! A shard's leader is lost with commits that only it had applied, and another takes over.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{
@@ -7,6 +9,7 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::network::Bottleneck;
 use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
@@ -40,6 +43,35 @@ impl Script {
         self.until(self.now() + ms(2_000), "one is taking over", |it| find(it).is_some())?;
         Ok(find(self).expect("it was just there").0)
     }
+}
+
+/// The feed has 3 MB, which take a quarter of a second at 100 Mbit/s. All that its machine sends and
+/// receives shares that link.
+#[test]
+fn a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again() -> Result<()> {
+    for ns_per_byte in [80, 250] {
+        let mut script = Script::new();
+        script.hold(|(from, _), message| from == SEATS[0] && message.contains("MsgAppend,"));
+        for key in 0..15 {
+            let large = ops::put("block", &key.to_string(), &"x".repeat(200_000));
+            script.commit_unlogged(C2, vec![large])?;
+        }
+        script.lose_held();
+        script.cluster.crash(SEATS[0]);
+        let (per_byte, longest) = (Duration::from_nanos(ns_per_byte), ms(60_000));
+        script.hold(|_, message| message.contains("Page("));
+        let is_elected = |it: &mut Script| !it.cluster.held.is_empty();
+        script.until(script.now() + ms(2_000), "a successor has asked", is_elected)?;
+        let ((_, node), _) = script.cluster.held[0];
+        script.cluster.network.narrow(Some(Bottleneck { node, per_byte, longest }));
+        script.lose_held();
+        let has_replayed =
+            |it: &mut Script| it.shard_stats(node).is_some_and(|it| it.replayed == 15);
+        script.until(script.now() + per_byte * 3_000_000 * 2, "it has the feed", has_replayed)?;
+        script.cluster.network.narrow(None);
+        script.finish()?;
+    }
+    Ok(())
 }
 
 /// Each is valid only after the one before it, which is in the other feed.
