@@ -25,4 +25,5 @@ a stage request and a vote have one more field, and there is a new reply.
 **Not chosen.** To run the failing branch again after the others have voted mends only the first case. It also either waits out of order, which
 can deadlock, or does not wait, and can starve. To have every failing branch hold its keys would make a sold-out counter's buyers wait for each other.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check moved three stores in step on real processes, calmly and with pauses that deposed leaders. Its transactions rested on a filtered scan, a key or a
+balance, and failed in one store or two. None of 24,000 got a false reason, where 714682b gave two. 5,000 fresh `tangle` seeds pass.

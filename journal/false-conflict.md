@@ -5,4 +5,4 @@ One commit added a row, and a later one deleted another. The shard heard of the 
 It has the cause, the fix and the cost of [conflict-before-finish](conflict-before-finish.md). Its test is
 `conflicts::nor_is_a_page_whose_shard_has_heard_of_two_commits_out_of_order`.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check tried it: see that page.

@@ -5,4 +5,4 @@ A group's first leader set the horizon by its own clock. Twelve hours ahead, it 
 It has the cause, the fix and the cost of [fast-clock-expires-outcomes](fast-clock-expires-outcomes.md). Its tests are
 `clocks::a_paid_orders_outcome_is_kept_though_the_first_leaders_clock_is_nearly_a_day_ahead` and `clocks::a_cluster_serves_though_its_first_leaders_clock_is_days_ahead`.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check tried it: see that page.

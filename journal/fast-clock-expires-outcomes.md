@@ -10,8 +10,8 @@ got 410, and went on doing so once the clock was put right. The same cause [expi
 last two seconds, each knows a date that a majority have reached and one that a majority have not passed. The true date is between them.
 
 - The horizon is set, and makes up a lag, only as far as the first allows. It keeps pace with elapsed time unless the second forbids. So one wrong clock changes nothing even while another coordinator is down.
-- An id gets 400 only if it is too far ahead of the second. If too few clocks have been heard and none speaks for it, it gets 503.
-- Ids that the server makes have the agreed date.
+- An id gets 400 only if it is too far ahead of the second.
+- Ids that the server makes have the agreed date. A coordinator that has just started waits for that, from a majority or from a peer that has had it.
 
 The majority is of all the coordinators, since two wrong clocks of twelve could be most of one group.
 
@@ -20,11 +20,16 @@ A period may again make up any lag at once. [That had been capped](outcomes-afte
 **Test.** `testing/sim/tests/scripted/clocks.rs`, of which nine stories fail without the fix, the unit tests in `horizon.rs`, and
 `an_id_that_the_server_makes_has_the_clusters_date_and_not_this_machines`.
 
-**Cost.** With twelve coordinators, each sends 48 small messages a second, where it sent 12 or 20. The reminder and the decision log's record of the time have new formats.
+**Cost.** With twelve coordinators, each sends 48 small messages a second, where it sent 12 or 20. The reminder and the decision log's record of the time have new formats. A commit without an id
+waits for up to a quarter of a second after a coordinator's start.
 
 **What is left.** If *most* clocks and every id are far ahead for a whole retention period, that cannot be told from an outage, and the horizon follows. It used to take about three periods.
-A coordinator that has just started dates ids by its own clock until it has heard the others, which takes up to a quarter of a second.
+While no majority of all the coordinators can be heard, an id from the far future is accepted. If a coordinator has never had the date, as after a restart of all with one away and one
+clock wrong, a commit without an id is not sent. It gets 504, under an id with that machine's date.
 
-**An attempt that failed.** The date first had a message of its own. That worked, but changed the course of three scripted tests, and the reminder was there already.
+**Attempts that failed.** An id that no clock in reach spoke for first got 503. With four of seven coordinators away, `storm` seed 5016268814786 then never had its answer.
+The date first had a message of its own. That worked, but changed the course of three scripted tests, and the reminder was there already.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check ran five coordinators with two wrong clocks, the leader's among them: 400 days out either way, from the start and jumping, and then with a right one killed.
+No id was refused, and outcomes lasted 4.0 to 4.6 s of 4. It found two things, which are fixed and have tests. A coordinator that had just started, or that heard only one other, dated new ids by its own
+wrong clock. And a leader whose clock *ran* fast kept forgetting the others' dates, so nothing expired.

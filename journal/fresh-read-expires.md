@@ -11,4 +11,4 @@ no late answer from the old snapshot is mixed in.
 
 **Cost.** The gateway keeps a read's whole plan until it ends. The queries' bytes are shared, and were charged already.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check read it for answers mixed across snapshots and for leaked places, and found none.

@@ -1,11 +1,16 @@
-# A read goes on after its caller has left
+# A read went on after its caller had left
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** A costly read ran for its whole timeout, up to a minute, after its client had closed the connection. It used a core, and every read of that block's seat map timed out.
 
-**How it shows.** A costly read runs until its timeout after its caller has gone, and holds up other long reads of that partition.
+**Cause.** Nothing told the gateway or the shard.
 
-**Cause.** Nothing tells the shard that the caller has left, and deleted keys count towards no limit.
+**Fix.** When a call or a stream is dropped, the API withdraws its reads from the node, as it does those of a revoked token. The gateway then stops repeating them.
+A shard keeps a read only for 1.5 s after the last repeat, which also covers a gateway that has died. Commits and resolves go on as before.
 
-**Tried.** Nothing yet.
+**Test.** `the_reads_of_a_caller_who_has_left_are_withdrawn_and_nothing_else`, and `starvation::a_shard_keeps_a_read_for_as_long_as_its_gateway_asks_and_little_longer`.
 
-**Expected to fail:** `testing/defects/read-outlives-client.py`.
+**Cost.** A long read starts again if three repeats in a row are lost. While callers keep leaving, the node looks over its unanswered requests four times a second.
+
+**What is left.** A caller that stays can still hold up its partition's long reads until its timeout, since deleted keys count towards no limit.
+
+**Checked.** No independent check has tried to break it yet.

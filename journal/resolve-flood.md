@@ -1,11 +1,18 @@
-# A flood of `resolve` calls starves the oldest
+# A flood of `resolve` calls starved the oldest
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** While `resolve` calls arrived faster than a leader could log them, another client got no outcome for 9 s or more.
 
-**How it shows.** While `resolve` calls arrive faster than a leader can log them, some get no outcome for 9 s or more. So did an id that had been turned away under overload.
+**Cause.** Of the calls that a gateway held, the newest always went first, so one that missed its moment was never sent.
 
-**Cause.** The newest `resolve` goes first.
+**Fix.** Resolves that have waited for half a second have every second place, oldest first. In the script the slowest outcome then took 1.7 s.
 
-**Tried.** A rough change to the order passed the script. It has not been reviewed.
+**Test.** `an_overdue_resolve_goes_though_newer_ones_keep_coming_faster_than_there_is_room`.
 
-**Expected to fail:** `testing/defects/resolve-flood.py`.
+**Cost.** While there are such calls, new resolves have three places in eight, not seven. Commits keep their one.
+
+**An attempt that failed.** Giving every second place to the oldest, however young, passed the script too. But it spent a slow leader's time on callers who were about to give up,
+and `rush` seed 5000000902505 missed the five seconds by 300 ms.
+
+**What is left.** A flood can still fill a gateway, which then answers 503 until there is room. Ask with a timeout of a second or more.
+
+**Checked.** No independent check has tried to break it yet.

@@ -5,4 +5,4 @@ A first leader whose clock was a year behind set the horizon there, and it caugh
 It has the cause, the fix and the cost of [fast-clock-expires-outcomes](fast-clock-expires-outcomes.md). Its tests are
 `clocks::outcomes_expire_on_time_whichever_clock_is_wrong_from_the_start` and `an_outage_is_made_up_within_two_periods`.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check tried it: see that page.

@@ -1,11 +1,18 @@
-# A shard's new leader jams a slow link with repeated questions
+# A shard's new leader jammed a slow link with repeated questions
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** On links of 100 Mbit/s, a shard that restarted with 12 MB of unlogged commits never served again. 8 GB crossed the links.
 
-**How it shows.** On links of 100 Mbit/s, a shard that restarts with megabytes of unlogged commits does not serve again.
+**Cause.** The new leader asked every replica of a decision group for its next page every 50 ms, and each answered with up to megabytes.
 
-**Cause.** The new leader asks again for a page of commits that is still on its way. 8 GB were sent for 12 MB.
+**Fix.** Those repeated questions now get a small page, of at most 2 KB. The leader asks for a full page only of one replica that has just answered, and for the next only
+when that has come. If it has not after 400 ms, it turns to whichever replica answers next. A replica's answer cannot overtake its own full page, so each link holds about one.
+Pages may now overlap. The script's two cases take 1.8 s, and send 18 and 23 MB.
 
-**Tried.** A rough change that backs off passed the script. It has not been reviewed.
+**Test.** `takeover::a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again`.
 
-**Expected to fail:** `testing/defects/takeover-asks-jam-links.py`.
+**Cost.** A feed of over 2 KB takes one more round trip. A lost full page costs 400 ms, not 50. Where a page takes over 400 ms, or goes through a follower, several replicas may each send
+it once. A fence, which is also a record of the log, and a page have new fields.
+
+**Not chosen.** To pause the questions after each page leaves the first page, and any that takes longer than the pause, to pile up as before.
+
+**Checked.** No independent check has tried to break it yet.

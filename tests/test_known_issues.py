@@ -20,13 +20,9 @@ OPEN = [
     "late-generator-buys-nothing",
     "nobody-relays",
     "offers-jam-a-link",
-    "read-outlives-client",
-    "resolve-flood",
     "retries-outlast-the-surge",
     "shard-waits-for-unrelated-group",
     "stalled-reads-keep-leader",
-    "takeover-asks-jam-links",
-    "two-busy-keys-starve",
 ]
 
 

@@ -20,17 +20,22 @@ const ASK_INTERVAL: Duration = Duration::from_millis(100);
 const DATE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns the date, and what is left of the timeout. A node that has just started does not know it.
-pub async fn await_date(node: &NodeHandle, timeout: Duration) -> Result<(u64, Duration), Response> {
+pub async fn await_date(node: &NodeHandle, timeout: Duration) -> Option<(u64, Duration)> {
     let deadline = Instant::now() + timeout;
     while let Some(left) =
         deadline.checked_duration_since(Instant::now()).filter(|it| !it.is_zero())
     {
         if let Some(date_ms) = node.date_ms() {
-            return Ok((date_ms, left));
+            return Some((date_ms, left));
         }
         tokio::time::sleep(DATE_INTERVAL.min(left)).await;
     }
-    Err(Response::Unavailable(Unavailable::TimedOut))
+    None
+}
+
+/// The answer if the date did not come in time. Nothing has been sent under that id.
+pub fn undated() -> (TxnId, Response) {
+    (TxnId::generate(), Response::Unavailable(Unavailable::TimedOut))
 }
 
 pub struct Ids {

@@ -67,9 +67,11 @@ impl Ledgerline for Api {
         let (api, caller, mut request) = self.admit(request)?;
         let mut timeout = timeout(request.timeout_ms).map_err(rejected)?;
         if request.id.is_empty() {
-            let date_ms;
-            (date_ms, timeout) = ids::await_date(&self.node, timeout).await.map_err(failure)?;
-            request.id = self.ids.draw(date_ms).to_bytes().into();
+            let Some((date_ms, left)) = ids::await_date(&self.node, timeout).await else {
+                let (id, response) = ids::undated();
+                return outcome(id.to_bytes().into(), response);
+            };
+            (request.id, timeout) = (self.ids.draw(date_ms).to_bytes().into(), left);
         }
         let id = request.id.clone();
         let bytes = request.encoded_len() + bytes_of(&request.ops) + bytes_of(&request.reads);

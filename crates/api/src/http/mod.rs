@@ -97,24 +97,29 @@ async fn commit(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let (bytes, body, mut patience) = (body.0.len(), Arc::new(body), Duration::MAX);
-    let (id, plan, timeout) = loop {
+    let (id, response) = loop {
         let (topology, ids, date_ms) = (api.topology.clone(), api.ids.clone(), api.node.date_ms());
-        let (body, caller) = (body.clone(), caller.clone());
+        let (text, caller) = (body.clone(), caller.clone());
         let decode = move || {
             let new_id = || date_ms.map(|it| ids.draw(it));
-            let (transaction, timeout) = requests::commit_with(&body.0, new_id)?;
+            let (transaction, timeout) = requests::commit_with(&text.0, new_id)?;
             Ok::<_, Invalid>((
                 transaction.map(|it| (it.id, caller.commit(&topology, &it))),
                 timeout,
             ))
         };
         match api.costly.decode(bytes, decode).await?? {
-            (Some((id, plan)), timeout) => break (id, plan, timeout.min(patience)),
-            (None, timeout) => (_, patience) = ids::await_date(&api.node, timeout).await?,
+            (Some((id, plan)), timeout) => {
+                drop(body);
+                break (id, api.call(plan, timeout.min(patience)).await);
+            }
+            (None, timeout) => match ids::await_date(&api.node, timeout).await {
+                Some((_, left)) => patience = left,
+                None => break ids::undated(),
+            },
         }
     };
-    drop(body);
-    let told = tell(id, api.call(plan, timeout).await, StatusCode::CONFLICT)?;
+    let told = tell(id, response, StatusCode::CONFLICT)?;
     Ok((api.ids.header(), told))
 }
 

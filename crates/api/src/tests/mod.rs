@@ -100,13 +100,10 @@ async fn an_id_that_the_server_makes_has_the_clusters_date_and_not_this_machines
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_id_is_made_before_the_node_knows_the_date() {
+async fn a_request_that_needs_an_id_waits_until_the_node_knows_the_date() {
     let (node, mut inbox) = channel(|| ());
     let op = json!({"op": "ledger.open", "store": "payments", "account": "a"});
     let body = json!({"timeout_ms": 1_000, "ops": [op]}).to_string();
-    let (status, _, problem) = post_to(node.clone(), "/v1/transactions", body.clone()).await;
-    assert_eq!((status, problem.get("id")), (504, None));
-
     let date_ms = TxnId::generate().unix_ms() - 365 * 24 * 3_600_000;
     let learn = async {
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
