@@ -27,7 +27,7 @@ waits for up to a quarter of a second after a coordinator's start.
 While no majority of all the coordinators can be heard, an id from the far future is accepted. If a coordinator has never had the date, as after a restart of all with one away and one
 clock wrong, a commit without an id is not sent. It gets 504, under an id with that machine's date.
 
-**Attempts that failed.** An id that no clock in reach spoke for first got 503. With four of seven coordinators away, `storm` seed 5016268814786 then never had its answer.
+**Attempts that failed.** An id that no clock in reach spoke for first got 503. In `storm` seed 5016268814786 a leader heard only three of seven coordinators, and such an id had no answer for 32 s.
 The date first had a message of its own. That worked, but changed the course of three scripted tests, and the reminder was there already.
 
 **Checked.** An independent check ran five coordinators with two wrong clocks, the leader's among them: 400 days out either way, from the start and jumping, and then with a right one killed.
