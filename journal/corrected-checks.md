@@ -624,3 +624,9 @@ Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are
 | `a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out` is replaced | A tick no longer carries one clock, but a majority's bounds. | For one wrong clock it is stricter: a hundred periods, not one and a half, and nothing may expire early at all. It no longer covers most clocks being wrong with every id, which the old code survived for about three periods and the new for one. |
 | The planted `horizon-revives-ids` is caught by a new script, in which all the clocks jump back | One clock no longer reaches that code. | The old script stays. |
 | Four planted bugs follow renamed code | | They plant the same bugs. |
+
+## A script that needed a commit after the last checkpoint
+
+`a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other` makes one commit so that the copy will need a new checkpoint. After an unrelated change
+had shifted the dice, that commit brought on a checkpoint itself. The copy then rightly needed none, and the script failed for want of an urgent one. It now makes a
+second commit in that case. Its demands and their limits are the same.

@@ -316,8 +316,15 @@ fn a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other() -> Resul
     script.cluster.crash(node);
     (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;
     script.run_for(ms(3_000));
-    script.commit(C0, vec![ops::put("block", "since the last checkpoint", "")])?;
-    script.run_for(ms(1_000));
+    // Checkpoints fall due at random, so this commit may bring one on. The next then cannot.
+    for _ in 0..2 {
+        let before = script.storage(SEATS[0])?.checkpoints;
+        script.commit(C0, vec![ops::put("block", "since the last checkpoint", "")])?;
+        script.run_for(ms(1_000));
+        if script.storage(SEATS[0])?.checkpoints == before {
+            break;
+        }
+    }
     let urgent = script.cluster.urgent_checkpoints;
     begins_a_copy(&mut script, node, 1)?;
     SEATS.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Checkpoint]));
