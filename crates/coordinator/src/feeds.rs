@@ -28,8 +28,8 @@ pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
     pub end: Place,
-    /// Some leader of the shard has had no more than the feed did. Any place that it has logged since
-    /// is one that this log gave out, or a later state of it.
+    /// Since the group's disks could last have been exchanged, the shard has said that it has no more
+    /// than the feed. So whatever it has logged since was sealed with the group's present key.
     pub has_met: bool,
     commits: VecDeque<Kept>,
     bytes: usize,
@@ -101,6 +101,10 @@ impl Feeds {
 
     pub fn of_mut(&mut self, shard: GroupId) -> &mut Feed {
         &mut self.0[usize::from(shard.0)]
+    }
+
+    pub fn forget_meetings(&mut self) {
+        self.0.iter_mut().for_each(|feed| feed.has_met = false);
     }
 
     /// Where each feed ends now, without its commits.

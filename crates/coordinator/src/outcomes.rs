@@ -44,6 +44,10 @@ pub enum Record<'a> {
     Probe(AttemptId),
     /// Only the first counts.
     Key(SealKey),
+    /// The group has not served since its machines booted, so these may be the disks of another history.
+    Booted,
+    /// Since then, this shard has been seen to have no more than its feed.
+    Met(GroupId),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -105,7 +109,6 @@ impl State {
     /// How much of a shard's word is believed, that it has logged so much of its feed.
     pub fn credit(&self, group: GroupId, shard: GroupId, logged: Place, receipt: Receipt) -> Place {
         let &Feed { end, has_met, .. } = self.feeds.of(shard);
-        // A group that has been formed anew cannot check its predecessor's receipts.
         if logged <= end || !has_met {
             logged
         } else if self.key.is_some_and(|key| key.has_sealed(group, shard, receipt)) {
@@ -161,6 +164,8 @@ impl State {
             }
             Record::Expire(tick) => self.horizon.apply(tick),
             Record::Key(key) => self.key = self.key.or(Some(key)),
+            Record::Booted => self.feeds.forget_meetings(),
+            Record::Met(shard) => self.feeds.of_mut(shard).has_met = true,
             Record::Probe(id) => return Applied::Probed(id),
         }
         Applied::Nothing

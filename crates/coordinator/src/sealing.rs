@@ -3,6 +3,9 @@
 //! A shard's word that it has more of a feed than there is halts the group, and so every other store
 //! too. The word therefore needs evidence: each place is given out with a seal that only the group can
 //! make. The key is among the first records of the group's log, so any backup of its disks has it.
+//!
+//! But a group that is formed anew has a new key, and the disks of either history may come back. So
+//! after a reboot a shard is believed without evidence, until it has once agreed with the group.
 
 use ledgerline_model::GroupId;
 use ledgerline_protocol::{Place, Receipt, Seal};

@@ -207,7 +207,7 @@ impl NodeHandle {
         lock(&self.shared.queue).room_for(mailbox)
     }
 
-    /// Whether the streams have so many replies to come that no call of any kind is taken.
+    /// Whether the streams have so many replies to come that each must keep to a few, of any kind.
     pub(crate) fn is_swamped(&self) -> bool {
         lock(&self.shared.windows).unanswered() > UNANSWERED_CALLS
     }

@@ -35,6 +35,9 @@ use crate::{Api, UNDECIDED, answers::Charge, uploads::PREFIX_BYTES};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
+/// So many may be unanswered even when other streams have swamped the node. Few streams can keep them
+/// for long, since [`unread`](crate::unread) bounds those whose replies are not collected.
+const ASSURED_CALLS: usize = 1_024;
 
 struct Session {
     api: Api,
@@ -93,14 +96,15 @@ impl Session {
             let invalid = Invalid::too_large("calls", BATCH_CALLS, "elements");
             return Err(Status::resource_exhausted(invalid.to_string()));
         }
-        self.set_unanswered(self.window.unanswered() + calls.len(), 0);
+        let earlier = self.window.unanswered();
+        self.set_unanswered(earlier + calls.len(), 0);
         let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
         let (room, is_swamped) = (node.room_for(&self.mailbox), node.is_swamped());
-        for mut call in calls {
+        for (before, mut call) in (earlier..).zip(calls) {
             let tag = call.tag;
             // Decoding and planning are most of a call's cost here, so overload skips them.
             let is_work = matches!(call.request, Some(Encoded::Commit(_) | Encoded::Read(_)));
-            if is_swamped || is_work && letters.len() >= room {
+            if is_swamped && before >= ASSURED_CALLS || is_work && letters.len() >= room {
                 self.ready.push_back(node.turn_away(tag));
                 continue;
             }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ledgerline_proto::MESSAGE_BYTES;
+use http_body_util::BodyExt;
+use ledgerline_proto::{Call, Encoded, MESSAGE_BYTES, pb};
+use prost::Message;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
@@ -54,4 +56,16 @@ async fn a_message_that_is_too_large_is_refused_at_its_first_bytes() {
         sender.send(padding(bytes)[..5].to_vec().into()).unwrap();
         assert_eq!(status_of(response).await, code as u16, "{method}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_swamp_the_node_leave_each_other_stream_a_thousand_calls() {
+    let (scene, mut others) = (Scene::new().await, Default::default());
+    scene.api.node.update_window(&mut others, 1 << 20, 0);
+    let call = Call { tag: 1, timeout_ms: 0, request: Some(Encoded::Leaders(pb::Empty {})) };
+    let (sender, response) = scene.open("Stream").await;
+    sender.send(framed(&pb::Calls { calls: vec![call; 1_030] }.encode_to_vec()).into()).unwrap();
+    let frame = response.await.unwrap().into_body().frame().await.unwrap().unwrap();
+    let turned_away = pb::Replies::decode(&frame.into_data().unwrap()[5..]).unwrap();
+    assert_eq!(turned_away.replies.len(), 6);
 }

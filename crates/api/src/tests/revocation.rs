@@ -25,7 +25,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A coordinator's API, and a token that may do anything. Its node answers only for the registry.
 pub struct Scene {
-    api: Api,
+    pub api: Api,
     token: Token,
     node: Arc<Mutex<FakeNode>>,
 }

@@ -63,6 +63,8 @@ pub struct Driver {
     fences: Vec<Term>,
     pub room: Room,
     proposals: Proposals,
+    /// It began with a [`Record::Booted`], which may not have been applied yet.
+    has_logged_boot: bool,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, TxnKey)>,
     cold: ColdRequests,
@@ -116,12 +118,17 @@ struct Pending {
 }
 
 impl Driver {
-    pub fn new(group: GroupId, term: Term, state: &State, shared: &Shared) -> Self {
+    pub fn new(replica: &Replica, term: Term, state: &State, shared: &Shared) -> Self {
+        let group = replica.group();
         let groups = shared.topology.groups().iter();
         let is_shard = groups.clone().map(|it| matches!(it.kind, GroupKind::Shard { .. }));
         let mut proposals = Proposals::new(shared.tuning.turn_work);
         if state.key.is_none() {
             proposals.push(&Record::Key(shared.spare_key), cost::VISIT);
+        }
+        let has_logged_boot = state.key.is_some() && !replica.is_in_use();
+        if has_logged_boot {
+            proposals.push(&Record::Booted, cost::VISIT);
         }
         Self {
             group,
@@ -136,6 +143,7 @@ impl Driver {
             fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
             room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
             proposals,
+            has_logged_boot,
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
             timed_undo: None,

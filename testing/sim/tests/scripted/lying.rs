@@ -7,11 +7,13 @@ use ledgerline_model::{GroupId, NodeId, status::Halt};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Shard};
 use ledgerline_protocol::{Admin, Decision, Place, Receipt, ToCoordinator, ToShard, codec};
+use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
 
 const GROUP: GroupId = GroupId(1);
+const COORDINATORS: [NodeId; 3] = [C0, C1, C2];
 
 /// Commits this so often, and returns the receipt that came with the last.
 fn receipt_for(
@@ -37,6 +39,7 @@ fn receipt_for(
 /// Every node of `orders` answers the roll call of each new leader with this lie, and with nothing else.
 fn sells_despite(lie: fn(Receipt, Receipt) -> Receipt, has_orders: bool) -> Result<()> {
     let mut script = Script::new();
+    script.run_for(ms(300));
     let order = ops::doc("ann", "1", ledgerline_model::doc::Change::Delete, None);
     let own = if has_orders {
         receipt_for(&mut script, ORDERS[0], order, 1)?
@@ -55,7 +58,7 @@ fn sells_despite(lie: fn(Receipt, Receipt) -> Receipt, has_orders: bool) -> Resu
         script.cluster.start(leader);
         let bytes = codec::encode(&Message::Protocol(Coordinator(claim)));
         for _ in 0..300 {
-            for link in ORDERS.into_iter().flat_map(|from| [C0, C1, C2].map(|to| (from, to))) {
+            for link in ORDERS.into_iter().flat_map(|from| COORDINATORS.map(|to| (from, to))) {
                 script.cluster.release(link, bytes.clone());
             }
             script.run_for(ms(10));
@@ -75,24 +78,84 @@ fn a_claim_without_the_groups_own_receipt_halts_nothing() -> Result<()> {
     sells_despite(|own, _| own, false).context("a shard for which nothing has been committed")
 }
 
-/// It has a new key, so the shards' receipts mean nothing to it.
+impl Script {
+    /// Reboots the coordinators on other disks for the decision group, and returns their own.
+    fn exchange(&mut self, disks: [Directory; 3]) -> [Directory; 3] {
+        self.cluster.has_lost_data = true;
+        COORDINATORS.into_iter().for_each(|node| self.cluster.cut_power(node));
+        let mut disks = disks.into_iter();
+        let own = COORDINATORS.map(|it| self.cluster.swap_files(it, GROUP, disks.next().unwrap()));
+        COORDINATORS.into_iter().for_each(|node| self.cluster.start(node));
+        own
+    }
+
+    fn tell_the_group(&mut self, word: fn(GroupId) -> Admin) {
+        COORDINATORS.into_iter().for_each(|node| drop(self.cluster.admin(node, word(GROUP))));
+    }
+
+    fn await_halted_group(&mut self) -> Result<()> {
+        self.until(self.now() + ms(5_000), "it has halted", |script| {
+            let halt = |node| script.cluster.replica(node, GROUP)?.halt();
+            COORDINATORS.into_iter().filter_map(halt).any(|it| matches!(it, Halt::Forgotten { .. }))
+        })
+    }
+}
+
+/// Each history has a key of its own, so neither can check the receipts of the other.
 #[test]
-fn a_group_that_is_formed_anew_beside_its_old_shards_still_halts() -> Result<()> {
+fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back() -> Result<()>
+{
+    for is_excused in [false, true] {
+        let mut script = Script::new();
+        script.commit(C0, vec![ops::put("block", "1", "ann")])?;
+        let first = script.exchange(Default::default());
+        script.tell_the_group(Admin::Bootstrap);
+        script.await_halted_group()?;
+        script.tell_the_group(Admin::Vouch);
+        // The shard halts too, as soon as it is asked for anything.
+        let seats = script.group_of(SEATS[0]);
+        script.begin(C0, vec![ops::put("block", "2", "bob")]);
+        script.run_for(ms(4_000));
+        SEATS.into_iter().for_each(|node| drop(script.cluster.admin(node, Admin::Vouch(seats))));
+        (0..3).try_for_each(|_| script.commit(C0, vec![ops::put("block", "3", "cy")]))?;
+
+        script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Surveyed"));
+        script.exchange(first);
+        script.run_for(ms(2_000));
+        if is_excused {
+            script.tell_the_group(Admin::VouchRebooted);
+            script.commit(C0, vec![ops::open("ann", false)])?;
+        }
+        script.release();
+        script.await_halted_group()?;
+    }
+    Ok(())
+}
+
+/// Here the group is in use and has met the shard, so only the receipt can make it halt.
+#[test]
+fn a_true_receipt_for_more_than_there_is_halts_the_group() -> Result<()> {
     let mut script = Script::new();
-    script.commit(C0, vec![ops::put("block", "1", "ann")])?;
-    script.cluster.has_lost_data = true;
-    for node in [C0, C1, C2] {
-        script.cluster.cut_power(node);
-        script.cluster.swap_files(node, GROUP, Default::default());
+    script.run_for(ms(300));
+    let copy = |node| script.cluster.host(node).drive.state().directory(GROUP).copy();
+    let backup = COORDINATORS.map(copy);
+    let receipt = receipt_for(&mut script, SEATS[0], ops::put("block", "1", "ann"), 1)?;
+    script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Surveyed"));
+    script.exchange(backup);
+    for (logged, receipt) in [Default::default(), (receipt.place, receipt)] {
+        let claim = ToCoordinator::Surveyed { group: GROUP, logged, receipt };
+        script.run_for(ms(2_000));
+        for to in COORDINATORS {
+            let claim = Message::Protocol(Coordinator(claim.clone()));
+            script.cluster.release((SEATS[0], to), codec::encode(&claim));
+        }
+        if logged == Place::default() {
+            script.run_for(ms(300));
+            let leader = script.await_leader(GROUP)?;
+            script.cluster.admin(leader, Admin::Drain);
+        }
     }
-    for node in [C0, C1, C2] {
-        script.cluster.start(node);
-        script.cluster.admin(node, Admin::Bootstrap(GROUP));
-    }
-    script.until(script.now() + ms(5_000), "it has halted", |script| {
-        let mut halt = |node| script.cluster.replica(node, GROUP)?.halt();
-        [C0, C1, C2].into_iter().any(|node| matches!(halt(node), Some(Halt::Forgotten { .. })))
-    })
+    script.await_halted_group()
 }
 
 // Known issue: silent-store-holds-up-rebooted-groups
@@ -101,8 +164,8 @@ fn a_group_that_is_formed_anew_beside_its_old_shards_still_halts() -> Result<()>
 fn a_store_that_keeps_silent_holds_up_no_other_after_the_coordinators_have_rebooted() {
     let mut script = Script::new();
     script.hold(|(from, _), message| ORDERS.contains(&from) && message.contains("Surveyed"));
-    [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
-    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    COORDINATORS.into_iter().for_each(|node| script.cluster.cut_power(node));
+    COORDINATORS.into_iter().for_each(|node| script.cluster.start(node));
     script.run_for(ms(5_000));
     script.commit(C0, vec![ops::put("block", "1", "ann")]).unwrap();
 }
