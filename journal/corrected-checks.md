@@ -630,3 +630,10 @@ Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are
 `a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other` makes one commit so that the copy will need a new checkpoint. After an unrelated change
 had shifted the dice, that commit brought on a checkpoint itself. The copy then rightly needed none, and the script failed for want of an urgent one. It now makes a
 second commit in that case. Its demands and their limits are the same.
+## The last copy, and full disks
+
+| change | why | as strict? |
+|---|---|---|
+| `a_pass_ends_although_runs_are_added_faster_than_they_are_read` expects the identity and a segment too | [A pass now reads those](log-is-never-scrubbed.md). | It demands the same order of runs and the same age, with segments being added as well. |
+| The simulator flips no bit in the file `ballast` | [The file holds nothing](damage-on-a-full-disk-hangs.md), so the fault would be wasted. | It flips as many bits, in the same files as before. |
+| The tests in `full_disks.rs` fail if they cannot mount and `LEDGERLINE_REQUIRE_TOOLS` is set | They passed without running. | Stricter. |

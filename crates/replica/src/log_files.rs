@@ -7,7 +7,8 @@
 
 use crate::{Finished, Replica, persist::Record};
 
-/// The log is written again in one frame, so only while that takes no more than this share of its bound.
+/// The log is written again in one frame. To save room, that is worth only this share of the memory for the
+/// log, and of the free space.
 const REWRITTEN_DIVISOR: u64 = 4;
 
 impl Replica {
@@ -16,10 +17,9 @@ impl Replica {
     pub(crate) fn keep_log_small(&mut self) {
         if self.is_log_crowding_disk() {
             let entry_bytes = self.raft.store().bytes_after(self.dispensable_index());
-            if self.log.needed_bytes() > self.log_bytes_for(entry_bytes)
-                && entry_bytes < self.room.space().free_bytes / 4
-            {
-                self.rewrite_log();
+            if self.log.needed_bytes() > self.log_bytes_for(entry_bytes) {
+                let room_bytes = self.room.space().free_bytes.min(self.tuning.log_bytes as u64);
+                self.rewrite_log(room_bytes / REWRITTEN_DIVISOR);
             }
         }
         let keeps = self.room.is_ample() && !self.is_tight() || self.replacing.awaits_room();
@@ -51,10 +51,9 @@ impl Replica {
     }
 
     /// Logs again all that a start would need, which releases every earlier frame. Returns false if it
-    /// cannot yet. A log that is too long for it is a hollow replica's, or waits for one, and will be cut.
-    pub(crate) fn rewrite_log(&mut self) -> bool {
+    /// cannot yet, or the entries take more than `most_bytes`.
+    pub(crate) fn rewrite_log(&mut self, most_bytes: u64) -> bool {
         let (after, frame) = (self.dispensable_index(), self.log.open_frame());
-        let most_bytes = self.tuning.log_bytes as u64 / REWRITTEN_DIVISOR;
         if self.checkpoints.is_recording() || self.raft.store().bytes_after(after) > most_bytes {
             return false;
         }

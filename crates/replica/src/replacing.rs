@@ -11,7 +11,7 @@
 //! Nor does it delete anything for a copy that would not fit even then. While it waits it goes on logging,
 //! and *declines* each offer, so that its source is free to merge.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
@@ -20,7 +20,7 @@ use ledgerline_storage::{Fault, Job, Lane};
 use serde::{Deserialize, Serialize};
 
 use crate::transfer::SILENCE_TICKS;
-use crate::{Finished, Position, Replica, Seat, message::Message};
+use crate::{Finished, Replica, Seat, message::Message};
 
 /// One job of a check reads this many chunks, so that the lane is soon free for other peers.
 const CHECKED_CHUNKS: usize = 32;
@@ -33,8 +33,10 @@ pub struct Replacing {
     plan: Plan,
     /// The tick at which it was made.
     planned_at: u64,
+    is_announced: bool,
     /// By seat.
     has_table: [bool; Membership::MOST],
+    checkers: [Checker; Membership::MOST],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,14 +60,23 @@ pub struct CheckRequest {
     index: u64,
 }
 
-/// A source's reading of the runs that it has offered.
+/// A source's reading of the runs that it offers. It outlives an offer, because under load there may be a
+/// new one more often than the table can be read.
 pub struct Check {
     peer: Seat,
     request: CheckRequest,
-    position: Position,
-    unread: Vec<Arc<Run>>,
-    /// Of the last of those.
+    /// The names of those that have been found intact.
+    good: BTreeSet<u64>,
     unfinished: Option<Verification>,
+}
+
+#[derive(Default)]
+enum Checker {
+    #[default]
+    Unasked,
+    Paused(Box<Check>),
+    /// A job has the [`Check`].
+    Reading,
 }
 
 impl Replacing {
@@ -92,15 +103,20 @@ impl Replacing {
 }
 
 impl Check {
-    fn advance(&mut self, most_bytes: usize) -> Result<(), Fault> {
+    fn advance(&mut self, unread: &[Arc<Run>], most_bytes: usize) -> Result<(), Fault> {
         let mut left = most_bytes;
-        while let Some(run) = self.unread.last().filter(|_| left > 0) {
-            let verification = self.unfinished.get_or_insert_with(|| Verification::of(run.info));
+        for run in unread {
+            let unfinished = self.unfinished.take().filter(|it| it.run() == run.info);
+            let mut verification = unfinished.unwrap_or_else(|| Verification::of(run.info));
             verification.advance(run, left)?;
-            left = left.saturating_sub(run.info.bytes as usize);
             if verification.is_complete() {
-                self.unfinished = None;
-                self.unread.pop();
+                self.good.insert(run.info.name);
+            } else {
+                self.unfinished = Some(verification);
+            }
+            left = left.saturating_sub(run.info.bytes as usize);
+            if left == 0 {
+                break;
             }
         }
         Ok(())
@@ -113,8 +129,11 @@ impl Replica {
         let (before, plan) = (self.replacing.plan, self.plan_for_copy());
         if plan != before {
             (self.replacing.plan, self.replacing.planned_at) = (plan, self.ticks);
-            self.announce_plan();
+            self.replacing.is_announced = false;
             self.continue_download();
+        }
+        if self.has_waited() && !mem::replace(&mut self.replacing.is_announced, true) {
+            self.announce_plan();
         }
         if plan != Plan::Fetch {
             self.peers().for_each(|peer| self.send(peer, Message::WhoKeeps));
@@ -125,10 +144,8 @@ impl Replica {
     }
 
     pub(crate) fn decline_if_waiting(&mut self) {
-        let Replacing { plan, planned_at, .. } = self.replacing;
-        let has_lasted = self.ticks >= planned_at + PATIENCE_TICKS;
-        if self.replacing.is_waiting() && has_lasted {
-            let is_too_large = plan == Plan::AwaitRoom;
+        if self.has_waited() {
+            let is_too_large = self.replacing.awaits_room();
             self.send(self.transfers.source, Message::Decline { is_too_large });
         }
     }
@@ -139,27 +156,30 @@ impl Replica {
         }
         let Some(upload) = self.transfers.upload(from) else { return };
         upload.idle_ticks = 0;
-        if upload.checked.is_none_or(|(known, _)| known != request) {
-            upload.checked = Some((request, false));
-            let (position, unread) = (upload.position(), upload.checkpoint.runs.clone());
-            let check = Check { peer: from, request, position, unread, unfinished: None };
-            self.continue_check(Box::new(check));
-        } else if upload.checked == Some((request, true)) {
-            self.send(from, Message::Checking { request, is_done: true });
-        }
+        let check = match mem::replace(&mut self.replacing.checkers[from.0], Checker::Reading) {
+            Checker::Reading => return,
+            Checker::Paused(check) if check.request == request => check,
+            _ => Box::new(Check { peer: from, request, good: BTreeSet::new(), unfinished: None }),
+        };
+        self.continue_check(check);
     }
 
-    pub(crate) fn handle_checked(&mut self, check: Box<Check>) {
-        let (peer, request, is_done) = (check.peer, check.request, check.unread.is_empty());
-        let upload = self.transfers.upload(peer).filter(|it| it.position() == check.position);
-        let Some(upload) = upload.filter(|it| it.checked == Some((request, false))) else {
-            return self.table.drop_later(check);
-        };
-        upload.checked = Some((request, is_done));
-        self.send(peer, Message::Checking { request, is_done });
-        if !is_done {
-            self.continue_check(check);
+    pub(crate) fn continue_check(&mut self, mut check: Box<Check>) {
+        let (peer, request) = (check.peer, check.request);
+        let upload = self.transfers.upload(peer).filter(|it| it.position().index >= request.index);
+        let is_unread = |run: &&Arc<Run>| !check.good.contains(&run.info.name);
+        let unread =
+            upload.map(|it| Vec::from_iter(it.checkpoint.runs.iter().filter(is_unread).cloned()));
+        if let Some(unread) = &unread {
+            self.send(peer, Message::Checking { request, is_done: unread.is_empty() });
         }
+        let Some(unread) = unread.filter(|runs| !runs.is_empty()) else {
+            self.replacing.checkers[peer.0] = Checker::Paused(check);
+            return;
+        };
+        let bytes = CHECKED_CHUNKS * self.tuning.chunk_bytes;
+        let read = Job::new(Lane::Copy, move || check.advance(&unread, bytes).map(|()| check));
+        self.spawn(read, Finished::Checked);
     }
 
     pub(crate) fn handle_checking(&mut self, source: Seat, request: CheckRequest, is_done: bool) {
@@ -182,10 +202,8 @@ impl Replica {
         (self.replacing.plan, self.replacing.planned_at) = (Plan::AwaitRoom, self.ticks);
     }
 
-    fn continue_check(&mut self, mut check: Box<Check>) {
-        let bytes = CHECKED_CHUNKS * self.tuning.chunk_bytes;
-        let read = Job::new(Lane::Copy, move || check.advance(bytes).map(|()| check));
-        self.spawn(read, Finished::Checked);
+    fn has_waited(&self) -> bool {
+        self.replacing.is_waiting() && self.ticks >= self.replacing.planned_at + PATIENCE_TICKS
     }
 
     fn plan_for_copy(&mut self) -> Plan {
@@ -210,7 +228,9 @@ impl Replica {
         let keeps = |peer: &Seat| {
             let link = &self.links[peer.0];
             let has_old_table = set_aside.is_some() && self.replacing.has_table[peer.0];
-            link.silent_ticks < SILENCE_TICKS
+            // Until the group has served, they may all be from a backup.
+            self.is_in_use
+                && link.silent_ticks < SILENCE_TICKS
                 && (link.applied_index > self.applied.index || has_old_table)
         };
         let source = self.transfers.source;

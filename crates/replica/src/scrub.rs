@@ -63,7 +63,7 @@ enum State {
 
 /// The result of one read.
 pub enum Scrubbed {
-    Identity { was_damaged: bool },
+    Identity { is_intact: bool },
     Run(RunInfo, Result<Box<Verification>, Fault>),
     Segment(Inspection),
 }
@@ -112,11 +112,16 @@ impl Replica {
         self.scrub.ticks += 1;
         if self.log.is_damaged() {
             self.mend_log();
-        } else if let State::Resting { until_tick, unfinished } = &mut self.scrub.state
+        }
+        if let State::Resting { until_tick, unfinished } = &mut self.scrub.state
             && self.scrub.ticks >= *until_tick
         {
             let unfinished = unfinished.take();
+            let intact_unix_ms = self.scrub.progress.intact_unix_ms;
             let read = self.scrub_next(unfinished);
+            if self.log.is_damaged() {
+                self.scrub.progress.intact_unix_ms = intact_unix_ms;
+            }
             self.spawn(read, Finished::Scrubbed);
             (self.scrub.state, self.scrub.ticks) = (State::Reading, 0);
         }
@@ -126,9 +131,13 @@ impl Replica {
         let (group, chunk_bytes) = (&self.group.name, self.tuning.chunk_bytes as u64);
         self.scrub.rest(1, None);
         match scrubbed {
-            Scrubbed::Identity { was_damaged: false } => {}
-            Scrubbed::Identity { was_damaged: true } => {
-                tracing::error!(group, "the identity was damaged, and has been written again");
+            // One that is not sound may just have condemned its directory, and is no last copy.
+            Scrubbed::Identity { is_intact } if is_intact || !self.standing.is_sound() => {}
+            Scrubbed::Identity { .. } => {
+                tracing::error!(group, "the identity is damaged or missing: writing it again");
+                let (disk, own) = (self.disk.clone(), self.scrub.identity.clone());
+                let write = Job::new(Lane::Log, move || directory::write_identity(&*disk, &own));
+                self.spawn(write, |()| Finished::Chore);
             }
             Scrubbed::Run(_, Ok(verification)) if !verification.is_complete() => {
                 self.scrub.rest(1, Some(verification));
@@ -170,8 +179,8 @@ impl Replica {
             Part::Identity => {
                 let own = self.scrub.identity.clone();
                 Job::new(Lane::Merge, move || {
-                    let was_damaged = directory::mend_identity(&*disk, &own)?;
-                    Ok(Scrubbed::Identity { was_damaged })
+                    let is_intact = directory::has_identity(&*disk, &own)?;
+                    Ok(Scrubbed::Identity { is_intact })
                 })
             }
             Part::Run(name) => {
@@ -191,10 +200,11 @@ impl Replica {
         }
     }
 
+    /// However long the log is, and so whatever memory that takes for a moment.
     fn mend_log(&mut self) {
         if !self.log.has_good_segment() {
             self.prepare_segment();
-        } else if self.rewrite_log() {
+        } else if self.rewrite_log(self.room.space().free_bytes / 2) {
             probe!("a damaged log is written again");
         }
     }

@@ -3,7 +3,7 @@
 //! They may be the last copy of something. A replica that has caught up with its group has all that
 //! was ever replicated, so it needs them no longer. The exception is a group in which an operator
 //! has vouched for a replica that had lost data. The group's history may have a hole from then on,
-//! and the files that any of its replicas had at that time may be the only way to find out what was in it.
+//! and the tables and set-aside files that its replicas had at that time may be the only way to find out what was in it.
 //!
 //! So a replica that hears of such a loss deletes neither what is set aside nor its old table. Once it has
 //! caught up with the history that follows, it has those files [kept](directory::Kept) for an operator, and
@@ -55,7 +55,7 @@ impl SetAside {
         self.settled_loss == self.last_loss
     }
 
-    /// An operator has vouched for this replica although it has lost data. It may have forgotten the
+    /// An operator has vouched for this replica at the risk of a loss. It may have forgotten the
     /// earlier losses with the rest, so a count would not do to tell this one from them.
     pub fn accept_loss(&mut self, unix_ms: u64) {
         self.last_loss = unix_ms.max(self.last_loss.saturating_add(1));

@@ -18,7 +18,7 @@ use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Manifest};
-use crate::{Finished, Position, Replica, Seat, message::Message, replacing::CheckRequest};
+use crate::{Finished, Position, Replica, Seat, message::Message};
 
 /// Ticks without progress after which a request is repeated.
 pub const REPEAT_TICKS: u32 = 8;
@@ -55,8 +55,6 @@ pub struct Progress {
 pub struct Upload {
     pub checkpoint: Checkpoint,
     pub idle_ticks: u32,
-    /// The peer's latest request for a check, and whether that is done.
-    pub checked: Option<(CheckRequest, bool)>,
     /// Repeated fetches must not pile up behind a slow disk.
     is_reading: bool,
 }
@@ -159,7 +157,6 @@ impl Replica {
             *upload = checkpoint.map(|checkpoint| Upload {
                 checkpoint,
                 idle_ticks: 0,
-                checked: None,
                 is_reading: false,
             });
         }

@@ -142,6 +142,24 @@ mod tests {
     }
 
     #[test]
+    fn a_segment_that_is_being_reused_is_not_taken_for_damaged_after_a_restart() {
+        let disk = Arc::<MemoryDisk>::default();
+        let spec = SegmentSpec { bytes: 3 * PAGE_BYTES as u64, is_filled: true };
+        let (mut log, ..) = Log::open(disk.clone(), 7, 1, spec).unwrap();
+        log.handle_segment(Segment::prepare(&*disk, 1, spec).unwrap());
+        for frame in 1..=7 {
+            log.release_before(4.min(frame));
+            log.write(false).1.run().unwrap();
+            log.handle_synced();
+        }
+        let (mut log, ..) = Log::open(disk, 7, 2, spec).unwrap();
+        log.release_before(4);
+        for name in [0, 1] {
+            assert!(!log.handle_inspected(&log.inspect(name).run().unwrap()));
+        }
+    }
+
+    #[test]
     fn only_damage_to_a_frame_that_is_needed_counts() {
         let page = PAGE_BYTES as u64;
         let (first, second, third, beyond) =

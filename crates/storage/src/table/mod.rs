@@ -464,7 +464,10 @@ impl Table {
     /// Becomes a copy of another replica's table, which may share runs with this one.
     pub fn replace(&mut self, runs: Vec<Arc<Run>>, layers: &[LayerInfo]) {
         let old_names = self.run_names();
-        let old = mem::replace(&mut self.layers, Layers::new(runs, layers));
+        // Its merges were chosen for the room on another disk.
+        let layers =
+            Vec::from_iter(layers.iter().map(|it| LayerInfo { merge: None, ..it.clone() }));
+        let old = mem::replace(&mut self.layers, Layers::new(runs, &layers));
         self.obsolete.extend(old_names.difference(&self.run_names()));
         let memtables = (self.active.take(), self.frozen.take());
         self.drop_later((old, memtables));

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use ledgerline_model::NodeId;
 use ledgerline_model::status::Standing;
 use ledgerline_protocol::Admin;
+use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::{Directory, Edit};
 use ledgerline_sim::ms;
 use ledgerline_storage::Lane;
@@ -103,6 +104,57 @@ fn of_two_that_need_room_one_keeps_its_table_until_the_other_has_a_new_one() -> 
     script.await_all_sound()?;
     script.cluster.stall(AWAY, &[]);
     script.finish()
+}
+
+/// To read the table takes the source much longer than it takes to log enough for a new offer.
+#[test]
+fn a_check_ends_although_the_offer_keeps_changing() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    setup.tuning.chunk_bytes = 512;
+    let mut script = Script::with(setup);
+    script.leave_behind()?;
+    [SOURCE, THIRD].into_iter().for_each(|node| {
+        script.limit_disks(&[node], 100 * DISK_BYTES);
+        script.cluster.host(node).disk_delay = ms(220);
+    });
+    script.cluster.start(AWAY);
+    let has_made_room = (0..300).any(|version| {
+        let ask = script.transaction(vec![ops::put("block", "1", &version.to_string())]);
+        script.call(C0, ask, ms(1_000));
+        script.run_for(ms(300));
+        script.storage(AWAY).is_ok_and(|it| it.table_disk_bytes == 0)
+    });
+    ensure!(has_made_room, "the check never ends");
+    script.cluster.heal();
+    script.await_all_sound()?;
+    script.finish()
+}
+
+/// Two coordinators or shards may come back from backups, and only the other groups can tell.
+#[test]
+fn nothing_is_deleted_for_a_copy_in_a_group_that_has_halted() -> Result<()> {
+    let mut script = with_small_files();
+    let seats = script.group_of(SOURCE);
+    script.limit_disks(&SEATS, DISK_BYTES);
+    let key = script.fill(THIRD, 60, 0)?;
+    script.run_for(ms(1_000));
+    let backups = [SOURCE, AWAY].map(|node| script.seats_directory(node));
+    (key..key + 10).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.run_for(ms(2_000));
+    script.cluster.has_lost_data = true;
+    SEATS.iter().for_each(|&node| script.cluster.cut_power(node));
+    let newest = script.condemn(THIRD);
+    for (node, backup) in [SOURCE, AWAY].into_iter().zip(backups) {
+        script.cluster.swap_files(node, seats, backup);
+    }
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(15_000));
+    let standings = SEATS.map(|node| script.standing(node));
+    ensure!(
+        matches!(standings[2], Some(Standing::CatchingUp { .. })),
+        "{LOST_TRACK}: {standings:?}"
+    );
+    script.still_has(THIRD, &newest)
 }
 
 #[test]

@@ -64,6 +64,11 @@ fn a_damaged_identity_is_written_again() -> Result<()> {
     survives_on_a_quiet_group(|directory| directory.files["identity"].content().flip_bit(5, 0))
 }
 
+#[test]
+fn an_identity_that_is_deleted_under_its_replica_is_written_again() -> Result<()> {
+    survives_on_a_quiet_group(|it| it.edit(Edit { remove: Some("identity".into()), add: None }))
+}
+
 fn is_found_in_a_run(harm: fn(&mut Directory, String)) -> Result<()> {
     let (mut script, node) = (with_a_table()?, SEATS[1]);
     script.harm(node, |directory| {

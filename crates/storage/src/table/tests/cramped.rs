@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_protocol::Tuning;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{as_of, flush, key};
+use super::{as_of, empty_table, flush, key};
 use crate::memory_disk::MemoryDisk;
 use crate::table::{Retention, Table};
 
@@ -75,4 +75,13 @@ fn a_merge_writes_nothing_once_its_table_has_been_given_up() {
     table.remove_obsolete().run().unwrap();
     assert!(!table.adopt(job.run().unwrap()));
     assert_eq!(disk.contents().len(), 0);
+}
+
+#[test]
+fn a_copy_does_not_go_on_with_a_merge_that_only_its_source_has_room_for() {
+    let mut source = table_of_digits(&Arc::default());
+    assert!(source.begin_compaction(u64::MAX) && step(&mut source, u64::MAX));
+    let mut copy = empty_table(&tuning());
+    copy.replace(source.runs().cloned().collect(), &Vec::from_iter(source.layers()));
+    assert!(!step(&mut copy, source.disk_bytes() / 8));
 }
