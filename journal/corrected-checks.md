@@ -637,3 +637,8 @@ second commit in that case. Its demands and their limits are the same.
 | `a_pass_ends_although_runs_are_added_faster_than_they_are_read` expects the identity and a segment too | [A pass now reads those](log-is-never-scrubbed.md). | It demands the same order of runs and the same age, with segments being added as well. |
 | The simulator flips no bit in the file `ballast` | [The file holds nothing](damage-on-a-full-disk-hangs.md), so the fault would be wasted. | It flips as many bits, in the same files as before. |
 | The tests in `full_disks.rs` fail if they cannot mount and `LEDGERLINE_REQUIRE_TOOLS` is set | They passed without running. | Stricter. |
+
+## `only_the_unfinished_message_of_a_stream_counts_however_the_stream_is_cut`
+
+It read a private counter of a meter that no longer exists. It now sends the same kind of stream, cut in every way, through the whole reader. It demands each whole message, and
+that the budget is charged for exactly the unfinished one, beyond the 2 KiB that are free.

@@ -19,6 +19,8 @@ pub const UNREAD_BYTES: usize = 256 << 20;
 /// seventy bytes for each that was sent.
 const STREAM_BYTES: usize = 256 << 10;
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A connection for which there is no room may be behind for so long, as any busy one sometimes is.
+const GRACE: Duration = Duration::from_secs(1);
 /// As long as a call may take, and as long as a client may leave its answers uncollected.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -80,7 +82,7 @@ impl Inflow {
             if let streams @ 1.. = self.streams_behind() {
                 let bytes = (arrived - read).min(WINDOW_BYTES as usize) + streams * STREAM_BYTES;
                 charge = budget.try_acquire_many(bytes as u32).ok();
-                if charge.is_none() || caught_up.elapsed() > PATIENCE {
+                if caught_up.elapsed() > if charge.is_some() { PATIENCE } else { GRACE } {
                     return;
                 }
             } else {
@@ -134,7 +136,7 @@ mod tests {
             };
             timeout(2 * PATIENCE, either).await.ok().map(|()| began.elapsed().as_secs())
         };
-        assert_eq!(lasts(101, false).await, Some(0));
+        assert_eq!(lasts(101, false).await, Some(GRACE.as_secs()));
         assert_eq!(lasts(100, false).await, Some(PATIENCE.as_secs()));
         assert_eq!(lasts(101, true).await, None);
     }
