@@ -41,7 +41,7 @@ machines of 8 cores. The variants were environment switches in throwaway builds,
 | **Old calls only while half is taken, and admission sheds only once a wait runs out** | [final results](../docs/test-records.md) | |
 
 An independent review showed that a quarter starves old calls wherever a call takes over 62 ms, since new ones alone fill it. With half, that begins at 125 ms, and
-**remains a known loss**. The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
+**remains a known loss** where the cluster is slow, though [no longer where the client is far](distant-client-starves-backlog.md). The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
 
 `812a4a1` then failed after a 10 s outage of one shard, in four runs of four on 8 cores: newcomers' p99 stayed over a second for 15 s or more. Without the rule about a growing wait it
 recovered. The rule shed clients that were keeping to their windows, so two controllers were correcting each other. The price of removing it is that clients who ignore

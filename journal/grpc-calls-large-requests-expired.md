@@ -15,4 +15,4 @@ would send it again for ever.
 
 **Checked.** An independent check sent garbage, no message, a cut one, a huge length and the flag for compression to five methods.
 No stream with a committed call ended in a rejection. One single call, with a second and oversized message after its first, still
-got `OUT_OF_RANGE`. It had changed nothing.
+got `OUT_OF_RANGE`. That is fixed, and in the test.

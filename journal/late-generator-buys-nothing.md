@@ -1,11 +1,21 @@
-# A late load generator reports a collapse of its own
+# A late load generator reported a collapse of its own
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** `ledgerline bench`, when it was short of CPU, reported that nobody bought anything while the cluster committed
+thousands a second.
 
-**How it shows.** `ledgerline bench`, when it is short of CPU, reports that nobody buys anything while the cluster commits thousands a second.
+**Cause.** The generator dropped a buyer only once all of its ten seconds had passed. So it settled just short of that, and sent
+every call with its time almost up.
 
-**Cause.** The generator sends calls whose time is almost up.
+**Fix.** A checkout, refund or read that would begin 3 s late is not sent. It counts as having given up, and the report also
+counts it apart, as `unsent`. With two fifths of the CPU that it wanted, the generator then reported 91% and 99% of what the
+cluster committed, in two runs.
 
-**Tried.** Nothing yet.
+**Test.** `a_generator_that_is_far_behind_drops_visitors_and_says_that_it_did`, in `crates/cli/tests/cluster/bench.rs`.
 
-**Expected to fail:** `testing/defects/late-generator-buys-nothing.py`.
+**Cost.** A generator that stalls for between 3 and 10 s now loses visitors whom it would have served late. Such a run was flagged
+already.
+
+**An attempt that failed.** With a limit of 5 s it reported only 45% to 79%, in four runs. Probably an answer waits in the
+generator's own queue for as long as its visitor did.
+
+**Checked.** No independent check has tried to break it yet.

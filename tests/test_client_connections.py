@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -184,11 +185,13 @@ def test_threads_that_wait_for_one_shard_hold_up_no_others(monkeypatch):
 
 
 def each_call(url):
+    def make(run, call, *arguments):
+        return run(call(*arguments))
+
     for kind, run in [(Client, lambda it: it), (AsyncClient, asyncio.run)]:
-        client = kind(url, timeout=PATIENCE / 3)
-        yield lambda client=client, run=run: run(client.commit(SALE))
-        yield lambda client=client, run=run: run(client.resolve(new_id()))
-        yield lambda client=client, run=run: run(client.read(LOOK))
+        for call, argument in [(kind.commit, SALE), (kind.resolve, new_id()), (kind.read, LOOK)]:
+            client = kind(url, timeout=PATIENCE / 2)
+            yield partial(make, run, call, client, argument)
 
 
 def test_a_long_outage_does_not_make_the_client_slow_to_ask_again(monkeypatch):
@@ -205,8 +208,6 @@ def test_a_long_outage_does_not_make_the_client_slow_to_ask_again(monkeypatch):
             over.set()
 
 
-def test_answers_are_heard_however_slow_all_of_them_are(monkeypatch):
-    monkeypatch.setattr("ledgerline._calls.PATIENCE", 0.05)
-    with coordinator(before=lambda: time.sleep(0.3)) as (url, _):
-        for call in each_call(url):
-            call()
+def test_answers_are_heard_however_slow_all_of_them_are():
+    with coordinator(before=lambda: time.sleep(2.5)) as (url, _), ThreadPoolExecutor(6) as pool:
+        list(pool.map(lambda call: call(), each_call(url)))

@@ -16,8 +16,6 @@ pytestmark = pytest.mark.script
 OPEN = [
     "cold-commit-starves",
     "cold-replay-never-ends",
-    "distant-client-starves-backlog",
-    "late-generator-buys-nothing",
     "nobody-relays",
     "offers-jam-a-link",
     "retries-outlast-the-surge",

@@ -107,6 +107,14 @@ pub struct Wait {
 
 impl Wait {
     pub const INFINITE: u32 = u32::MAX;
+    /// A visit that would begin so late is given up unsent. A generator that sent each with its time
+    /// nearly up would hear no answer in time, and blame the system for that.
+    pub const TOO_LATE: Duration = Duration::from_secs(3);
+
+    pub fn is_unsent(&self) -> bool {
+        self.errand != Errand::Conflict
+            && Duration::from_micros(self.late_us.into()) >= Self::TOO_LATE
+    }
 }
 
 /// Time since the start of the run, and the ids that are made from it.

@@ -38,6 +38,8 @@ const STEERING: Duration = Duration::from_millis(1);
 const SLOW: Duration = Duration::from_millis(100);
 /// A call that has waited this long no longer counts against the window, as the protocol asks.
 const STUCK: Duration = Duration::from_millis(500);
+/// A window is about what its coordinator serves in this time.
+const WINDOW_SPAN: Duration = Duration::from_millis(250);
 /// The coordinator is told to finish up to this much early, so that its answer arrives in time.
 const MARGIN: Duration = Duration::from_millis(100);
 /// A call is not sent with less time left than this, or than a quarter of its timeout. Under
@@ -201,9 +203,13 @@ impl Driver {
         }
     }
 
+    /// Calls that are merely in the network load nobody. If they counted, a distant client's window
+    /// could not grow, and its new calls alone would fill it.
     fn window_of(&self, group: GroupId) -> Window {
         let link = self.routes.target(Route::Leader(group));
-        Window { size: self.links[link].window(), out: self.in_window[link] }
+        let (size, round_trip) = (self.links[link].window(), SWEEP * self.links[link].distance());
+        let travelling = size * round_trip.as_millis() as usize / WINDOW_SPAN.as_millis() as usize;
+        Window { size, out: self.in_window[link].saturating_sub(travelling) }
     }
 
     /// The groups take turns, because one coordinator may lead several.
@@ -379,7 +385,10 @@ pub const OVERLOADED: Response = Response::Unavailable(pb::Unavailable::Overload
 
 #[cfg(test)]
 mod tests {
+    use std::{collections::VecDeque, task::Waker};
+
     use ledgerline_model::NodeId;
+    use ledgerline_protocol::{ClientWindow, ClientWindows, Moment};
 
     use super::*;
     use crate::routes::tests::{guide, topology};
@@ -417,6 +426,53 @@ mod tests {
         driver.now += time;
         driver.sweep();
         driver.send_backlogs();
+    }
+
+    /// A client at this distance from an idle coordinator, which names its real windows. The client
+    /// begins with a backlog, and makes 20 calls a millisecond. Returns how many are held back in
+    /// each millisecond.
+    fn held_back_at(round_trip_ms: u64, backlog: usize, millis: u64) -> Vec<usize> {
+        let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+        let mut ends = Vec::from_iter(driver.links.iter_mut().map(Link::play));
+        let (mut windows, mut stream) = (ClientWindows::default(), ClientWindow::default());
+        let (mut on_the_way, mut callers) = (VecDeque::new(), Vec::new());
+        let mut millisecond = |ms: u64| {
+            driver.now += Duration::from_millis(1);
+            let count = if ms == 0 { backlog } else { 20 };
+            callers.extend((0..count).map(|_| start(&mut driver, COMMIT)));
+            for (link, (calls, _)) in ends.iter_mut().enumerate() {
+                let tags = Vec::from_iter(std::iter::from_fn(|| Some(calls.try_recv().ok()?.tag)));
+                let served = tags.iter().filter(|&&tag| tag != 0).count();
+                let window = windows.update(&mut stream, 0, served, Moment(1_000 * ms)) as u32;
+                let response = Some(Response::Outcome(Default::default()));
+                let replies = tags.iter().map(|&tag| pb::Reply { tag, response: response.clone() });
+                let replies = pb::Replies { replies: replies.collect(), window };
+                on_the_way.extend((!tags.is_empty()).then_some((ms, link, replies)));
+            }
+            while let Some((_, link, replies)) =
+                on_the_way.pop_front_if(|(sent, ..)| *sent + round_trip_ms <= ms)
+            {
+                ends[link].1.send(replies).unwrap();
+            }
+            driver.take_replies(&mut Context::from_waker(Waker::noop()));
+            if driver.now >= driver.next_sweep {
+                driver.sweep();
+            }
+            driver.send_backlogs();
+            driver.outstanding[1] - driver.flights.len()
+        };
+        (0..millis).map(&mut millisecond).collect()
+    }
+
+    #[test]
+    fn a_round_trip_of_360_ms_holds_no_calls_back_once_the_window_has_grown() {
+        // None has run out of time by then, so those that met the first window have been sent too.
+        assert_eq!(held_back_at(360, 0, 6_000)[4_000..].iter().max(), Some(&0));
+    }
+
+    #[test]
+    fn a_distant_client_clears_its_backlog_while_new_calls_keep_coming() {
+        assert_eq!(held_back_at(220, 20_000, 4_000).last(), Some(&0));
     }
 
     #[test]

@@ -50,6 +50,8 @@ pub struct Link {
     /// The age of the probe that is out, and how long the last few took.
     probe_sweeps: Option<u32>,
     lags: [u32; 3],
+    /// The shortest that any probe has taken.
+    distance: Option<u32>,
 }
 
 struct Stream {
@@ -70,6 +72,7 @@ impl Link {
             silent_sweeps: None,
             probe_sweeps: None,
             lags: [0; 3],
+            distance: None,
         }
     }
 
@@ -94,6 +97,11 @@ impl Link {
     /// In sweeps, how long the coordinator takes to answer at best. A hiccup does not show in it.
     pub fn lag(&self) -> u32 {
         self.lags.into_iter().fold(u32::MAX, u32::min)
+    }
+
+    /// In sweeps, the round trip with no queue in it. Zero until a probe has been answered.
+    pub fn distance(&self) -> u32 {
+        self.distance.unwrap_or(0)
     }
 
     /// Returns the stream that took the call, unless there is none or it is full.
@@ -143,6 +151,7 @@ impl Link {
             && let Some(lag) = self.probe_sweeps.take()
         {
             self.lags = [self.lags[1], self.lags[2], lag];
+            self.distance = Some(self.distance.map_or(lag, |least| least.min(lag)));
         }
         Poll::Ready(Some(replies))
     }
@@ -164,6 +173,18 @@ impl Link {
     fn close(&mut self) {
         (self.stream, self.trusted, self.silent_sweeps) = (None, false, None);
         self.probe_sweeps = None;
+    }
+}
+
+#[cfg(test)]
+impl Link {
+    /// Gives it a stream whose other end the test plays.
+    pub fn play(&mut self) -> (mpsc::Receiver<Call>, mpsc::UnboundedSender<pb::Replies>) {
+        let ((calls, sent), (replies, mut arrived)) =
+            (mpsc::channel(QUEUED_CALLS), mpsc::unbounded_channel());
+        let arrivals = stream::poll_fn(move |context| arrived.poll_recv(context));
+        self.stream = Some(Stream { calls, replies: arrivals.map(Ok).boxed() });
+        (sent, replies)
     }
 }
 

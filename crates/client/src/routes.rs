@@ -108,8 +108,14 @@ impl Routes {
         let targets = on_coordinators.iter().zip(&leaders).map(|(group, leader)| {
             let candidates =
                 leader.iter().chain(&*group.members).chain(self.topology.coordinators());
-            let trusted = candidates.map(|&node| self.position(node)).find(|&at| self.trusted[at]);
-            trusted.unwrap_or_else(|| self.position(group.members[0]))
+            let trusted =
+                candidates.map(|&node| self.position(node)).filter(|&at| self.trusted[at]);
+            // One that names no leader may be cut off from it, and nobody relays.
+            let is_cut_off = |&at: &usize| {
+                let named = self.views[at].get(usize::from(group.id.0));
+                leader.is_some_and(|it| self.position(it) != at && named == Some(&None))
+            };
+            trusted.min_by_key(is_cut_off).unwrap_or_else(|| self.position(group.members[0]))
         });
         self.targets = targets.collect();
         self.open = self.open_groups(&leaders);
@@ -200,6 +206,16 @@ pub mod tests {
         routes.steer(&[0, 9, 8, 0, 0]);
         routes.steer(&[0, 9, 8, 0, 0]);
         assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
+    }
+
+    #[test]
+    fn calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it() {
+        let mut routes = Routes::new(topology(), guide());
+        routes.set_trusted(0, false);
+        for (coordinator, leader) in [(1, None), (2, None), (3, Some(NodeId(0)))] {
+            routes.set_view(coordinator, vec![None, leader]);
+        }
+        assert_eq!(routes.target(Route::Leader(GroupId(1))), 3);
     }
 
     #[test]

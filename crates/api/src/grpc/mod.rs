@@ -133,12 +133,17 @@ impl Api {
     }
 }
 
-/// A request that cannot be decoded reaches no method. Tonic answers it with `INTERNAL`, which in this
-/// API means "send it again". Only a call that failed before its first reply has its status among the
-/// headers.
+/// A request that cannot be decoded reaches no method. Tonic answers it with `INTERNAL` or
+/// `OUT_OF_RANGE`, which in this API mean "send it again" and "expired". Only a call that failed
+/// before its first reply has its status among the headers.
 async fn reject_unreadable(response: response::Response) -> response::Response {
+    let expiries = [Rejection::IdExpired, Rejection::SnapshotExpired];
+    let is_tonics = |status: &Status| match status.code() {
+        Code::OutOfRange => expiries.iter().all(|it| it.to_string() != status.message()),
+        code => code == Code::Internal,
+    };
     let status = Status::from_header_map(response.headers());
-    let Some(status) = status.filter(|it| it.code() == Code::Internal) else { return response };
+    let Some(status) = status.filter(is_tonics) else { return response };
     rejected(Invalid::new("request", status.message().trim_start_matches("request: "))).into_http()
 }
 

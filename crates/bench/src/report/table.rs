@@ -153,6 +153,13 @@ impl Phase {
             ("cores".into(), self.cores.iter().map(cores).join(", ")),
             ("want a core".into(), self.waiting_for_cores.iter().map(cores).join(", ")),
         ];
+        if waits.unsent > 0 {
+            let unsent = count(waits.unsent);
+            facts.push((
+                "unsent".into(),
+                format!("{unsent} gave up because the generator was late"),
+            ));
+        }
         if !self.busiest.is_empty() {
             let busiest = self.busiest.iter().map(|(name, used)| cores((name, used))).join(", ");
             facts.push(("busiest".into(), busiest));

@@ -104,6 +104,8 @@ pub struct Waits {
     pub interactive_gave_up: u64,
     pub reads_gave_up: u64,
     pub refunds_gave_up: u64,
+    /// Those of all three kinds that the generator was too late to send.
+    pub unsent: u64,
     pub repeats: u64,
     pub count: ByClass<u64>,
     pub p50_ms: ByClass<Option<f64>>,
@@ -145,6 +147,7 @@ struct Totals {
     /// Of checkouts.
     answers: BTreeMap<Answer, u64>,
     repeats: u64,
+    unsent: u64,
     classes: ByClass<Quantiles>,
     lateness: Quantiles,
     seconds: Vec<Second>,
@@ -188,6 +191,7 @@ impl Totals {
         for wait in &waits {
             by_second[(wait.intended_ms - span_ms.start) as usize / 1_000].push(*wait);
             self.repeats += u64::from(wait.repeats);
+            self.unsent += u64::from(wait.is_unsent());
             if let Errand::Checkout { .. } = wait.errand {
                 *self.answers.entry(wait.answer).or_default() += 1;
             }
@@ -206,7 +210,7 @@ impl Totals {
             classes.iter().map(|(class, waits)| (*class, figure(waits))).collect()
         }
         Class::ALL.into_iter().for_each(|class| _ = self.classes.entry(class).or_default());
-        let Self { answers, repeats, classes, lateness, seconds } = self;
+        let Self { answers, repeats, unsent, classes, lateness, seconds } = self;
         let answered = |answer| answers.get(&answer).copied().unwrap_or(0);
         let per_s = |count: u64| count as f64 / length.as_secs_f64().max(1e-3);
         let worst = seconds.iter().enumerate().filter_map(|(at, it)| Some((at, it.p99_ms?)));
@@ -222,6 +226,7 @@ impl Totals {
             interactive_gave_up: classes[&Class::Interactive].infinite(),
             reads_gave_up: classes[&Class::Reads].infinite(),
             refunds_gave_up: classes[&Class::Refunds].infinite(),
+            unsent,
             repeats,
             count: each(&classes, Quantiles::len),
             p50_ms: each(&classes, |waits| waits.ms(0.5)),

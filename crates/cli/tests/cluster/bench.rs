@@ -1,12 +1,14 @@
 //! The `bench` and `demo` commands. These check audits and reports, never speed.
 
-use std::process::Command;
-use std::{fs, path::Path, thread};
+use std::process::{Command, Stdio};
+use std::{fs, path::Path, thread, time::Duration};
 
+use ledgerline_model::status::Work;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{BINARY, Cluster};
+use crate::harness::{BINARY, Cluster, until};
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
 
@@ -147,4 +149,29 @@ fn many_small_clients_and_impolite_ones_pass_the_audit() {
         assert!(number(&report["phases"][1]["bought_per_s"]) > 0.0);
         assert!(number(&report["phases"][1]["p99_ms"]["refunds"]) > 0.0);
     }
+}
+
+#[tokio::test]
+async fn a_generator_that_is_far_behind_drops_visitors_and_says_that_it_did() {
+    let cluster = Cluster::start("groups=1").await;
+    let [workload, report] = ["late.toml", "late.json"].map(|name| cluster.dir().join(name));
+    fs::write(&workload, "accounts = 100\n[[phase]]\nseconds = 12\nrate = 100\n").unwrap();
+    let mut command = Command::new(BINARY);
+    command.arg("bench").arg(workload).arg("--json").arg(&report).stdout(Stdio::null());
+    let mut bench = command.arg("--cluster").arg(cluster.cluster_file()).spawn().unwrap();
+    until("the sale to begin", async || {
+        let replicas = cluster.replicas(cluster.group("decision-0")).await;
+        let mut works = replicas.iter().flatten().map(|replica| &replica.work);
+        works.any(|work| matches!(work, Work::Decision(stats) if stats.committed > 30))
+    })
+    .await;
+    kill_process(Pid::from_child(&bench), Signal::STOP).unwrap();
+    thread::sleep(Duration::from_secs(7));
+    kill_process(Pid::from_child(&bench), Signal::CONT).unwrap();
+    assert!(bench.wait().unwrap().success());
+
+    let report: Value = serde_json::from_slice(&fs::read(report).unwrap()).unwrap();
+    let phase = &report["phases"][0];
+    assert!(number(&phase["gave_up"]) > 0.0, "it sent visitors whose time was nearly up");
+    assert!(number(&phase["unsent"]) > 0.0);
 }

@@ -1,6 +1,6 @@
 //! gRPC as generated code sees it, and the Rust client's own logic.
 
-use std::time::Duration;
+use std::{io::Read, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use ledgerline_client::{Client, Error, Verdict};
@@ -19,6 +19,7 @@ use tonic_reflection::pb::v1::{
 };
 
 use crate::harness::*;
+use crate::wire::Wire;
 
 async fn dial(cluster: &Cluster, node: NodeId) -> Channel {
     let url = format!("http://{}", cluster.topology().node(node).api);
@@ -221,6 +222,15 @@ async fn an_unreadable_request_is_invalid_but_never_ends_a_stream_with_a_rejecti
     let path = "/ledgerline.v1.Ledgerline/Commit".try_into().unwrap();
     let sent = raw.unary(tonic::Request::new(malformed), path, Codec::<_, pb::Outcome>::default());
     assert_eq!(sent.await.unwrap_err().code(), Code::InvalidArgument);
+
+    let head = "POST /ledgerline.v1.Ledgerline/Commit HTTP/1.0\r\n\
+        Content-Type: application/grpc\r\nContent-Length: 10\r\n\r\n";
+    let empty_and_then_huge = [0, 0, 0, 0, 0, 0, 0x7f, 0, 0, 0];
+    let (wire, mut answer) = (Wire::to(&cluster, cluster.topology().coordinators()[0]), Vec::new());
+    let request = [head.as_bytes(), &empty_and_then_huge].concat();
+    wire.begin_with(&request).read_to_end(&mut answer).unwrap();
+    let answer = String::from_utf8_lossy(&answer);
+    assert!(answer.contains("grpc-status: 3\r\n"), "{answer}");
 
     let batch = |commit: pb::CommitRequest| {
         let request = Some(Encoded::Commit(commit.encode_to_vec().into()));
