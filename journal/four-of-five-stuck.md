@@ -2,7 +2,7 @@
 
 Open, and it cannot be fixed safely. If all five replicas of a group reboot and one stays away, the four wait for it, or
 for `ledgerline vouch --rebooted --yes`. On `714682b` they went on by themselves, which is how
-two old disks of five lost commits.
+[two old disks of five](two-old-disks-of-five.md) lost commits.
 
 ## Why no rule can do better
 

@@ -1,0 +1,72 @@
+# Coming back on an old disk
+
+Raft assumes that a replica remembers what it has acknowledged and whom it has voted for. A disk is *bad* from when it goes
+old, empty or damaged until it has caught up. The aim: while a majority of a group's disks are good, nothing is lost and no answer is
+wrong. With more bad disks than that, a group waits if any replica or shard that it hears from knows better.
+
+This page has the rule as built. Each bug has a page of its own: [two old disks of five](two-old-disks-of-five.md),
+[a disk with its witness](old-disks-pass-for-current.md), [a resumed snapshot](resumed-snapshot.md),
+[a replaced machine](replaced-machine-returns.md), [a restored group](restored-group-answers-too-soon.md),
+[a damaged last frame](damaged-last-frame-passes-for-torn.md) and [shortened logs](short-logs-delete-table.md).
+
+## The rule
+
+A replica that cannot vouch for its disk asks the others how far the group got, in rounds. It takes the furthest position as its
+*floor*, and neither stands nor votes for a shorter log until it is there (`crates/replica/src/rejoin.rs`).
+
+| | part | planted bug | model without it |
+|---|---|---|---|
+| 1 | An answer is *verified* if its giver is sound, or is catching up with no known loss and passes on its floor. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect` | loses |
+| 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `exposed-disk-counts-as-empty` | loses |
+| 3 | The last round counts only members that answered an earlier one in the same life. | `rejoin-in-one-round` | loses |
+| 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word` | loses |
+| 5 | **Marks.** The leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
+| 6 | A replica that lacks anybody's marked entry neither stands nor leads. | `candidate-ignores-marks` | loses |
+| 7 | **Generations.** A lost replica takes its seat's next generation, which those that answer log first. Whoever holds an earlier one has lost data. | `generation-never-claimed`, `generation-not-logged` | loses |
+| 8 | Entries are named by checksum too, and a replica that is echoed a tick which it has not reached has lost data. | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `old-majority-outruns-the-marks` | not modelled |
+| 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps` | not modelled |
+| 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
+| 11 | Until a group has served since all its machines booted, its roll call waits for every shard, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `strays-deleted-too-soon` | not modelled |
+| 12 | A log that ends in a broken frame is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | not modelled |
+
+The model is `testing/models/old-disks.rs`, and its results are beside it. It has one group, and a leader in it writes one entry, named by its
+term. So it cannot express two entries at one position (8), other groups (9, 11) or files (10, 12). Scripted tests cover those.
+The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. They keep every wait that `714682b` had.
+
+## Why it is safe
+
+A commit is on a majority. Under 2(a), that majority contains a verified answerer. Under 2(b), it contains a good disk, which answered or is
+the asker's own. Part 3 makes all answers speak for one instant, when only a minority was bad. So the floor covers every commit, and the term
+every election. Parts 5 to 12 only add suspicion.
+
+## What it costs
+
+- [Four of five](four-of-five-stuck.md) no longer resume by themselves after a power cut. More generally, five with one away admit a
+  rebooted member only while three others are sound.
+- After a whole decision group has rebooted, a shard without a majority of its replicas holds up every outcome, until it is back or an operator vouches.
+- A replica on an empty disk waits for one sync on a majority, so a stalled disk elsewhere holds it up.
+- Two live machines for one seat keep displacing each other, and the seat counts for nothing meanwhile.
+- A log that falls quiet writes one more frame, 100 ms later. Every entry is checksummed once more on each replica, and messages and frames are longer by the marks.
+- A shard's leader defers votes and reads for one round trip to its followers whenever any node connects to it.
+- The directory format is 10 and the peer protocol 6, with no migration. A node refuses a directory of another format, says so, and changes nothing in it.
+
+## What provably remains
+
+- [A snapshot that nobody present saw go further](unseen-snapshot.md).
+- [A majority of old disks that nothing contradicts](unnoticed-old-majority.md).
+- [A last frame that is erased without a trace, and then vouched for](erased-last-frame.md).
+
+## What was tried and dropped
+
+- **Letting three resume with one empty disk and two reboots.** Those two know no more than two with the third away, and `714682b` waited there.
+- **Counting no lost disk under 2(b).** Five then waited for an operator when marks exposed two old disks, though all five had answered.
+- **Voiding votes on news of a mark or a generation.** It missed a vote that was still on its way. Part 6 does not, and the model holds without it.
+- **Dropping a floor on `vouch --rebooted`.** It could lose a commit that the replica had heard of. A vouched replica of five now only lowers its floor as it did on `714682b`.
+- **A mark after each sync, to tell damage from tearing.** It is not itself synced, so its absence proves nothing. The extra frame of a quiet log does the same for all but the last 100 ms.
+
+## Who tried to break it
+
+An independent check read the first design, and made twelve findings. The worst: a resumed leader could rewrite a marked position unnoticed, or leave
+its second entry on a follower (part 8); an old majority could erase the evidence by going on for long enough (8); timestamps bypassed the marks (9); a vote in
+flight escaped them (6); ending a roll call by hand switched it off for good; and a replica that was being rebuilt could wedge its group. Each has a test now.
+One is left as it is: a shard's leader that has just been deposed can still end a roll call with an answer that is too low. That needs a restored decision group as well.

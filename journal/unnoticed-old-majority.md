@@ -1,0 +1,10 @@
+# A majority of old disks that nothing contradicts
+
+Open, and no fix is possible. If a majority of a group is restored from backups, and no replica or shard that answers knows better, the commits since the backups are silently gone.
+
+Every machine that is heard then holds what it would after a power cut at the time of the backup. From that the cluster must resume by itself.
+
+Whoever does know better stops it. A member's [marks](old-disks.md) expose the old disks, even after they have gone on for up to 16 terms. A shard halts [a restored decision group](restored-group-answers-too-soon.md),
+and a decision group a restored shard. The operator then chooses which history to keep.
+
+Expected to fail: `losses::a_sale_survives_though_every_disk_goes_back_to_before_it`.

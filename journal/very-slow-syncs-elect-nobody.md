@@ -1,0 +1,17 @@
+# Very slow syncs elected nobody, and two followers could split the vote twice
+
+**How it showed.** With syncs of 1.8 s, a group that had been serving never elected another leader. Separately, a sick leader took 6.2 s to replace, because its two followers stood at the same moment twice running.
+
+**Cause.** An election is given 1.75 s at most. The candidate then begins its next pre-vote, and Raft drops the votes that come after that. And two that stand at once grant each other's pre-votes.
+
+**Fix.**
+
+- Once elections are as long as they get, a late vote reopens the election. It is for the same term, so it is still good. This works however slow the disks are.
+  Allowing longer elections was tried, and passes too, but a candidate that died would then hold up its group for over 4 s.
+- Of two whose pre-votes cross, the one with the shorter log, or else the later seat, makes no use of the other's grant.
+- A replica that finds that it has missed whole elections, and has voted for nobody, stands within 250 ms. A leader no longer keeps the count of the elections that it took to win.
+
+**Tests.** `majorities::a_group_elects_a_leader_on_any_disks_on_which_the_last_one_served` and `two_followers_that_stand_at_the_same_moment_do_not_split_the_vote`.
+The two tests that showed the split and the missed elections are unchanged, seeds included.
+
+**Cost.** None known. No independent check has tried to break this yet.
