@@ -142,6 +142,12 @@ impl View<'_> {
         if let Some((leader, shards)) = self.members(group).roll_call() {
             let shards = Vec::from_iter(shards.iter().map(|&it| &*self.topology.group(it).name));
             let (shards, leader) = (shards.join(" and "), self.name(leader));
+            if self.members(group).any(ReplicaStatus::is_contradicted).is_some() {
+                return Some(format!(
+                    "it has forgotten outcomes: a replica of {shards} has commits that it knows nothing \
+                     of. Put back newer disks, or accept the loss with `ledgerline vouch --name {leader}`."
+                ));
+            }
             return Some(format!(
                 "its roll call needs {shards}, to confirm that its disks are not old. Bring back \
                  {shards}, or risk wrong outcomes with `ledgerline vouch --name {leader}`."
@@ -167,6 +173,14 @@ impl View<'_> {
             }
             _ if down.len() > group.members.minority() => {
                 format!("it has no majority. Start or reconnect {}.", down.join(" or "))
+            }
+            _ if let Some(node) = self.members(group).any(|it| it.storage.is_forked) => {
+                let name = self.name(node);
+                format!(
+                    "it has two histories: {name} went on without commits that another replica has. \
+                     Either choice loses some. To keep the earlier, stop {name} and move its files \
+                     away. To keep the later, run `ledgerline vouch --name {name}`."
+                )
             }
             _ if lost.len() == group.members.len() => {
                 "every replica has lost its disk. Restore one of them.".into()
@@ -207,6 +221,18 @@ impl View<'_> {
                     behind.join(" and ")
                 )
             }
+            _ if let Some(node) = self.members(group).any(has_only_rebooted) => {
+                let name = self.name(node);
+                format!(
+                    "{name} cannot tell whether its disk is current, and too few of the others can say. \
+                     If this lasts and you know that it only rebooted, run `ledgerline vouch --name {name}`."
+                )
+            }
+            _ if let Some(node) = self.members(group).stranded() => format!(
+                "its replicas have heard of a commit that none of them has. If this lasts, and no disk \
+                 can be brought back, accept the loss with `ledgerline vouch --name {}`.",
+                self.name(node)
+            ),
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         }
     }
@@ -260,6 +286,10 @@ impl View<'_> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+fn has_only_rebooted(replica: &ReplicaStatus) -> bool {
+    matches!(replica.standing, Standing::Suspect { lost: false, .. })
 }
 
 /// Sound replicas are no comfort to those who wait for a key.

@@ -108,6 +108,10 @@ impl ReplicaStatus {
         if let Work::Decision(stats) = &self.work { &stats.awaited } else { &[] }
     }
 
+    pub fn is_contradicted(&self) -> bool {
+        matches!(&self.work, Work::Decision(stats) if stats.is_contradicted)
+    }
+
     /// Its log ends in a broken write, and nothing worse is known of its disk.
     pub fn is_torn(&self) -> bool {
         self.storage.has_broken_end && !self.storage.has_lost_data
@@ -174,8 +178,14 @@ pub struct StorageStats {
     pub scrub_age_s: u64,
     /// By seat: the index up to which this replica's disk records that the member has had the log.
     pub marks: Vec<u64>,
+    /// It rises each time that the replica rejoins its group after a reboot or a loss.
+    pub generation: u32,
     /// The disk is known to be old, empty or damaged, and has not caught up yet.
     pub has_lost_data: bool,
+    /// It has served from a log that lacks entries which had been replicated before.
+    pub is_forked: bool,
+    /// It has heard of a replicated entry that it does not have, so it cannot lead. A follower often has.
+    pub lacks_a_marked_entry: bool,
     /// After a reboot, the log ended in a write that is not intact. It was torn by the power cut, or
     /// else it was damaged later and may have been acknowledged. This ends when the replica is sound.
     pub has_broken_end: bool,
@@ -196,6 +206,8 @@ pub struct DecisionStats {
     pub halt: Option<Halt>,
     /// The shards that a new leader has yet to hear from before it may serve.
     pub awaited: Vec<GroupId>,
+    /// A replica of one of those knows of commits that this group does not.
+    pub is_contradicted: bool,
     /// Transactions being driven now.
     pub in_flight: u64,
     /// The groups whose windows are shut now, so that new transactions which need them must wait.

@@ -8,6 +8,7 @@
 //!
 //! A majority of old disks forks the log in another way: it begins a later term too early. [`Terms`]
 //! lets it see that when a mark from the first history turns up, however long it has gone on since.
+//! If it has served nobody, it gives up its log. Otherwise it stops, and an operator must choose.
 
 use std::collections::VecDeque;
 
@@ -39,19 +40,33 @@ impl Print {
 
 /// The first entry that the replica has applied in each of the latest terms.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Terms(VecDeque<Position>);
+pub struct Terms {
+    firsts: VecDeque<Position>,
+    /// The latest of them in which the group is known to have served.
+    served: u64,
+    /// One of those began too early. Only an operator can choose between the two histories.
+    pub is_forked: bool,
+}
 
 impl Terms {
-    pub fn note_applied(&mut self, position: Position) {
-        if self.0.back().is_none_or(|last| last.term < position.term) {
-            self.0.push_back(position);
-            self.0.drain(..self.0.len().saturating_sub(TERMS));
+    pub fn note_applied(&mut self, position: Position, is_in_use: bool) {
+        if self.firsts.back().is_none_or(|last| last.term < position.term) {
+            self.firsts.push_back(position);
+            self.firsts.drain(..self.firsts.len().saturating_sub(TERMS));
+        }
+        if is_in_use {
+            self.served = self.served.max(position.term);
         }
     }
 
-    /// Whether a later term had begun by this index.
-    pub fn have_replaced(&self, entry: Position) -> bool {
-        self.0.iter().any(|first| first.term > entry.term && first.index <= entry.index)
+    pub fn note_in_use(&mut self) {
+        self.served = self.firsts.back().map_or(0, |last| last.term);
+    }
+
+    /// A later term that had begun by this entry's index.
+    pub fn replacing(&self, entry: Position) -> Option<u64> {
+        let first = self.firsts.iter().find(|it| it.term > entry.term && it.index <= entry.index);
+        first.map(|it| it.term)
     }
 }
 
@@ -67,25 +82,65 @@ impl Replica {
     }
 
     /// Whether Raft must not see the message, because it would take two entries for one.
-    pub(crate) fn is_from_a_fork(&mut self, from: Seat, message: &Message, marks: &Marks) -> bool {
+    pub(crate) fn is_from_a_fork(
+        &mut self,
+        from: Seat,
+        message: &Message,
+        marks: &Marks,
+        last: Option<Print>,
+    ) -> bool {
         let (raft, announced) = match message {
             Message::Raft(raft) => (raft, None),
             Message::Announce(it) => (&it.append, Some(it.entry)),
             _ => return false,
         };
+        // Each would take the other's log for as good as its own, and one of them is false.
+        if self.terms.is_forked
+            || raft.is_about_votes() && last.is_some_and(|it| self.differs_from(it))
+        {
+            return true;
+        }
         let brings_entries = announced.is_some() || raft.has_entries();
         if brings_entries && self.has_gone_back(from, raft.term(), marks) {
             return true;
         }
         let prints = raft.prints_through(self.last_index()).chain(announced);
-        let Some(other) = { prints }.find(|&it| self.differs_from(it)) else { return false };
+        let is_other =
+            |it: &Print| self.differs_from(*it) || self.has_replicated_another(it.position);
+        let Some(other) = { prints }.find(is_other) else { return false };
         // Within one term there is no telling which of the two is right.
         let is_later_leader =
             raft.term() > other.position.term && raft.term() >= self.raft.raft.term;
-        if is_later_leader && self.has_a_false_entry_at(other) {
+        let is_overruled =
+            self.marks.has_accepted_a_loss() && self.has_replicated_another(other.position);
+        if is_overruled || is_later_leader && self.has_a_false_entry_at(other) {
             self.discard_log();
         }
         true
+    }
+
+    /// Another replica's log ends in this entry. A leader has every entry of its own term.
+    pub(crate) fn note_last_entry(&mut self, last: Print) {
+        let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.raft.term;
+        if is_of_its_reign && (self.last_index() < last.position.index || self.differs_from(last)) {
+            self.doubt_disk("a follower has an entry from this leader that it knows nothing of");
+        }
+    }
+
+    /// This replica began that term without entries that had been replicated.
+    pub(crate) fn handle_fork(&mut self, term: u64) {
+        if self.terms.served < term {
+            // Nobody has been told anything from it, so the first history can simply go on.
+            self.discard_log();
+        } else if !std::mem::replace(&mut self.terms.is_forked, true) {
+            self.doubt_disk("this replica has served without entries that had been replicated");
+        }
+    }
+
+    /// Whether an entry of an earlier term is replicated here, at that index.
+    fn has_replicated_another(&self, entry: Position) -> bool {
+        let log = &self.raft.raft.raft_log;
+        entry.index <= log.committed && log.term(log.committed).is_ok_and(|term| term < entry.term)
     }
 
     /// Whether the log has another entry at that very position.
@@ -104,8 +159,8 @@ impl Replica {
         if std::mem::replace(&mut self.is_discarding_log, true) {
             return;
         }
-        probe!("a replica has an entry from a leader's second life");
-        let why = "the log has an entry from a leader that had gone back to a snapshot";
+        probe!("a replica gives up a log that has forked");
+        let why = "the log has entries that are not in its group's history";
         self.doubt_disk(why);
         let disk = self.disk.clone();
         let job = Job::new(Lane::Log, move || {

@@ -67,6 +67,11 @@ impl SetAside {
 }
 
 impl Replica {
+    /// The group goes on by an operator's word, which may be wrong.
+    pub fn keep_set_aside(&mut self) {
+        self.set_aside.accept_loss(self.unix_ms);
+    }
+
     /// It waits until this replica has, on its own disk, all that the group has replicated.
     pub(crate) fn tidy_set_aside(&mut self) {
         if !self.is_witnessed() || !self.is_whole() || !self.is_in_use {

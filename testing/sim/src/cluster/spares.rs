@@ -17,14 +17,14 @@ pub struct Snapshot {
     files: Directory,
     witness: Option<Vec<u8>>,
     last_index: u64,
+    generation: u32,
 }
 
 /// A machine that has been replaced, and is paused with its memory intact.
 pub struct Original {
     node: NodeId,
     host: Host,
-    last_indexes: BTreeMap<GroupId, u64>,
-    has_an_empty_successor: bool,
+    generations: BTreeMap<GroupId, u32>,
 }
 
 impl Cluster {
@@ -37,10 +37,11 @@ impl Cluster {
     }
 
     pub fn take_snapshot(&mut self, node: NodeId, group: GroupId) -> Option<Snapshot> {
-        let last_index = self.replica(node, group)?.last_index;
+        let replica = self.replica(node, group)?;
+        let (last_index, generation) = (replica.last_index, replica.storage.generation);
         let mut drive = self.host(node).drive.state();
         let witness = drive.witnesses.get(&group).cloned();
-        Some(Snapshot { files: drive.directory(group).copy(), witness, last_index })
+        Some(Snapshot { files: drive.directory(group).copy(), witness, last_index, generation })
     }
 
     /// The witness is put back too if the others can do without its word. The node must be down.
@@ -52,7 +53,7 @@ impl Cluster {
             trace!(self.now, "{node} gets the witness of those files");
             let host = self.host(node);
             host.drive.state().witnesses.insert(group, witness.clone());
-            host.gone_back.insert(group, snapshot.last_index);
+            host.gone_back.insert(group, snapshot.generation);
         }
     }
 
@@ -77,20 +78,19 @@ impl Cluster {
             }
         }
         self.start(node);
-        let last_indexes = replicas.iter().map(|it| (it.group, it.last_index)).collect();
-        Some(Original { node, host: original, last_indexes, has_an_empty_successor: is_empty })
+        let generations = replicas.iter().map(|it| (it.group, it.storage.generation)).collect();
+        Some(Original { node, host: original, generations })
     }
 
-    /// The successor has caught up and gone further. It stops for good, and the original runs again.
+    /// The successor has caught up. It stops for good, and the original runs again.
     /// Otherwise nothing happens, and the original is handed back.
     pub fn bring_back(&mut self, original: Original, unnoticed: Duration) -> Option<Original> {
         let node = original.node;
-        let is_ready = original.last_indexes.iter().all(|(&group, &index)| {
+        let is_ready = original.generations.keys().all(|&group| {
             let successor = self.replica(node, group);
-            successor.is_some_and(|it| it.standing == Standing::Sound && it.applied_index > index)
+            successor.is_some_and(|it| it.standing == Standing::Sound)
                 && self.doubt(node, group).is_none()
                 && self.can_spare(node, group)
-                && (original.has_an_empty_successor || self.is_seen_beyond(node, group, index))
         });
         if !is_ready {
             return Some(original);
@@ -98,10 +98,10 @@ impl Cluster {
         trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
         self.crash(node);
         self.exchange(node, original.host);
-        for (group, index) in original.last_indexes {
+        for (group, generation) in original.generations {
             self.harmed_groups.insert(group);
             self.host(node).doubt(group, Doubt::Harmed);
-            self.host(node).gone_back.insert(group, index);
+            self.host(node).gone_back.insert(group, generation);
         }
         self.reconnect(node);
         self.resume(node, unnoticed);

@@ -111,7 +111,7 @@ fn a_sick_leader_is_replaced(delays_ms: &[u64]) {
             script.cluster.network.limp(C2, limp(ms(100) * step));
             script.run_for(ms(200));
         }
-        script.must_commit_in_time()
+        script.must_commit_in_time().context("the sick leader is kept")
     })
 }
 
@@ -123,7 +123,7 @@ fn a_sick_leader_is_replaced_though_its_followers_are_far_apart() {
 
 // Known issue: distant-followers-keep-a-sick-leader
 #[test]
-#[should_panic(expected = "the answer is still Some(Unavailable")]
+#[should_panic(expected = "the sick leader is kept")]
 fn a_sick_leader_is_replaced_though_its_followers_are_very_far_apart() {
     a_sick_leader_is_replaced(&[175, 200]);
 }
