@@ -19,7 +19,8 @@ the rule about connections is the only guard.
 the Rust client, `an_outcome_counts_only_if_it_bears_the_id_that_was_asked_about`. [The clients under
 faults](clients-under-faults.md) are checked too.
 
-**Cost.** An outcome on a stream is 18 bytes longer. The Rust client takes every outcome from a coordinator of an older build for
+**Cost.** The Python package also depends on `sniffio`.
+An outcome on a stream is 18 bytes longer. The Rust client takes every outcome from a coordinator of an older build for
 "unknown", so upgrade the coordinators first. The Python clients got no slower: in one run on a busy machine, a commit took 0.9 ms
 of processor time against 1.5 ms before, and with asyncio 1.7 against 2.9.
 
@@ -28,3 +29,7 @@ the process id, which can be used again. The client looks at both.
 
 **Checked.** An independent check forked 80 times while six threads committed through the same client, 25 times inside a running
 event loop, and 400 times during TLS handshakes. It found no swapped answer, hang or miscount.
+
+It did find a new bug: the fix had put off importing `httpcore` until the first call, and a child that was forked during that call
+waited for the import's lock for ever. A client now imports everything as it is made, which
+`test_a_call_imports_nothing_since_a_fork_meanwhile_would_inherit_the_lock` checks.

@@ -3,6 +3,8 @@
 import asyncio
 import json
 import multiprocessing
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -104,6 +106,24 @@ def test_so_it_has_with_asyncio_and_so_has_a_later_event_loop():
         asyncio.run(parent())
         asyncio.run(client.commit(SALE))
     assert ports[0] == ports[-2] and len(set(ports)) == 3
+
+
+FIRST_CALLS = """
+import asyncio, sys
+from ledgerline import AsyncClient, Client, Kv
+
+blocking, other, sale = Client(sys.argv[1]), AsyncClient(sys.argv[1]), Kv("s").add("A", "n", 1)
+before = set(sys.modules)
+blocking.commit(sale)
+asyncio.run(other.commit(sale))
+print(*sorted(set(sys.modules) - before))
+"""
+
+
+def test_a_call_imports_nothing_since_a_fork_meanwhile_would_inherit_the_lock():
+    with coordinator() as (url, _):
+        command = [sys.executable, "-c", FIRST_CALLS, url.replace("127.0.0.1", "localhost")]
+        assert subprocess.check_output(command, text=True).split() == []
 
 
 @pytest.mark.parametrize(

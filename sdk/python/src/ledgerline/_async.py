@@ -7,7 +7,7 @@ from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
-from ._connections import AsyncConnections, Local, this_process
+from ._connections import AsyncConnections, Local, import_early, this_process
 from ._outcomes import Aborted, Committed
 from ._stores import Op, Page, Read
 
@@ -28,6 +28,7 @@ class AsyncClient:
         ca_file: str | os.PathLike[str] | None = None,
         timeout: float = 10.0,
     ) -> None:
+        import_early(is_async=True)
         self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
         self._connections = Local(
             lambda: (this_process(), asyncio.get_running_loop()),

@@ -7,12 +7,13 @@ That rule is why each is an `httpx` client of its own, and its pool is not relie
 
 import asyncio
 import concurrent.futures
+import importlib
 import os
 import threading
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
@@ -118,6 +119,19 @@ if hasattr(os, "register_at_fork"):
 def this_process() -> tuple[int, int]:
     """A pid can be used again, and a server that forks from C runs no hook, so this has both."""
     return os.getpid(), _forks
+
+
+def import_early(is_async: bool) -> None:
+    """Imports what a first request would.
+
+    A child that is forked while another thread imports a module waits for that module for ever.
+    `httpcore` tries for `sniffio` in every request, which is why this package depends on that.
+    """
+    for_async = ["sniffio", "httpcore._backends.anyio", "anyio._backends._asyncio"]
+    for_async += ["anyio.streams.tls", "concurrent.futures.thread"]
+    for name in ["httpcore", "encodings.idna", *(for_async if is_async else [])]:
+        with suppress(ImportError):
+            importlib.import_module(name)
 
 
 class Local(Generic[C]):

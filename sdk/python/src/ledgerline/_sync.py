@@ -8,7 +8,7 @@ from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
-from ._connections import Connections, Local, this_process
+from ._connections import Connections, Local, import_early, this_process
 from ._outcomes import Aborted, Committed
 from ._stores import Op, Page, Read
 
@@ -34,6 +34,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout: float = 10.0,
     ) -> None:
+        import_early(is_async=False)
         self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
         self._connections = Local(this_process, lambda: Connections(cluster.http_options))
 
