@@ -8,7 +8,7 @@ use ledgerline_model::cluster::Retention;
 use ledgerline_model::{NodeId, Outcome, Rejection, Transaction, TxnId};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Dice, Setup, Shape, Sim, ms};
+use ledgerline_sim::{Dice, Setup, Shape, Sim, ms, us};
 
 use crate::{C0, C1, C2, Script, forgetful};
 
@@ -251,13 +251,14 @@ fn clocks_that_all_jump_back_revive_no_id_whose_outcome_is_gone() -> Result<()> 
 #[test]
 fn a_leaders_clock_that_keeps_jumping_does_not_keep_outcomes() -> Result<()> {
     let mut script = Script(Sim::new(forgetful(4), Dice::new(0)));
-    let run_fast = |script: &mut Script, turns| {
-        for _ in 0..turns {
+    let run_fast = |script: &mut Script, millis| {
+        for _ in 0..millis * 100 {
             script.cluster.host(C2).clocks.jump_ms += 10_000;
-            script.run_for(ms(1));
+            script.run_for(us(10));
         }
     };
     script.hold(|(_, to), text| to == C2 && text.contains("Reminder"));
+    script.run_for(ms(2_500));
     script.bootstrap()?;
     run_fast(&mut script, 300);
     script.lose_held();
