@@ -622,7 +622,7 @@ Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are
 | The checker of refusals demands one instant for a failure and all the reads, in real-time order, and for a `conflict` an instant at which a read differs | It let each read be good at its own instant, and took any write to a read's keys for a conflict. [Both](blamed-on-a-stale-read.md) [hid](conflict-before-finish.md) wrong answers. | Stricter. Three bad histories that it used to pass show it. |
 | A read without a snapshot may never get 410 | [That was a defect](fresh-read-expires.md). | Stricter. |
 | The two tests of expiry that were [eased](#making-up-an-outage-more-slowly) are as they first were | [A majority's date](fast-clock-expires-outcomes.md) removes the reason. | Stricter. |
-| `a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out` is replaced | A tick no longer carries one clock, but a majority's bounds. | For one wrong clock it is stricter: a hundred periods, not one and a half, and nothing may expire early at all. It no longer covers most clocks being wrong with every id, which the old code survived for about three periods and the new for one. |
+| `a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out` is replaced | A tick no longer carries one clock, but a majority's bounds. | For one wrong clock it is stricter: a hundred periods, not one and a half, and nothing may expire early at all. A new script covers all the clocks and ids jumping ahead, for ten periods. If the coordinators also restart meanwhile, the old code survived about three periods, and the new survives one. |
 | The planted `horizon-revives-ids` is caught by a new script, in which all the clocks jump back | One clock no longer reaches that code. | The old script stays. |
 | Four planted bugs follow renamed code | | They plant the same bugs. |
 

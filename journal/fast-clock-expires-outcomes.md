@@ -15,7 +15,7 @@ last two seconds, each knows a date that a majority have reached and one that a 
 
 The majority is of all the coordinators, since two wrong clocks of twelve could be most of one group.
 
-A period may again make up any lag at once. [That had been capped](outcomes-after-an-outage.md), and its two tests eased. They are as they first were.
+A period may again make up any lag at once, but not a jump that its leader has seen the clocks make, until that has lasted for three periods. [That had been capped](outcomes-after-an-outage.md), and its two tests eased. They are as they first were.
 
 **Test.** `testing/sim/tests/scripted/clocks.rs`, of which nine stories fail without the fix, the unit tests in `horizon.rs`, and
 `an_id_that_the_server_makes_has_the_clusters_date_and_not_this_machines`.
@@ -23,11 +23,12 @@ A period may again make up any lag at once. [That had been capped](outcomes-afte
 **Cost.** With twelve coordinators, each sends 48 small messages a second, where it sent 12 or 20. The reminder and the decision log's record of the time have new formats. A commit without an id
 waits for up to a quarter of a second after a coordinator's start.
 
-**What is left.** If *most* clocks and every id are far ahead for a whole retention period, that cannot be told from an outage, and the horizon follows. It used to take about three periods.
+**What is left.** If *most* clocks are far ahead for three retention periods, or across a restart, and every id is then too for a whole period, that cannot be told from an outage, and the horizon follows.
 While no majority of all the coordinators can be heard, an id from the far future is accepted. If a coordinator has never had the date, as after a restart of all with one away and one
 clock wrong, a commit without an id is not sent. It gets 504, under an id with that machine's date.
 
 **Attempts that failed.** An id that no clock in reach spoke for first got 503. In `storm` seed 5016268814786 a leader heard only three of seven coordinators, and such an id had no answer for 32 s.
+A majority's jump was at first believed at once: in `slog` seed 447437670274, two clocks of three and a period's only id were ahead together, and ids expired early.
 The date first had a message of its own. That worked, but changed the course of three scripted tests, and the reminder was there already.
 
 **Checked.** An independent check ran five coordinators with two wrong clocks, the leader's among them: 400 days out either way, from the start and jumping, and then with a right one killed.

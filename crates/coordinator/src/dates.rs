@@ -14,6 +14,10 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// This node's two clocks have not moved apart by so much unless one has jumped or stood still.
 const JUMP_MS: i64 = 1_000;
 
+/// Even a majority's jump ahead is doubted for this many periods of retention, and at least this long.
+const DOUBTED_PERIODS: u32 = 3;
+const LEAST_DOUBT: Duration = Duration::from_secs(60);
+
 /// A date in milliseconds, less this node's monotonic clock. It stays the same as time passes.
 type Offset = i64;
 
@@ -31,15 +35,20 @@ pub struct Dates {
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
+    /// What was believed before any jump ahead that is still doubted, and when it last was.
+    settled: Option<(Offset, Moment)>,
+    doubt: Duration,
 }
 
 impl Dates {
     pub fn new(topology: &Topology) -> Self {
-        let (now, own, last_jump, heard, sorted, believed) = Default::default();
+        let (now, own, last_jump, heard, sorted, believed, settled) = Default::default();
         let majority = topology.coordinators().len() / 2 + 1;
-        let quarter_retention_ms = topology.file().retention.outcomes_s.saturating_mul(250);
+        let retention = Duration::from_secs(topology.file().retention.outcomes_s);
+        let quarter_retention_ms = retention.as_millis() as u64 / 4;
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
-        Self { majority, narrow_ms, now, own, last_jump, heard, sorted, believed }
+        let doubt = retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT);
+        Self { majority, narrow_ms, now, own, last_jump, heard, sorted, believed, settled, doubt }
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
@@ -66,6 +75,13 @@ impl Dates {
         self.bounds().map(|(earliest, latest)| self.date_of(earliest)..=self.date_of(latest))
     }
 
+    /// The same, but the earlier bound ignores a recent jump ahead. This node has seen that no such
+    /// time passed, so the jump is no outage for the horizon to make up.
+    pub fn settled_bounds_ms(&self) -> Option<RangeInclusive<u64>> {
+        let settled_ms = self.settled.map_or(0, |(it, _)| self.date_of(it));
+        self.bounds_ms().map(|it| settled_ms.min(*it.start())..=*it.end())
+    }
+
     /// It is good for dating a new id, but not for refusing one.
     pub fn believed_ms(&self) -> Option<u64> {
         self.believed.map(|it| self.date_of(it))
@@ -85,6 +101,14 @@ impl Dates {
         if let Some((earliest, latest)) = self.bounds() {
             let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(self.own);
             self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));
+        }
+        if let Some(believed) = self.believed {
+            let (settled, since) = self.settled.get_or_insert((believed, self.now));
+            if believed <= *settled + JUMP_MS {
+                *since = self.now;
+            } else if self.now - *since >= self.doubt {
+                (*settled, *since) = (believed, self.now);
+            }
         }
     }
 
@@ -157,5 +181,18 @@ mod tests {
         let mut dates = started();
         dates.hear(NodeId(1), RIGHT_MS, Some(RIGHT_MS));
         assert_eq!(dates.believed_ms(), Some(RIGHT_MS));
+    }
+
+    #[test]
+    fn a_jump_ahead_by_a_majority_counts_once_it_has_lasted() {
+        let (mut dates, jump_ms) = (started(), RIGHT_MS - WRONG_MS);
+        dates.hear(NodeId(1), WRONG_MS, None);
+        let behind_after = [0, 1, 74].map(|hours: u64| {
+            let (now, unix_ms) = (Moment(hours * 3_600_000_000), RIGHT_MS + hours * 3_600_000);
+            dates.set_clock(Clock { now, unix_ms, ..Clock::default() });
+            (0..3).for_each(|node| dates.hear(NodeId(node), unix_ms, None));
+            unix_ms - dates.settled_bounds_ms().unwrap().start()
+        });
+        assert_eq!(behind_after, [jump_ms, jump_ms, 0]);
     }
 }

@@ -39,8 +39,10 @@ impl Collector {
 impl Driver {
     pub(super) fn move_horizon(&mut self, cx: &mut Context) {
         let Collector { retention, last_step, .. } = &mut self.collector;
-        let (elapsed, date_ms) = (cx.now - *last_step, cx.shared.dates.bounds_ms());
-        let is_urgent = cx.state.horizon.needs_setting(&date_ms) && self.proposals.is_empty();
+        let (elapsed, dates) = (cx.now - *last_step, &cx.shared.dates);
+        let needs_setting = cx.state.horizon.needs_setting(&dates.bounds_ms());
+        let date_ms = if needs_setting { dates.bounds_ms() } else { dates.settled_bounds_ms() };
+        let is_urgent = needs_setting && self.proposals.is_empty();
         if elapsed < LONGEST_PERIOD.min(*retention / 8) && !is_urgent {
             return;
         }

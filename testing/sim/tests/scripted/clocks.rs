@@ -268,3 +268,24 @@ fn a_leaders_clock_that_keeps_jumping_does_not_keep_outcomes() -> Result<()> {
     ensure!(matches!(lookup, Some(Response::Rejected(Rejection::IdExpired))), "{lookup:?}");
     script.finish()
 }
+
+/// The leader has seen the clocks jump, so it knows that there was no outage to make up.
+#[test]
+fn nobody_is_locked_out_though_all_the_clocks_and_ids_jump_ahead_for_many_periods() -> Result<()> {
+    let mut script = Script::forgetful(2);
+    script.run_for(ms(1_000));
+    let set_clocks = |script: &mut Script, ahead_ms| {
+        [C0, C1, C2]
+            .into_iter()
+            .for_each(|node| script.cluster.host(node).clocks.jump_ms = ahead_ms);
+    };
+    set_clocks(&mut script, 2 * HOUR_MS);
+    for _ in 0..200 {
+        let ask = dated(&mut script, 2 * HOUR_MS);
+        script.decide(C2, ask)?;
+        script.run_for(ms(100));
+    }
+    set_clocks(&mut script, 0);
+    expires_on_time(&mut script, C0, ms(2_000))?;
+    script.finish()
+}
