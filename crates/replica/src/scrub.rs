@@ -107,6 +107,11 @@ impl Progress {
     }
 }
 
+/// The share of a table that must be read for so many ticks.
+fn due_bytes(table_bytes: u64, ticks: u64) -> usize {
+    (table_bytes.div_ceil(PASS_TICKS) * ticks) as usize
+}
+
 impl Replica {
     pub(crate) fn tick_scrub(&mut self) {
         self.scrub.ticks += 1;
@@ -186,8 +191,8 @@ impl Replica {
             Part::Run(name) => {
                 let run = self.table.runs().find(|run| run.info.name == name);
                 let info = run.expect("it was just listed").info;
-                let due_bytes = self.table.disk_bytes() / PASS_TICKS * self.scrub.ticks;
-                let bytes = self.tuning.chunk_bytes.max(due_bytes as usize);
+                let bytes = due_bytes(self.table.disk_bytes(), self.scrub.ticks)
+                    .max(self.tuning.chunk_bytes);
                 // A run that has been merged away meanwhile was read by that merge.
                 let unfinished = unfinished.filter(|it| it.run() == info);
                 let mut check = unfinished.unwrap_or_else(|| Box::new(Verification::of(info)));
@@ -213,6 +218,15 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_table_of_any_size_is_read_in_a_day_however_late_the_reads_come() {
+        for (table_bytes, ticks) in [(1 << 30, REST_TICKS), (4 << 40, REST_TICKS), (4 << 40, 4_000)]
+        {
+            let reads = 24 * 3_600_000 / (TICK.as_millis() as u64 * ticks);
+            assert!(reads * due_bytes(table_bytes, ticks) as u64 >= table_bytes);
+        }
+    }
 
     #[test]
     fn a_pass_ends_although_runs_are_added_faster_than_they_are_read() {

@@ -161,6 +161,27 @@ fn damage_is_repaired_on_a_disk_that_is_quite_full() -> Result<()> {
     script.finish_in_health()
 }
 
+/// Something else takes nearly all that is free, on every disk at once. Half of each table has expired.
+// Known issue: no-room-to-merge
+#[test]
+#[should_panic(expected = "after 60s: one is")]
+fn a_group_frees_its_expired_rows_however_little_room_it_has() {
+    let mut script = with_small_disks(1);
+    script.limit_disks(&SEATS, 100 * DISK_BYTES);
+    SEATS.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Merge]));
+    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64))).expect(LOST_TRACK);
+    script.run_for(ms(3_000));
+    for node in SEATS {
+        script.cluster.crash(node);
+        script.cluster.stall(node, &[]);
+        let space = script.cluster.host(node).drive.state().space();
+        script.limit_disks(&[node], space.total_bytes - space.free_bytes + (16 << 10));
+        script.cluster.start(node);
+    }
+    script.run_for(ms(1_000));
+    script.finish_in_health().unwrap_or_else(|error| panic!("{error:#}"));
+}
+
 /// Overwrites and deletions, while replicas are killed, wiped and held up.
 fn churn(seed: u64) -> Result<()> {
     println!("seed {seed}");

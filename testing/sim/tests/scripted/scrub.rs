@@ -15,7 +15,9 @@ impl Script {
     pub fn harm(&mut self, node: NodeId, harm: impl FnOnce(&mut Directory)) {
         let (seats, host) = (self.group_of(node), self.cluster.host(node));
         host.doubt(seats, Doubt::Harmed);
-        harm(host.drive.state().directory(seats));
+        let mut drive = host.drive.state();
+        harm(drive.directory(seats));
+        drive.directory(seats).sync();
     }
 
     /// Until a whole pass has begun and ended.
