@@ -130,7 +130,7 @@ fn a_check_ends_although_the_offer_keeps_changing() -> Result<()> {
     script.finish()
 }
 
-/// Two coordinators or shards may come back from backups, and only the other groups can tell.
+/// Two replicas come back from backups, and an operator takes them for rebooted. Only the other groups can tell.
 #[test]
 fn nothing_is_deleted_for_a_copy_in_a_group_that_has_halted() -> Result<()> {
     let mut script = with_small_files();
@@ -148,6 +148,8 @@ fn nothing_is_deleted_for_a_copy_in_a_group_that_has_halted() -> Result<()> {
         script.cluster.swap_files(node, seats, backup);
     }
     SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(1_000));
+    script.vouch_for_rebooted(&[SOURCE, AWAY]);
     script.run_for(ms(15_000));
     let standings = SEATS.map(|node| script.standing(node));
     ensure!(

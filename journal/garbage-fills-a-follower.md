@@ -1,0 +1,31 @@
+# Old rows filled a follower's disk for good
+
+**How it showed.** A follower's disk was 65% full, and its documents were only overwritten. On a busy core its merges fell behind, and it logged until the disk was quite full.
+No merge could then begin, and the log never gave a file back.
+
+**Cause.** This was the third time that a disk had stayed full, because nothing said who may use which space. Only a group's *leader* heeded the reserve. And a merge needs room
+before it frees any, which on a small disk is more than the reserve.
+
+**Fix.** The table at the top of `crates/replica/src/room.rs` now says where each kind of writing stops, and what frees its room.
+
+- A follower that is short takes no entries unless its group needs it, and then only what finishes work that has begun. A leader that is short hands over, or refuses.
+- A replica that is about to use up the room that its merges need compacts first, and entries wait for that. Compactions on a tight disk write small runs, so the next needs less.
+- A merge goes on after a restart. To begin again would need room that its own output had taken.
+- The log removes its spare files when room is wanted. A hollow replica drops what a majority has applied, and a log that is mostly padding is written again.
+- A follower that cannot merge all the same has its table replaced by a copy. If the source's table is too large for it, the source compacts.
+
+**Tests.** `testing/sim/tests/scripted/cramped.rs`. There the simulator asserts that no replica's own writes ever use up its disk. One test draws overwrites, deletions, kills, wipes and stalls
+from a seed. All that existed then failed on the old code. `testing/soak.py` does the like with real processes.
+
+**Cost.** On a disk under about 3 GB that is nearly full, writes can wait for a compaction. A group no longer counts on a follower that is short. Checkpoints and messages have new fields.
+
+**What failed on the way.**
+
+- Stopping at the reserve is not enough, since the reserve is too small to merge in.
+- The first rules failed in 23 of 60 seeds. A leader with only hollow followers wrote on. A group that refused new work let a lagging follower take its whole backlog. A copy ran
+  for 100 ms on an old reading of the free space. A follower that ignored every append was never told to skip.
+- A copy went on with its *source's* merge, which had been chosen for a larger disk. That broke an older script in a third of its runs.
+
+**Who tried to break it.** An independent check read it. What it found is on [another page](repair-deletes-last-good-copy.md).
+
+**What is left.** [A majority with no room to merge](no-room-to-merge.md).

@@ -1,0 +1,14 @@
+# Two table files that changed places gave old values
+
+**How it showed.** Two runs of the same size were swapped on one replica. It started as sound, led, and answered with overwritten values until its scrub came by.
+
+**Cause.** Each part of a run had a checksum, but nothing that a start or a read checked said *which* run the part belonged to.
+
+**Fix.** A run's summary has a hash of all that precedes it, and the checkpoint has a hash of the summary, which every opening checks. A block that landed in the wrong
+place would have done the same harm, so each part's checksum is also mixed with its offset and a number that the summary gives.
+
+**Tests.** `crates/storage/src/table/tests/misplaced.rs`. Both fail on the old code.
+
+**Cost.** A new format of runs and checkpoints, up to 30 bytes more for each run, and one short hash for each block that is read.
+
+**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
