@@ -1,6 +1,6 @@
 # A last frame that is erased without a trace, and then vouched for
 
-Open, and no fix is possible. A disk acknowledges a commit, the power fails within 100 ms, and the disk then loses that last write entirely, header and all. The only other replica that has the commit stays away,
+Open, and no fix is possible. A disk acknowledges a commit, the power fails within 100 ms, and the disk then loses that last write entirely, header and all. (In a log file that is being reused, garbage over the header does the same, since old frames leave any bytes there.) The only other replica that has the commit stays away,
 and an operator runs `vouch --rebooted --yes`. The commit is lost, although no flag warned of it.
 
 The disk holds the same bytes as one whose write never began, and for that one the command must work. Any record that the write had ended would be another write, which can be lost in the same way.

@@ -22,8 +22,8 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word` | loses |
 | 5 | **Marks.** The leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
 | 6 | A replica that lacks anybody's marked entry neither stands nor leads. | `candidate-ignores-marks` | loses |
-| 7 | **Generations.** A lost replica takes its seat's next generation, which those that answer log first. Whoever holds an earlier one has lost data. | `generation-never-claimed`, `generation-not-logged` | loses |
-| 8 | Entries are named by checksum too, and a replica that is echoed a tick which it has not reached has lost data. | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `old-majority-outruns-the-marks` | not modelled |
+| 7 | **Generations.** A replica that rejoins takes its seat's next generation, which those that answer log first. Whoever holds an earlier one has lost data. | `generation-never-claimed`, `copy-takes-no-generation`, `generation-not-logged` | loses |
+| 8 | Entries are named by checksum too, and a replica has lost data if it is echoed a tick which it has not reached, or leads without an entry of its own term. | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `resumed-leader-ignores-its-followers-logs`, `old-majority-outruns-the-marks` | not modelled |
 | 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps` | not modelled |
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
 | 11 | Until a group has served since all its machines booted, its roll call waits for every shard, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `strays-deleted-too-soon` | not modelled |
@@ -44,7 +44,8 @@ every election. Parts 5 to 12 only add suspicion.
 - [Four of five](four-of-five-stuck.md) no longer resume by themselves after a power cut. More generally, five with one away admit a
   rebooted member only while three others are sound.
 - After a whole decision group has rebooted, a shard without a majority of its replicas holds up every outcome, until it is back or an operator vouches.
-- A replica on an empty disk waits for one sync on a majority, so a stalled disk elsewhere holds it up.
+- A replica that rejoins, after a reboot too, waits for a sync of its own and one on a majority. So a stalled disk elsewhere holds it up.
+- Two old disks of three are exposed by the third, and the group then waits for an operator. `714682b` went on by itself if all three were there.
 - Two live machines for one seat keep displacing each other, and the seat counts for nothing meanwhile.
 - A log that falls quiet writes one more frame, 100 ms later. Every entry is checksummed once more on each replica, and messages and frames are longer by the marks.
 - A shard's leader defers votes and reads for one round trip to its followers whenever any node connects to it.
@@ -61,6 +62,7 @@ every election. Parts 5 to 12 only add suspicion.
 - **Letting three resume with one empty disk and two reboots.** Those two know no more than two with the third away, and `714682b` waited there.
 - **Counting no lost disk under 2(b).** Five then waited for an operator when marks exposed two old disks, though all five had answered.
 - **Voiding votes on news of a mark or a generation.** It missed a vote that was still on its way. Part 6 does not, and the model holds without it.
+- **Generations only for replicas that have lost data.** A successor on a copy of the disk was then sound before anybody had logged it.
 - **Dropping a floor on `vouch --rebooted`.** It could lose a commit that the replica had heard of. A vouched replica of five now only lowers its floor as it did on `714682b`.
 - **A mark after each sync, to tell damage from tearing.** It is not itself synced, so its absence proves nothing. The extra frame of a quiet log does the same for all but the last 100 ms.
 
@@ -69,4 +71,9 @@ every election. Parts 5 to 12 only add suspicion.
 An independent check read the first design, and made twelve findings. The worst: a resumed leader could rewrite a marked position unnoticed, or leave
 its second entry on a follower (part 8); an old majority could erase the evidence by going on for long enough (8); timestamps bypassed the marks (9); a vote in
 flight escaped them (6); ending a roll call by hand switched it off for good; and a replica that was being rebuilt could wedge its group. Each has a test now.
-One is left as it is: a shard's leader that has just been deposed can still end a roll call with an answer that is too low. That needs a restored decision group as well.
+
+A second check attacked the code with real processes: 150 rounds of kills, pauses and power cuts with a minority of old, empty and shortened disks, and 480 scripted resumptions. It sold a seat twice
+in two ways, with a successor on a copied disk (part 7) and with a shard's leader resumed before any mark had gone out (8). It had set-aside files deleted by ending a roll call, got cut and
+overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too.
+
+One finding is left as it is: a shard's leader that has just been deposed can still end a roll call with an answer that is too low. That needs a restored decision group as well.

@@ -4,10 +4,11 @@
 
 **Cause.** Peers accepted any incarnation of a member, and the old machine had no reason to doubt its disk.
 
-**Fix.** A replica that has lost data takes its seat's next *generation*, and rejoins only once a majority has logged that. A machine that hears of a later generation for its own
-seat has lost data: part 7 of [the rule](old-disks.md). A successor on a *copy* of the disk takes no generation. So a leader logs an empty entry whenever a replica rejoins, and the mark exposes the original.
+**Fix.** A replica that rejoins, on an empty disk or after a reboot, takes its seat's next *generation*, and rejoins only once a majority has logged that. A machine that hears of a later generation for its own
+seat has lost data: part 7 of [the rule](old-disks.md).
 
-**Tests.** `gone_back::a_machine_that_was_replaced_comes_back_and_sells_no_seat_again` and the two after it. The simulator replaces machines, and brings them back.
+**Tests.** `gone_back::a_machine_that_was_replaced_comes_back_and_sells_no_seat_again` and its neighbours. The simulator replaces machines, and brings them back.
 
-**Cost.** Rebuilding waits for one sync on a majority. If both machines stay on, they keep displacing each other, so switch one off.
-[The rule's page](old-disks.md) has what an independent check found.
+**Cost.** Rejoining waits for one sync on a majority. If both machines stay on, they keep displacing each other, so switch one off.
+
+An independent check sold a seat twice with a successor on a *copy* of the disk, which at first took no generation. See also [the rule](old-disks.md).

@@ -6,7 +6,7 @@
 
 | it would | what stops it |
 |---|---|
-| Vote, or acknowledge | The marks. Every message also echoes the receiver's count of ticks, so a memory that has gone back is exposed though nothing was logged. |
+| Vote, or acknowledge | The marks. Every message also echoes the receiver's count of ticks, so a memory that has gone back is exposed though nothing was logged. And it names the sender's last entry, which the leader of that term must have. |
 | Propose a second entry at a position that it has used, which Raft takes for the first | Marks and appends name entries by checksum. A follower that has seen the leader go further refuses the entry. One that took it sets its files aside and is rebuilt (`forks.rs`). |
 | As a shard's leader, vote for a seat that has been sold since | Its connections cannot have survived. After any new connection it defers votes and reads until a majority has answered it. |
 | As the catalog's leader, repeat timestamps | Each answer about a batch says how far its giver has seen the others go. One that is contradicted does not count. |
@@ -16,5 +16,5 @@ process. They pause one, start a successor on a copy of its disk, and later resu
 
 **Cost.** See [the rule](old-disks.md), which also has what an independent check found.
 
-**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. And if a follower takes a resumed leader's second entry before any surviving
-member has heard that the first was replicated, which is within about 50 ms of the snapshot's first life ending, that follower can still be elected.
+**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. Nor can a shard's leader that goes back by less than half a second,
+in which it logged nothing, and then hears no follower for as long. No hypervisor is that quick.

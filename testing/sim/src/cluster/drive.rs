@@ -1,6 +1,6 @@
 //! One host's disk, as its process sees it: [`Disk`] and [`File`], with every way to fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -17,6 +17,8 @@ pub struct Drive(Arc<Mutex<DriveState>>);
 pub struct DriveState {
     pub directories: BTreeMap<GroupId, Directory>,
     pub witnesses: BTreeMap<GroupId, Vec<u8>>,
+    /// Those of them that were put back as files, which shows.
+    pub copied_witnesses: BTreeSet<GroupId>,
     /// The process dies after this many more changes, even in the middle of a job.
     pub fuse: Option<u32>,
     /// The process is dead. Its code may run on to the end of a job, but to no effect.
@@ -169,8 +171,13 @@ impl Disk for Mount {
         Ok(self.begin(Operation::Read)?.witnesses.get(&self.group).cloned())
     }
 
+    fn is_witness_a_copy(&self) -> io::Result<bool> {
+        Ok(self.drive.state().copied_witnesses.contains(&self.group))
+    }
+
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
         let mut drive = self.begin(Operation::Witness)?;
+        drive.copied_witnesses.remove(&self.group);
         match witness {
             Some(witness) => drive.witnesses.insert(self.group, witness.into()),
             None => drive.witnesses.remove(&self.group),
