@@ -8,3 +8,5 @@
 were told but never formed. Which replicas are told, and in what order, is unchanged: that is what keeps a lost group from being formed anew.
 
 **Test.** `mishaps::bootstrap_does_not_say_formed_of_groups_that_cannot_form`, in `crates/cli/tests/cluster`. **Cost.** It returns one election later.
+
+**An independent check** read the change and repeated `bootstrap` on a formed cluster, and found nothing.

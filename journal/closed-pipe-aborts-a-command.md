@@ -8,3 +8,5 @@
 a new token, gives an ordinary error if it cannot be written. Clippy refuses `println!` in the commands.
 
 **Test.** `mishaps::commands_finish_though_nobody_reads_what_they_print`, in `crates/cli/tests/cluster`. **Cost.** None.
+
+**An independent check** ran eleven commands and a node with both outputs on a closed pipe and on a full device. None aborted. It found that `drain` then exited with 1 although it had given its order, which is fixed.

@@ -600,6 +600,7 @@ but the coordinators may turn the checkout away or give it up before the test st
 again if every replica of the shard says that it holds no lock. While there is a lock, it demands the same report within the same time.
 
 `status` now exits with 3 while a group cannot serve. `LocalCluster::run` and the Python tests' harness accept that code from `status` alone, and still read its report.
+An independent check read both changes, and found them as strict: a `status` that hides a lock still fails.
 
 ## A planted bug that was no longer caught
 

@@ -7,3 +7,5 @@
 **Fix.** One check, `NodeStatus::could_be_from`, serves both. A status that fails it counts as no answer.
 
 **Test.** `mishaps::status_outlives_a_store_node_that_lies`, in `crates/cli/tests/cluster`. **Cost.** None.
+
+**An independent check** read the change, and found nothing.

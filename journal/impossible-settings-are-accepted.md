@@ -12,3 +12,5 @@ All this happens before a file is written. The error names the field.
 
 **Tests.** `a_cluster_file_that_cannot_work_is_refused_before_anything_changes` and `init_writes_no_file_that_cannot_work`, in
 `crates/cli/tests/cluster/mishaps.rs`. **Cost.** A file with a retention of over ten years must be edited.
+
+**An independent check** read the change, and found nothing.

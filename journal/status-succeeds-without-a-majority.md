@@ -10,3 +10,5 @@ The second condition covers a leader that has not yet noticed that it is alone. 
 **Test.** `mishaps::status_succeeds_only_while_every_group_can_serve`, in `crates/cli/tests/cluster`.
 
 **Cost.** A script that reads the report during an outage, or before `bootstrap`, must accept the code 3.
+
+**An independent check** paused two replicas of a shard, and wiped and restarted two. It got 3 each time. It asked about a halted leader: that does not serve, so it counts as no leader.

@@ -4,6 +4,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
+use ledgerline_local::say;
 
 use crate::cluster::{ClusterArg, node_named};
 use crate::table::table;
@@ -20,10 +21,8 @@ pub struct Args {
 pub fn drain(Args { cluster, name }: Args) -> Result<()> {
     let id = node_named(&*cluster.load()?, &name)?;
     crate::block_on(async { Ok(cluster.client()?.node(id).drain().await?) })?;
-    Ok(writeln!(
-        io::stdout(),
-        "{name} is handing over, and will not ask to lead until it restarts."
-    )?)
+    say!("{name} is handing over, and will not ask to lead until it restarts.");
+    Ok(())
 }
 
 pub fn digest(Args { cluster, name }: Args) -> Result<()> {

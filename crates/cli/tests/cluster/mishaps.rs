@@ -162,6 +162,7 @@ async fn commands_finish_though_nobody_reads_what_they_print() {
     assert_eq!(code("rekey --cluster new/cluster.toml"), Some(0));
     assert_eq!(code("vouch --rebooted"), Some(0));
     assert_eq!(code("drain --name nobody"), Some(1));
+    assert_eq!(code("drain --name seats-0c"), Some(0));
     let sale = r#"{"ops": [{"op": "kv.delete", "store": "seats", "partition": "A", "key": "1"}]}"#;
     fs::write(dir.join("sale.json"), sale).unwrap();
     assert_eq!(code("send sale.json"), Some(0));
