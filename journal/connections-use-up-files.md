@@ -11,4 +11,4 @@ for 10 s at a time. A node refuses to start with a limit that is too low for its
 
 **Cost.** Below a limit of about 33,000, a node takes fewer than 16,384 connections. Its own files are not counted: a table that needs more than the rest still stops it.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check read the change, ran nothing against it, and found nothing.

@@ -17,4 +17,5 @@ without a receipt until it has once agreed with the group. [That much remains](s
 **Tried and dropped.** Asking a majority of the shard, which one team controls. Believing a shard without a receipt only until its first fence: see below.
 
 **Checked.** An independent check formed a group anew, sold seats, and put the first disks back. The first version of this fix ignored the receipts of the other key, and called a paid order aborted. Hence the rule for reboots, and
-`a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`.
+`a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`. Its attack no longer works.
+It named one case that is left: every coordinator is resumed, with its memory, from before the group was formed anew. Such a group used to serve until its next election, and then halt. Now only the shards halt.

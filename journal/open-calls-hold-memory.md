@@ -15,4 +15,4 @@
 
 **Cost.** A unary call is copied once more, and headers are copied. Each stream is woken four times a second. The effect on throughput has not been measured. A URI of over 512 bytes now gets 414 with a token too.
 
-**Checked.** An independent check swamped the count of unanswered calls from three connections that collected nothing, so that everyone's streams were turned away. Each stream is now assured 1,024 calls.
+**Checked.** An independent check swamped the count of unanswered calls from three connections that collected nothing, so that everyone's streams were turned away. Each stream is now assured 1,024 calls, and its attack no longer works. It read the charges for leaks, and found none.

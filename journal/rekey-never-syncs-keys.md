@@ -13,4 +13,4 @@
 
 **Tried and dropped.** Writing the keys under another name and renaming them. The cluster file is a second rename, so a crash could still fall between the two.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check read the change, ran nothing against it, and found nothing.

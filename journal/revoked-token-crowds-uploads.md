@@ -11,4 +11,4 @@ A connection that the token had earned is asked to close, and is closed after 5 
 
 **Cost.** A proxy that sends several tokens over one connection must connect again when the first of them is revoked.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. It made no attempt at this bug in particular.

@@ -15,4 +15,4 @@ A copy that is already on its way to a leader is not called back. It can still b
 
 **Tried and dropped.** Checking again only when the body is whole, which leaves a minute in the queues. Limiting every timeout to the lease, which would cut short the requests of tokens in force.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check raced 2,500 commits over HTTP with five revocations, one with the shard paused for 11 s, and with SIGTERM, and audited the store. Nothing that was refused had taken effect, and nothing committed late or unanswered. It only read the code for gRPC.

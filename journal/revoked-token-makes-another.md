@@ -11,4 +11,4 @@
 
 **Cost.** One more read of the catalog for each new token.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. It made no attempt at this bug in particular.

@@ -11,4 +11,4 @@ The answers then have 0.1 s to be written. In two runs on five cores, offered ab
 
 **Cost.** A handover has 1 s, where it had 1.5 s.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check raced 2,500 commits over HTTP with five revocations, one with the shard paused for 11 s, and with SIGTERM, and audited the store. Nothing that was refused had taken effect, and nothing committed late or unanswered. It only read the code for gRPC.

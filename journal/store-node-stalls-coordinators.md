@@ -13,4 +13,4 @@ This protects other shards' nodes too. An answer to a read is not decoded if it 
 
 **Tried and dropped.** A bound on bytes alone. An honest list of locks can have 16 MiB, which is enough for a dishonest one to take 400 MB.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check read the change, ran nothing against it, and found nothing.

@@ -13,4 +13,4 @@ A handshake may also have only 24 KiB, because records that yield no plain text 
 
 **Tried and dropped.** Refusing every intermediate, which would break `init --authority` for most organisations.
 
-**Checked.** No independent check has reported on it yet.
+**Checked.** An independent check read every path that runs before a caller is authenticated, on both ports, apart from the libraries' insides. Its handshakes of 20 to 23 KiB, in one-byte records or with thousands of extensions, cost the core thread 1.2 ms at most, against 0.7 ms for a plain one. It found nothing.
