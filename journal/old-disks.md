@@ -74,6 +74,7 @@ flight escaped them (6); ending a roll call by hand switched it off for good; an
 
 A second check attacked the code with real processes: 150 rounds of kills, pauses and power cuts with a minority of old, empty and shortened disks, and 480 scripted resumptions. It sold a seat twice
 in two ways, with a successor on a copied disk (part 7) and with a shard's leader resumed before any mark had gone out (8). It had set-aside files deleted by ending a roll call, got cut and
-overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too.
+overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too,
+as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back.
 
 One finding is left as it is: a shard's leader that has just been deposed can still end a roll call with an answer that is too low. That needs a restored decision group as well.

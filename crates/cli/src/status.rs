@@ -233,6 +233,15 @@ impl View<'_> {
                  can be brought back, accept the loss with `ledgerline vouch --name {}`.",
                 self.name(node)
             ),
+            _ if !lost.is_empty()
+                && let Some(node) = self.members(group).any(is_only_behind) =>
+            {
+                format!(
+                    "it waits for a log entry that only a lost disk had. If this lasts, accept that with \
+                 `ledgerline vouch --even-if-behind --name {}`.",
+                    self.name(node)
+                )
+            }
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         }
     }
@@ -286,6 +295,10 @@ impl View<'_> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+fn is_only_behind(replica: &ReplicaStatus) -> bool {
+    matches!(replica.standing, Standing::CatchingUp { .. }) && !replica.storage.has_lost_data
 }
 
 fn has_only_rebooted(replica: &ReplicaStatus) -> bool {

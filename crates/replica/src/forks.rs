@@ -109,11 +109,11 @@ impl Replica {
             |it: &Print| self.differs_from(*it) || self.has_replicated_another(it.position);
         let Some(other) = { prints }.find(is_other) else { return false };
         // Within one term there is no telling which of the two is right.
-        let is_later_leader =
-            raft.term() > other.position.term && raft.term() >= self.raft.raft.term;
+        let is_later_leader = raft.term() > other.position.term;
         let is_overruled =
             self.marks.has_accepted_a_loss() && self.has_replicated_another(other.position);
-        if is_overruled || is_later_leader && self.has_a_false_entry_at(other) {
+        let is_false = is_later_leader && self.has_a_false_entry_at(other);
+        if raft.term() >= self.raft.raft.term && (is_overruled || is_false) {
             self.discard_log();
         }
         true
