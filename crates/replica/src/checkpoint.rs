@@ -162,13 +162,21 @@ impl Replica {
     pub(crate) fn advance_checkpoint(&mut self) -> bool {
         self.hurry_flush_for_peer();
         let is_ready = self.table.prepare_for_adoption(Allowance::of(self.tuning.turn_work));
+        let may_begin = is_ready && !self.lacks_room_to_flush();
         if let Some(Taking { step: Step::Flushing { held_back, .. }, .. }) =
             &mut self.checkpoints.taking
-            && let Some(job) = held_back.take_if(|_| is_ready)
+            && let Some(job) = held_back.take_if(|_| may_begin)
         {
             self.spawn(job, Finished::Flush);
         }
         !is_ready
+    }
+
+    /// A flush that ran out of room would wait with the last of it, and the log would then stall too.
+    fn lacks_room_to_flush(&self) -> bool {
+        let step = self.checkpoints.taking.as_ref().map(|taking| &taking.step);
+        matches!(step, Some(Step::Flushing { held_back: Some(_), .. }))
+            && self.table.frozen_bytes() > self.room.space().free_bytes
     }
 
     /// A hollow peer waits for this checkpoint or the next, or entries wait for room, and on busy cores one that stands back
@@ -205,6 +213,7 @@ impl Replica {
         let table_limit = self.tuning.checkpoint_table_bytes as u64;
         let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
             || reaches(self.table.unflushed_bytes() as u64, table_limit)
+            || self.room.for_freeing() <= self.owed_bytes() && self.table.unflushed_bytes() > 0
             || self.room.is_short() && !self.has_room_to_apply();
         // While merges are far behind, the table grows overfull, which holds back the writes.
         let is_needed =
@@ -224,15 +233,17 @@ impl Replica {
     /// Whether a checkpoint or a merge is under way, or about to be.
     pub(crate) fn is_freeing_room(&self) -> bool {
         let Checkpoints { taking, merged_frame, compaction, .. } = &self.checkpoints;
-        taking.is_some()
-            || *compaction == Compaction::AwaitsCheckpoint
+        (taking.is_some() || *compaction == Compaction::AwaitsCheckpoint)
+            && !self.lacks_room_to_flush()
             || self.table.is_merging()
             || merged_frame.is_some()
     }
 
-    /// Whether a compaction is wanted, or a merge has begun and not ended.
+    /// Whether a compaction is wanted, or a merge or a checkpoint is unfinished.
     pub(crate) fn has_merge_left(&self) -> bool {
-        self.checkpoints.compaction == Compaction::Due || self.table.has_unfinished_merge()
+        self.checkpoints.compaction == Compaction::Due
+            || self.table.has_unfinished_merge()
+            || self.lacks_room_to_flush()
     }
 
     /// What the owner needs of the table that an [`Event::Restore`](crate::Event::Restore) has brought. Otherwise
@@ -366,7 +377,7 @@ impl Replica {
         {
             return;
         }
-        let room_bytes = self.room.for_merges();
+        let room_bytes = self.room.for_merges().saturating_sub(self.owed_bytes());
         self.table.lend_below(self.transfers.offered_below());
         if self.checkpoints.compaction == Compaction::Due
             && (self.room.is_low() || self.checkpoints.insists)

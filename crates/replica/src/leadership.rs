@@ -252,8 +252,7 @@ impl Replica {
             true => self.leadership.unwanted_term == Some(self.raft.raft.term),
             false => self.disk_wait() >= STALL,
         } || self.is_stopped_by_a_hung_job()
-            || self.is_out_of_room()
-            || self.waits_for_merges();
+            || self.is_held_up_by_room();
         if self.is_hollow() {
             Fitness::Hollow
         } else if is_unfit || self.leadership.draining || !self.standing.is_sound() {

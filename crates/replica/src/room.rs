@@ -26,7 +26,7 @@
 use ledgerline_model::{Membership, Reason};
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Job, Lane, Space, directory};
-use raft::eraftpb::{self, MessageType};
+use raft::eraftpb::{self, Entry, MessageType};
 
 use crate::checkpoint::Compaction;
 use crate::{Finished, Replica, Seat, message::Message};
@@ -47,6 +47,8 @@ const MEASURE_TICKS: u32 = 4;
 const SILENT_TICKS: u32 = 40;
 /// After so many readings, what a short replica had left to log is logged, and merges may have most of the rest.
 const SETTLED_READINGS: u64 = 32;
+/// After so many without room, a leader hands over.
+const HELD_READINGS: u64 = 5;
 /// After so many, a replica that cannot merge gives up on its own table.
 const STUCK_READINGS: u64 = 100;
 /// Enough for a new identity, and the frames that a replica writes before it may delete anything (guessed).
@@ -71,6 +73,8 @@ pub struct Room {
     compacted_at: Option<u64>,
     /// How many readings in a row have found it short, with no room for the merge that might help.
     stuck_readings: u64,
+    /// Likewise, how many have found it unable to take entries.
+    held_readings: u64,
     has_ballast: bool,
 }
 
@@ -132,7 +136,7 @@ impl Room {
     }
 
     /// For work that is the only way to free anything.
-    fn for_freeing(&self) -> u64 {
+    pub fn for_freeing(&self) -> u64 {
         self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4)
     }
 
@@ -242,12 +246,14 @@ impl Replica {
                 false
             }
             MessageType::MsgAppend if self.is_group_refusing() => {
-                message.commit > self.last_index() && !self.has_room_to_catch_up()
+                message.commit > self.last_index() && !self.has_room_to_log(message)
             }
             MessageType::MsgAppend if is_replacing || !self.standing.is_sound() => {
-                !self.has_room_to_catch_up()
+                !self.has_room_to_log(message)
             }
-            MessageType::MsgAppend => self.room.is_short() || self.waits_for_merges(),
+            MessageType::MsgAppend => {
+                self.room.is_short() || self.waits_for_merges() || !self.has_room_to_log(message)
+            }
             // A skip frees the log, and is the way to a copy, which may be smaller than this table.
             MessageType::MsgSnapshot => false,
             _ => return false,
@@ -260,18 +266,40 @@ impl Replica {
     pub(crate) fn has_room_to_apply(&self) -> bool {
         let lacks_disk = self.waits_for_merges()
             || self.is_hollow() && self.room.is_short()
-            || self.room.is_short && self.room.for_freeing() <= self.table.unwritten_bytes();
+            || self.room.for_freeing() <= self.owed_bytes();
         let must_lead = self.is_raft_leader() && !self.is_hollow();
         self.is_serving() || !self.is_memtable_full() && (!lacks_disk || must_lead)
     }
 
-    fn has_room_to_catch_up(&self) -> bool {
-        let unwritten = if self.is_copying() { 0 } else { self.table.unwritten_bytes() };
-        self.room.for_catching_up(0) > unwritten + self.log.open_bytes() as u64
+    /// What this replica has set out to write, and the free space may not show yet.
+    pub(crate) fn owed_bytes(&self) -> u64 {
+        let rows = if self.is_copying() { 0 } else { self.table.unwritten_bytes() };
+        rows + self.table.step_bytes() + self.log.unsynced_bytes()
+    }
+
+    /// Entries come in bursts that can be larger than the reserve, and each takes room twice: in the log, and
+    /// then in a run. A message is refused for its own size only while waiting will change something.
+    fn has_room_to_log(&self, message: &eraftpb::Message) -> bool {
+        if self.room.is_ample() && self.room.fits(self.tuning.log_bytes as u64) {
+            return true;
+        }
+        let (entries, log) = (self.raft.store(), &self.raft.raft.raft_log);
+        let bytes = |entries: &[Entry]| entries.iter().map(|it| it.data.len() as u64).sum::<u64>();
+        let (stepped, sent) = (bytes(log.unstable_entries()), bytes(&message.entries));
+        let unapplied = if self.is_hollow() { 0 } else { entries.bytes_after(self.applied.index) };
+        let is_under_way = stepped > 0 || self.log.is_writing() || self.is_freeing_room();
+        let more = if is_under_way { unapplied + 2 * (stepped + sent) } else { 0 };
+        self.room.for_catching_up(0) > self.owed_bytes() + more
     }
 
     fn is_memtable_full(&self) -> bool {
         self.table.unflushed_bytes() > self.tuning.memtable_bytes()
+    }
+
+    /// Whether a leader should hand over. To do so for a wait of a moment would cost more than it saves.
+    pub(crate) fn is_held_up_by_room(&self) -> bool {
+        let is_held_up = self.is_out_of_room() || self.waits_for_merges();
+        is_held_up && (!self.is_raft_leader() || self.room.held_readings >= HELD_READINGS)
     }
 
     /// Its way out is a copy, for which the source has room to compact. That helps only if the table is
@@ -308,6 +336,8 @@ impl Replica {
                 probe!("a replica compacts while its merges still have room");
                 self.checkpoints.insist_on_compaction();
             }
+            let is_held_up = self.is_out_of_room() || self.waits_for_merges();
+            self.room.held_readings = if is_held_up { self.room.held_readings + 1 } else { 0 };
             self.note_if_stuck();
             self.lay_ballast();
             self.keep_log_small();

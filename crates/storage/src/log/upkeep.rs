@@ -116,7 +116,8 @@ fn read(disk: &dyn Disk, name: u64, frames: Range<u64>, salt: u64) -> io::Result
             }
             used = end as usize;
         }
-        window = if wanted.is_empty() { Vec::new() } else { pages[used..].to_vec() };
+        window = Vec::from(pages);
+        window.drain(..if wanted.is_empty() { window.len() } else { used });
     }
     Ok(Inspection { name, read_bytes, missing: wanted.next_back().or(missing) })
 }

@@ -30,7 +30,8 @@ pub struct Layers {
     layers: Vec<Layer>,
     /// Those that have begun. A later merge is of newer layers, and is finished first.
     merges: Vec<Merge>,
-    is_stepping: bool,
+    /// About the most that the step under way will write.
+    step_bytes: Option<u64>,
     /// See [`Table::lend_below`](super::Table::lend_below).
     lent_below: u64,
     cache_size: CacheSize,
@@ -72,7 +73,7 @@ impl Layers {
             Some(Merge { inputs: first..first + count, growth_bytes })
         });
         let merges = merges.collect();
-        Self { layers, merges, is_stepping: false, lent_below: 0, cache_size, hand: (0, 0) }
+        Self { layers, merges, step_bytes: None, lent_below: 0, cache_size, hand: (0, 0) }
     }
 
     /// All that [`new`](Self::new) needs to go on with the merges. To begin them again would take more room.
@@ -121,8 +122,8 @@ impl Layers {
         self.layers.len()
     }
 
-    pub fn is_stepping(&self) -> bool {
-        self.is_stepping
+    pub fn step_bytes(&self) -> Option<u64> {
+        self.step_bytes
     }
 
     pub fn has_unfinished_merge(&self) -> bool {
@@ -161,7 +162,7 @@ impl Layers {
         is_read_often: bool,
         room_bytes: u64,
     ) -> Option<Step> {
-        if self.is_stepping {
+        if self.step_bytes.is_some() {
             return None;
         }
         let mut sizes = self.sizes();
@@ -177,10 +178,11 @@ impl Layers {
         let inputs =
             self.merges.last().filter(|it| it.inputs.start >= first_mergeable)?.inputs.clone();
         let run_bytes = policy.step_bytes(&sizes, room_bytes);
-        if room_bytes < merging::total(&sizes[inputs.clone()]).min(run_bytes) {
+        let step_bytes = merging::total(&sizes[inputs.clone()]).min(run_bytes);
+        if room_bytes < step_bytes {
             return None;
         }
-        self.is_stepping = true;
+        self.step_bytes = Some(step_bytes);
         Some(Step {
             is_oldest: self.layers[..inputs.start - 1].iter().all(|layer| layer.runs.is_empty()),
             inputs: self.layers[inputs].iter().map(Layer::uncached).collect(),
@@ -194,7 +196,7 @@ impl Layers {
     /// Returns the runs that have left the table.
     pub fn end_step(&mut self, run: Option<Run>, next_key: Option<&[u8]>) -> Vec<Reader> {
         let inputs = self.merges.last().expect("a step is of the latest merge").inputs.clone();
-        self.is_stepping = false;
+        self.step_bytes = None;
         let written_bytes = run.as_ref().map_or(0, |run| run.info.bytes);
         let output = run.map(|run| Reader::cached(Arc::new(run), &self.cache_size));
         self.layers[inputs.start - 1].runs.extend(output);

@@ -345,7 +345,17 @@ impl Table {
 
     /// Whether a step of a merge has been handed out, and its result has not been adopted.
     pub fn is_merging(&self) -> bool {
-        self.layers.is_stepping()
+        self.layers.step_bytes().is_some()
+    }
+
+    /// What that step may write.
+    pub fn step_bytes(&self) -> u64 {
+        self.layers.step_bytes().unwrap_or(0)
+    }
+
+    /// The rows that the flush under way is to write.
+    pub fn frozen_bytes(&self) -> u64 {
+        self.memtable_bytes()[0]
     }
 
     /// Whether a merge has steps left, though there may be no room for the next.

@@ -110,6 +110,22 @@ fn a_source_compacts_a_table_that_is_too_large_for_its_peer() -> Result<()> {
     script.finish_in_health()
 }
 
+/// What it has missed is several times its reserve, and arrives faster than it reads the free space.
+#[test]
+fn a_follower_with_little_room_takes_a_burst_a_little_at_a_time() -> Result<()> {
+    let mut setup = with_small_disks(1).setup.clone();
+    setup.tuning.catch_up_bytes = DISK_BYTES as usize;
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    script.limit_disks(&[node], DISK_BYTES);
+    script.cluster.host(node).drive.state().must_keep_room = true;
+    let keys = script.fill(node, 84, 0)?;
+    script.run_for(ms(3_000));
+    script.cluster.crash(node);
+    (0..keys / 3).try_for_each(|key| script.commit(C0, put(key, 1)))?;
+    script.cluster.start(node);
+    script.finish_in_health()
+}
+
 /// Its disk is so slow that the copy is complete before its first step of a merge has run.
 #[test]
 fn a_merge_does_not_hold_open_a_table_that_has_been_deleted() -> Result<()> {
