@@ -109,6 +109,10 @@ impl Cluster {
         let host = self.host(node);
         assert!(!host.is_up());
         host.marks.remove(&group);
+        if host.gone_back.contains_key(&group) {
+            // That witness is stale, and might speak for these files with nobody to contradict it.
+            host.drive.state().witnesses.remove(&group);
+        }
         host.doubt(group, Doubt::Harmed);
         std::mem::replace(host.drive.state().directory(group), files)
     }
