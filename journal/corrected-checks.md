@@ -644,3 +644,8 @@ second commit in that case. Its demands and their limits are the same.
 
 It read a private counter of a meter that no longer exists. It now sends the same kind of stream, cut in every way, through the whole reader. It demands each whole message, and
 that the budget is charged for exactly the unfinished one, beyond the 2 KiB that are free.
+
+## Receipts were taken out
+
+[They were less safe than believing the shard](lying-store-halts-decisions.md). `a_claim_without_the_groups_own_receipt_halts_nothing` is now an expected failure, with the same lie and no receipt.
+The test of a true receipt, and the planted bug that ignored one, went with the code. The test of a group that is formed anew demands what it did, and a new one adds resumed machines.

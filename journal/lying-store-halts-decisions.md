@@ -1,21 +1,23 @@
-# A store that lied could halt every decision group
+# A store that lies can halt every decision group
 
-**How it showed.** The threat model admitted it. A shard that claimed more commits than a decision group had made the group halt, at its next election, for all stores.
+**Open.** A fix was built, and was taken out again because it let a paid order be called aborted. The lie costs time, never a right answer.
 
-**Cause.** That claim is how a group finds that it is on old disks, and it was taken on the shard's word.
+**How it shows.** A shard claims more commits than a decision group has made. At its next election the group halts, for all stores, and `status` names the shard. A vouch ends that, and the replicas that were told then ask no shard until they restart.
 
-**Fix.** A group logs a random key when it is formed, so every backup has it. Each place in a feed goes to the shard with a *seal*: a SipHash of the group, the shard and the place. The shard logs the latest with its progress,
-and shows it as a receipt. A claim of more than there is counts only as far as its receipt goes. An honest shard always has one, so a group on old disks is found as before.
+**Cause.** That claim is how a group finds that it has gone back in time, and it is taken on the shard's word.
 
-A group that is formed anew has another key, and the disks of either history may come back. That takes a reboot of the whole group. So a leader that has not served since one logs that, and each shard is believed
-without a receipt until it has once agreed with the group. [That much remains](silent-store-holds-up-rebooted-groups.md). A store that has true receipts from before an accepted loss can also show them again, until the feed has passed them.
+**Why no rule can do both.** Take two histories. In one, the group is current and the store lies. In the other, the group was lost and formed anew, its successor made sales in that store, and then the first group came back,
+resumed with its memory. The successor need share no secret with the first group, since it exists because everything was lost. So whatever evidence it gave the store, a liar can make the like, by playing the successor.
+Other stores are no help: the sales may not have touched them. The group hears the same in both histories. To go on is right in the first, and in the second it answers "aborted" for a paid order. So it must halt in both.
 
-**Test.** `lying::a_claim_without_the_groups_own_receipt_halts_nothing`. The other tests in that file, and those in `losses.rs`, show that old disks are still found.
+**What was tried.**
 
-**Cost.** Eight bytes in each finish, and one hash for each branch that commits. Each entry of a shard's log has 9 to 18 more bytes for each group of coordinators. The formats of both logs and of the messages change.
+- *Receipts.* A group logged a random key when it was formed, and sealed each place in a feed with it. A claim counted only as far as its receipt went. An independent check formed a group anew, sold seats, and put the first disks back. They ignored the receipts of the other key, and called a paid order aborted.
+- *Believing any claim after a reboot,* until the shard had agreed once. That ended the attack. The same check then pointed out that machines which are resumed with their memory have not rebooted. The test below confirmed it: the group went on through its election, where 714682b halts.
+  A store could also show its old receipts again after a loss had been accepted, and a rebooted group [could still be held up](silent-store-holds-up-rebooted-groups.md).
 
-**Tried and dropped.** Asking a majority of the shard, which one team controls. Believing a shard without a receipt only until its first fence: see below.
+**Considered, and not built.** A secret that all coordinators have with their keys, or a signature by a node's key, would outlive the group's disks. That narrows the second history to one in which the keys were also replaced, while the stores still trusted the old ones,
+as during a change of authority without a stop. It does not remove it. Asking a majority of the shard is no use, since one team controls it.
 
-**Checked.** An independent check formed a group anew, sold seats, and put the first disks back. The first version of this fix ignored the receipts of the other key, and called a paid order aborted. Hence the rule for reboots, and
-`a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`. Its attack no longer works.
-It named one case that is left: every coordinator is resumed, with its memory, from before the group was formed anew. Such a group used to serve until its next election, and then halt. Now only the shards halt.
+**Tests.** In `lying.rs`, `a_store_that_claims_commits_which_never_were_halts_no_other` is the expected failure. Any new attempt must pass `a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election`, which failed with receipts,
+and `a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`. Before that election a resumed group [notices nothing](unseen-snapshot.md), as on 714682b.

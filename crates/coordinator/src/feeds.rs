@@ -7,9 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{
-    Branch, Commit, Fence, PageSize, Place, Receipt, Seal, ToShard, WritesHash, work,
-};
+use ledgerline_protocol::{Branch, Commit, Fence, PageSize, Place, ToShard, WritesHash, work};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::cost;
@@ -28,9 +26,6 @@ pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
     pub end: Place,
-    /// Since the group's disks could last have been exchanged, the shard has said that it has no more
-    /// than the feed. So whatever it has logged since was sealed with the group's present key.
-    pub has_met: bool,
     commits: VecDeque<Kept>,
     bytes: usize,
     /// Where each of `commits` is, sorted by its attempt's term and sequence number. Attempts commit
@@ -103,18 +98,9 @@ impl Feeds {
         &mut self.0[usize::from(shard.0)]
     }
 
-    pub fn forget_meetings(&mut self) {
-        self.0.iter_mut().for_each(|feed| feed.has_met = false);
-    }
-
     /// Where each feed ends now, without its commits.
     pub fn outline(&self) -> Self {
-        let outline = |&Feed { fence, end, has_met, .. }: &Feed| Feed {
-            fence,
-            end,
-            has_met,
-            ..Feed::default()
-        };
+        let outline = |&Feed { fence, end, .. }: &Feed| Feed { fence, end, ..Feed::default() };
         Self(self.0.iter().map(outline).collect())
     }
 
@@ -197,7 +183,7 @@ impl Feed {
     }
 
     /// With the commits after the fence's place, or as many as fit.
-    pub fn answer(&self, fence: Fence, as_of: Term, seal: Seal, most_bytes: usize) -> ToShard {
+    pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
         let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
         let is_small = fence.size == PageSize::Small;
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
@@ -211,7 +197,7 @@ impl Feed {
         });
         let commits = Vec::from_iter(commits);
         let has_more = first + commits.len() < self.commits.len();
-        fence.answer(self.fence, as_of, commits, has_more, Receipt { place: self.end, seal })
+        fence.answer(self.fence, as_of, commits, has_more, self.end)
     }
 }
 

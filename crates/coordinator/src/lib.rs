@@ -24,7 +24,6 @@ mod occupancy;
 mod outcomes;
 mod questions;
 mod roll_call;
-mod sealing;
 mod stamper;
 mod timers;
 
@@ -44,7 +43,6 @@ use self::budget::Budget;
 use self::dates::Dates;
 use self::driver::{Context, Driver};
 use self::questions::Question;
-use self::sealing::SealKey;
 use self::stamper::{Answer, Purpose, Stamper};
 use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
 
@@ -69,8 +67,6 @@ struct Shared {
     dates: Dates,
     directory: Directory,
     stamper: Stamper,
-    /// For a decision group that has none yet.
-    spare_key: SealKey,
     out: Outbox,
 }
 
@@ -96,14 +92,12 @@ impl Shared {
 
 impl Coordinator {
     /// Requests are numbered from `first_number`, which must be random, so that an answer to an
-    /// earlier life of this node cannot be taken for an answer to this one. No store
-    /// node may be able to guess `secret`.
+    /// earlier life of this node cannot be taken for an answer to this one.
     pub fn new(
         replicas: Vec<Replica>,
         topology: Arc<Topology>,
         tuning: Tuning,
         first_number: u64,
-        secret: [u8; 16],
     ) -> Self {
         let (catalog, deciders): (Vec<_>, Vec<_>) =
             replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
@@ -117,7 +111,6 @@ impl Coordinator {
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
                 clock: Clock::default(),
-                spare_key: SealKey(secret),
                 out: Outbox::new(),
                 topology,
                 tuning,
@@ -219,14 +212,14 @@ impl Coordinator {
             (ToCoordinator::Relay { to, finishes }, None) => {
                 decider::deliver(to, finishes, &mut self.shared);
             }
-            (ToCoordinator::Surveyed { group, logged, receipt }, Some(shard)) => {
+            (ToCoordinator::Surveyed { group, logged }, Some(shard)) => {
                 if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed(shard, logged, receipt, &mut self.shared);
+                    decider.handle_surveyed(shard, logged, &mut self.shared);
                 }
             }
-            (ToCoordinator::SurveyedAlone { group, logged, receipt }, Some(shard)) => {
+            (ToCoordinator::SurveyedAlone { group, logged }, Some(_)) => {
                 if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed_alone(from, shard, logged, receipt);
+                    decider.handle_surveyed_alone(from, logged);
                 }
             }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {

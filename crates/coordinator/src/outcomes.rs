@@ -9,7 +9,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use bytes::Bytes;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    AttemptId, ContentDigest, Fence, Place, Receipt, Seal, TxnKey, WritesHash, codec, probe, work,
+    AttemptId, ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work,
 };
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Miss, Table};
@@ -18,9 +18,8 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::budget::cost;
-use crate::feeds::{Feed, Feeds};
+use crate::feeds::Feeds;
 use crate::horizon::{Horizon, Tick};
-use crate::sealing::SealKey;
 
 /// An entry of a decision group's log is these, end to end.
 #[derive(Serialize, Deserialize)]
@@ -42,12 +41,6 @@ pub enum Record<'a> {
     Expire(Tick),
     /// Changes nothing. It shows the leader that its log is moving.
     Probe(AttemptId),
-    /// Only the first counts.
-    Key(SealKey),
-    /// The group has not served since its machines booted, so these may be the disks of another history.
-    Booted,
-    /// Since then, this shard has been seen to have no more than its feed.
-    Met(GroupId),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -78,44 +71,16 @@ pub struct State {
     pub feeds: Feeds,
     /// The highest timestamp of any commit.
     pub newest: Timestamp,
-    pub key: Option<SealKey>,
 }
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        Self {
-            horizon: Horizon::new(),
-            feeds: Feeds::new(topology),
-            newest: Timestamp::default(),
-            key: None,
-        }
+        Self { horizon: Horizon::new(), feeds: Feeds::new(topology), newest: Timestamp::default() }
     }
 
     /// All but the commits in the feeds.
     pub fn outline(&self) -> Self {
-        Self {
-            horizon: self.horizon.clone(),
-            feeds: self.feeds.outline(),
-            newest: self.newest,
-            key: self.key,
-        }
-    }
-
-    /// A group that has no key has given out no place.
-    pub fn seal(&self, group: GroupId, shard: GroupId, place: Place) -> Seal {
-        self.key.map(|key| key.seal(group, shard, place)).unwrap_or_default()
-    }
-
-    /// How much of a shard's word is believed, that it has logged so much of its feed.
-    pub fn credit(&self, group: GroupId, shard: GroupId, logged: Place, receipt: Receipt) -> Place {
-        let &Feed { end, has_met, .. } = self.feeds.of(shard);
-        if logged <= end || !has_met {
-            logged
-        } else if self.key.is_some_and(|key| key.has_sealed(group, shard, receipt)) {
-            logged.min(receipt.place.max(end))
-        } else {
-            end
-        }
+        Self { horizon: self.horizon.clone(), feeds: self.feeds.outline(), newest: self.newest }
     }
 
     pub fn has_expired(&self, txn: TxnKey) -> bool {
@@ -154,18 +119,13 @@ impl State {
                 return Applied::Decided(txn, Some(decided));
             }
             Record::Fence(fence) => {
-                let feed = self.feeds.of_mut(fence.shard);
-                feed.fence = fence.leader.term;
-                feed.has_met |= fence.after <= feed.end;
+                self.feeds.of_mut(fence.shard).fence = fence.leader.term;
                 return Applied::Fenced(fence);
             }
             Record::Logged(shard, place) => {
                 return Applied::Dropped(shard, self.feeds.of_mut(shard).drop_through(place));
             }
             Record::Expire(tick) => self.horizon.apply(tick),
-            Record::Key(key) => self.key = self.key.or(Some(key)),
-            Record::Booted => self.feeds.forget_meetings(),
-            Record::Met(shard) => self.feeds.of_mut(shard).has_met = true,
             Record::Probe(id) => return Applied::Probed(id),
         }
         Applied::Nothing

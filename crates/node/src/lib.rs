@@ -61,13 +61,11 @@ pub struct Node {
 
 impl Node {
     /// Recovers each replica from its own directory. `seed` must differ on every start.
-    /// What is drawn from it shows in messages, so `secret` must be random apart from it.
     pub fn open(
         topology: Arc<Topology>,
         me: NodeId,
         tuning: Tuning,
         seed: u64,
-        secret: [u8; 16],
         clock: Clock,
         mut disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
     ) -> Result<Self, Fault> {
@@ -86,7 +84,7 @@ impl Node {
             _ => {
                 let first_number = rng.u64(..1 << 62);
                 let coordinator =
-                    Coordinator::new(replicas, topology.clone(), tuning, first_number, secret);
+                    Coordinator::new(replicas, topology.clone(), tuning, first_number);
                 Role::Coordinator(Box::new(coordinator))
             }
         };

@@ -1,7 +1,7 @@
 //! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
 use ledgerline_model::{GroupId, Timestamp, Topology};
-use ledgerline_protocol::{Place, Receipt, work::Work};
+use ledgerline_protocol::{Place, work::Work};
 use serde::{Deserialize, Serialize};
 
 /// An entry of a shard's log. It holds results, so a follower only copies it into the table.
@@ -25,8 +25,6 @@ pub struct State {
 pub struct Progress {
     /// Indexed by group. Each decision group's feed is there up to this place.
     places: Vec<Place>,
-    /// Likewise: the evidence of that place, or of a later one, without which no group believes it.
-    receipts: Vec<Receipt>,
     /// The highest timestamp among them.
     pub newest: Timestamp,
     /// What it took to evaluate them all. The difference between two tables' is what a leader that
@@ -37,9 +35,8 @@ pub struct Progress {
 impl State {
     pub fn new(topology: &Topology) -> Self {
         let places = vec![Place::default(); topology.coordinator_groups().len()];
-        let receipts = vec![Receipt::default(); places.len()];
         let (newest, horizon) = Default::default();
-        Self { progress: Progress { places, receipts, newest, work: 0 }, horizon }
+        Self { progress: Progress { places, newest, work: 0 }, horizon }
     }
 }
 
@@ -48,17 +45,7 @@ impl Progress {
         self.places[usize::from(group.0)]
     }
 
-    pub fn receipt(&self, group: GroupId) -> Receipt {
-        self.receipts[usize::from(group.0)]
-    }
-
-    /// Before the table goes to a place that this covers.
-    pub fn keep_receipt(&mut self, group: GroupId, receipt: Receipt) {
-        self.receipts[usize::from(group.0)] = receipt;
-    }
-
     pub fn advance(&mut self, group: GroupId, place: Place, at: Timestamp) {
-        debug_assert!(self.receipt(group).place >= place, "the group would not believe it");
         self.places[usize::from(group.0)] = place;
         self.newest = self.newest.max(at);
     }

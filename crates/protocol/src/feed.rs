@@ -25,17 +25,6 @@ impl Place {
     }
 }
 
-/// A decision group's mark on a place that it has given out. A shard can keep one, but not make one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(pub [u8; 8]);
-
-/// Evidence that a feed once went as far as this.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub place: Place,
-    pub seal: Seal,
-}
-
 /// A hash of what a branch writes. A vote carries it and the commit record keeps it, so that a new
 /// leader can tell whether running the branch again has given the writes that were voted for.
 ///
@@ -86,24 +75,13 @@ impl Fence {
         as_of: Term,
         commits: Vec<Commit>,
         has_more: bool,
-        end: Receipt,
+        end: Place,
     ) -> ToShard {
         let Self { group, leader, after, size, .. } = *self;
         if leader.term != in_force {
             return ToShard::Superseded(in_force);
         }
-        let Receipt { place: end, seal } = end;
-        ToShard::Page(Page {
-            group,
-            term: leader.term,
-            as_of,
-            after,
-            size,
-            commits,
-            has_more,
-            end,
-            seal,
-        })
+        ToShard::Page(Page { group, term: leader.term, as_of, after, size, commits, has_more, end })
     }
 }
 
@@ -122,6 +100,4 @@ pub struct Page {
     pub has_more: bool,
     /// The feed cannot grow beyond this until the new leader votes.
     pub end: Place,
-    /// On `end`.
-    pub seal: Seal,
 }

@@ -21,7 +21,7 @@ mod window;
 pub mod work;
 
 pub use digest::ContentDigest;
-pub use feed::{Commit, Fence, Page, PageSize, Place, Receipt, Seal, WritesHash};
+pub use feed::{Commit, Fence, Page, PageSize, Place, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use message::{

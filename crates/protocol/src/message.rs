@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_model::{GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, Page, Place, Receipt, Request, RequestId, Response, Seal, TxnKey, WritesHash};
+use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey, WritesHash};
 
 pub type Outbox = Vec<(NodeId, Message)>;
 
@@ -84,8 +84,6 @@ pub struct Finish {
     /// As in [`Stage`].
     pub floor: u64,
     pub decision: Decision,
-    /// On a commit's place.
-    pub seal: Seal,
     /// Asks for a [`Reply::Freed`], to measure how long undo takes.
     pub timed: bool,
     /// It frees keys that someone else could be buying, so it should not wait for other messages.
@@ -114,15 +112,11 @@ pub enum ToCoordinator {
     Surveyed {
         group: GroupId,
         logged: Place,
-        /// For that place, or a later one.
-        receipt: Receipt,
     },
     /// The same from a replica that has no leader, of all that its own log holds.
     SurveyedAlone {
         group: GroupId,
         logged: Place,
-        /// For that place, or a later one.
-        receipt: Receipt,
     },
     Readings {
         read: u64,

@@ -14,4 +14,4 @@ mod token;
 #[cfg(feature = "issue")]
 pub use issue::issue;
 pub use keys::Keys;
-pub use token::{APP_HEADER, ROOT_APP, Token, app_id, random_secret};
+pub use token::{APP_HEADER, ROOT_APP, Token, app_id};

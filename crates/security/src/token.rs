@@ -14,13 +14,9 @@ const PREFIX: &str = "llt_";
 #[derive(Clone)]
 pub struct Token([u8; 32]);
 
-pub fn random_secret<const N: usize>() -> [u8; N] {
-    rand::generate(&rand::SystemRandom::new()).expect("the system has entropy").expose()
-}
-
 impl Token {
     pub fn generate() -> Self {
-        Self(random_secret())
+        Self(rand::generate(&rand::SystemRandom::new()).expect("the system has entropy").expose())
     }
 
     pub fn reveal(&self) -> String {

@@ -29,7 +29,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_node::Node;
 use ledgerline_protocol::seed_hash_maps_at_random;
-use ledgerline_security::{Keys, random_secret, tls::NodeTls};
+use ledgerline_security::{Keys, tls::NodeTls};
 use socket2::{Domain, Socket, Type};
 use tracing::info;
 
@@ -89,9 +89,7 @@ pub fn run(config: Config) -> Result<()> {
     let (started, seed) = (Instant::now(), fastrand::u64(..));
     let clock = os::clock(Default::default());
     let tuning = memory::tuning(config.memory_bytes, topology.groups_of(me).count().max(1));
-    let node = Node::open(topology.clone(), me, tuning, seed, random_secret(), clock, |group| {
-        data.disk(group.id)
-    })?;
+    let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 

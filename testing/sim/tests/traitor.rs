@@ -8,7 +8,7 @@ use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Leads, Request, Response, Shard};
 use ledgerline_protocol::{
     self as protocol, Admin, Decision, Fence, Finish, Inquiry, Leader, Page, Place, RequestId,
-    Seal, Stage, ToCoordinator, ToShard, codec,
+    Stage, ToCoordinator, ToShard, codec,
 };
 use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::{Dice, Setup, Sim, ms, us};
@@ -22,7 +22,6 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             attempt,
             floor: u64::MAX,
             decision,
-            seal: Seal::default(),
             timed: false,
             is_urgent: false,
         })
@@ -43,7 +42,6 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                 commits: Vec::new(),
                 has_more: false,
                 end: after,
-                seal: Seal::default(),
             };
             vec![
                 ToCoordinator::Fence(last).into(),

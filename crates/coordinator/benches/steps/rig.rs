@@ -74,15 +74,8 @@ impl Rig {
         let (topology, clock) = (topology(), clock_at(Moment(0)));
         let host = |&me: &NodeId| {
             let disk = |_: &_| Arc::new(MemoryDisk::default()) as _;
-            let node = Node::open(
-                topology.clone(),
-                me,
-                Tuning::default(),
-                me.0.into(),
-                [0; 16],
-                clock,
-                disk,
-            );
+            let node =
+                Node::open(topology.clone(), me, Tuning::default(), me.0.into(), clock, disk);
             let bootstrap = [Topology::CATALOG, DECISIONS].map(|group| {
                 Input::Request(RequestId(0), Request::Admin(me, Admin::Bootstrap(group)))
             });
@@ -199,11 +192,7 @@ impl Rig {
             }
             ToShard::Survey(group) => {
                 let logged = if self.is_logging { *end } else { Place(0) };
-                self.tell(
-                    shard,
-                    from,
-                    ToCoordinator::Surveyed { group, logged, receipt: Default::default() },
-                );
+                self.tell(shard, from, ToCoordinator::Surveyed { group, logged });
             }
             _ => {}
         }

@@ -446,8 +446,7 @@ impl Driver {
                 let decision =
                     committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
                 let is_urgent = decision == Decision::Abort && branch.risk >= Risk::Stale;
-                let seal = cx.seal_on(decision, branch.shard);
-                let finish = Finish { attempt: id, floor, decision, seal, timed, is_urgent };
+                let finish = Finish { attempt: id, floor, decision, timed, is_urgent };
                 cx.shared.send(leader.node, ToShard::Finish(finish));
             }
         }

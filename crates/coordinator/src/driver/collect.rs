@@ -1,9 +1,9 @@
 //! Lets go of what nobody needs any more: outcomes once their ids have expired, and the commits in
 //! a feed once the shard has logged them. A survey now and then replaces an acknowledgment for each.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use ledgerline_model::{GroupId, Term};
+use ledgerline_model::GroupId;
 use ledgerline_protocol::{Every, Moment, Place, ToShard, probe};
 
 use super::{Context, Driver};
@@ -15,8 +15,6 @@ const SURVEY_PERIOD: Duration = Duration::from_millis(60);
 pub struct Collector {
     /// Indexed by group: how much of its feed has been proposed for dropping.
     proposed: Vec<Place>,
-    /// The shards that have been seen to agree with their feeds in this term.
-    met: BTreeSet<GroupId>,
     retention: Duration,
     last_step: Moment,
     surveying: Every,
@@ -28,7 +26,6 @@ impl Collector {
         let proposed = vec![Place::default(); shared.topology.groups().len()];
         Self {
             proposed,
-            met: BTreeSet::new(),
             retention,
             last_step: shared.clock.now,
             surveying: Every::new(SURVEY_PERIOD),
@@ -64,11 +61,6 @@ impl Driver {
 
     pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, cx: &Context) {
         let feed = cx.state.feeds.of(shard);
-        // A shard's first fence will say the same.
-        let is_news = self.has_logged_boot || !feed.has_met && feed.fence > Term::default();
-        if is_news && logged <= feed.end && self.collector.met.insert(shard) {
-            self.proposals.push(&Record::Met(shard), cost::VISIT);
-        }
         let Some(start) = feed.start().filter(|&start| start <= logged) else { return };
         probe!("a shard has logged part of its feed");
         let proposed = &mut self.collector.proposed[usize::from(shard.0)];

@@ -26,7 +26,7 @@ use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
-    Moment, Request, Response, Seal, TxnKey, Unavailable, probe, work,
+    Moment, Request, Response, TxnKey, Unavailable, probe, work,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::{Fault, Miss};
@@ -63,8 +63,6 @@ pub struct Driver {
     fences: Vec<Term>,
     pub room: Room,
     proposals: Proposals,
-    /// It began with a [`Record::Booted`], which may not have been applied yet.
-    has_logged_boot: bool,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, TxnKey)>,
     cold: ColdRequests,
@@ -84,15 +82,6 @@ pub struct Context<'a> {
     pub state: &'a State,
     pub stats: &'a mut DecisionStats,
     pub shared: &'a mut Shared,
-}
-
-impl Context<'_> {
-    fn seal_on(&self, decision: Decision, shard: GroupId) -> Seal {
-        match decision {
-            Decision::Commit { place, .. } => self.state.seal(self.replica.group(), shard, place),
-            Decision::Abort => Seal::default(),
-        }
-    }
 }
 
 /// A request that waits for an id's outcome.
@@ -118,18 +107,9 @@ struct Pending {
 }
 
 impl Driver {
-    pub fn new(replica: &Replica, term: Term, state: &State, shared: &Shared) -> Self {
-        let group = replica.group();
+    pub fn new(group: GroupId, term: Term, state: &State, shared: &Shared) -> Self {
         let groups = shared.topology.groups().iter();
         let is_shard = groups.clone().map(|it| matches!(it.kind, GroupKind::Shard { .. }));
-        let mut proposals = Proposals::new(shared.tuning.turn_work);
-        if state.key.is_none() {
-            proposals.push(&Record::Key(shared.spare_key), cost::VISIT);
-        }
-        let has_logged_boot = state.key.is_some() && !replica.is_in_use();
-        if has_logged_boot {
-            proposals.push(&Record::Booted, cost::VISIT);
-        }
         Self {
             group,
             term,
@@ -142,8 +122,7 @@ impl Driver {
             rerouting: Walk::default(),
             fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
             room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
-            proposals,
-            has_logged_boot,
+            proposals: Proposals::new(shared.tuning.turn_work),
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
             timed_undo: None,
@@ -283,8 +262,7 @@ impl Driver {
                     probe!("an inquiry finds a commit");
                     Decision::Commit { at: it.at, place: it.place }
                 });
-            let seal = cx.seal_on(decision, inquiry.shard);
-            Finish { attempt, floor: 0, decision, seal, timed: false, is_urgent: true }
+            Finish { attempt, floor: 0, decision, timed: false, is_urgent: true }
         };
         work::charge(inquiry.attempts.len() as u64 * cost::VISIT);
         let over = inquiry.attempts.iter().copied().filter(is_over);

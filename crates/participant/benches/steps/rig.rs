@@ -74,7 +74,7 @@ impl Rig {
         let host = |me: NodeId| {
             let (disk, due) = (|_: &_| Arc::new(MemoryDisk::default()) as _, Moment(0));
             let (tuning, seed) = (Tuning::default(), me.0.into());
-            let node = Node::open(topology.clone(), me, tuning, seed, [0; 16], clock_at(due), disk);
+            let node = Node::open(topology.clone(), me, tuning, seed, clock_at(due), disk);
             let inputs = [Input::Admin(Admin::Bootstrap(SHARD))].into();
             Host { me, node: node.expect("its disk is new"), inputs, due }
         };
@@ -135,7 +135,6 @@ impl Rig {
         self.floor += usize::from(self.floor == branch);
         let (floor, decision) = (self.floor as u64, Decision::Commit { at, place });
         ToShard::Finish(Finish {
-            seal: Default::default(),
             attempt: attempt(branch),
             floor,
             decision,
@@ -229,7 +228,6 @@ impl Rig {
             commits,
             has_more: false,
             end,
-            seal: Default::default(),
         }));
     }
 }

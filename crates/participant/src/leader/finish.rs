@@ -2,7 +2,7 @@
 
 use ledgerline_model::NodeId;
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{AttemptId, Decision, Finish, Receipt, Reply, probe};
+use ledgerline_protocol::{AttemptId, Decision, Finish, Reply, probe};
 
 use super::{Context, Leader, reply};
 
@@ -11,7 +11,7 @@ const FINISH_WORK: Work = 400;
 
 impl Leader {
     pub(super) fn handle_finish(&mut self, from: NodeId, finish: Finish, cx: &mut Context) {
-        let Finish { attempt, floor, decision, seal, timed, .. } = finish;
+        let Finish { attempt, floor, decision, timed, .. } = finish;
         work::charge(FINISH_WORK);
         cx.stats.messages += 1;
         self.track(attempt, floor);
@@ -19,7 +19,7 @@ impl Leader {
         if timed {
             reply(cx.out, from, attempt, Reply::Freed);
         }
-        if self.holders.decide(attempt, decision, seal) {
+        if self.holders.decide(attempt, decision) {
             // A finish frees keys, so unlike a branch it may use up the whole turn.
             if !cx.turn.is_spent() {
                 self.apply_decision(cx);
@@ -53,11 +53,7 @@ impl Leader {
         cx.stats.held.record(cx.now - holder.since);
         match decision {
             Decision::Commit { at, place } => {
-                let receipt = Receipt { place, seal: holder.seal };
                 let place = self.sessions.reach(attempt, place);
-                if place == receipt.place {
-                    self.batches.progress.keep_receipt(attempt.group, receipt);
-                }
                 // If the group has forgotten commits, to halt now would only put this one at risk.
                 self.batches.pass_over(attempt.group, place.previous(), cx);
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);

@@ -9,7 +9,7 @@ use std::hint::black_box;
 use ledgerline_model::{GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
-use ledgerline_protocol::{AttemptId, Decision, Moment, Place, Seal, probe};
+use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
 use smallvec::SmallVec;
 
 use crate::effect::Intent;
@@ -25,8 +25,6 @@ pub struct Holder {
     pub ask_at: Moment,
     /// The last that was heard, so that repeats are not queued.
     decision: Option<Decision>,
-    /// It came with that decision.
-    pub seal: Seal,
     is_preloaded: bool,
 }
 
@@ -44,14 +42,7 @@ impl Holders {
     pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
         *self.work.entry(attempt.group).or_default() += intent.work;
         let ask_at = now + IN_DOUBT_AFTER;
-        let holder = Holder {
-            intent,
-            since: now,
-            ask_at,
-            decision: None,
-            seal: Seal::default(),
-            is_preloaded: false,
-        };
+        let holder = Holder { intent, since: now, ask_at, decision: None, is_preloaded: false };
         assert!(self.holders.insert(attempt, Box::new(holder)), "an attempt is voted for once");
     }
 
@@ -71,9 +62,8 @@ impl Holders {
     }
 
     /// Queues a decision. Returns false if the attempt holds nothing.
-    pub fn decide(&mut self, attempt: AttemptId, decision: Decision, seal: Seal) -> bool {
+    pub fn decide(&mut self, attempt: AttemptId, decision: Decision) -> bool {
         let Some(holder) = self.holders.get_mut(attempt) else { return false };
-        holder.seal = seal;
         if holder.decision.replace(decision) != Some(decision) {
             self.decided.push_back((attempt, decision));
         }
@@ -164,8 +154,8 @@ pub mod tests {
     #[test]
     fn a_repeated_decision_is_queued_once() {
         let mut holders = holders(1);
-        assert!((0..3).all(|_| holders.decide(attempt(0), Decision::Abort, Seal::default())));
-        assert!(!holders.decide(attempt(1), Decision::Abort, Seal::default()));
+        assert!((0..3).all(|_| holders.decide(attempt(0), Decision::Abort)));
+        assert!(!holders.decide(attempt(1), Decision::Abort));
         assert_eq!(holders.next_decision(), Some((attempt(0), Decision::Abort)));
         assert_eq!(holders.next_decision(), None);
     }

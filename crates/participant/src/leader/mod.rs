@@ -270,7 +270,7 @@ impl Leader {
     fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
         let (group, as_of) = (page.group, page.as_of);
         if let Phase::TakingOver(takeover) = &mut self.phase
-            && takeover.handle_page(from, page, &mut self.batches.progress, cx)
+            && takeover.handle_page(from, page, &self.batches.progress, cx)
         {
             self.note_term(group, as_of);
             self.sessions.note_page(group, as_of);

@@ -27,7 +27,7 @@ use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
     self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, PageSize, Place,
-    Receipt, ToCoordinator, ToShard, codec, probe,
+    ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::Fetches;
 use ledgerline_storage::Fault;
@@ -156,16 +156,14 @@ impl Takeover {
         &mut self,
         from: NodeId,
         page: Page,
-        log: &mut Progress,
+        log: &Progress,
         cx: &mut Context,
     ) -> bool {
-        let Page { group, term, after, size, mut commits, has_more, end, seal, .. } = page;
+        let Page { group, term, after, size, mut commits, has_more, end, .. } = page;
         let feed = self.feeds.get_mut(&group).filter(|_| term == self.term);
         let Some(feed) = feed.filter(|feed| after <= feed.after && !feed.is_complete) else {
             return false;
         };
-        // It covers all that is replayed. A leader that halts instead logs nothing.
-        log.keep_receipt(group, Receipt { place: end, seal });
         // A small page may have brought the first of them meanwhile.
         commits.retain(|commit| commit.place > feed.after);
         match commits.last() {

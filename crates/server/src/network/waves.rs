@@ -140,14 +140,7 @@ mod tests {
     fn an_urgent_abort_may_go_ahead_of_the_next_wave() {
         let urgency = |decision, is_urgent| {
             let attempt = AttemptId { group: GroupId(1), term: Term(1), sequence: 1 };
-            let finish = Finish {
-                attempt,
-                floor: 0,
-                decision,
-                seal: Default::default(),
-                timed: false,
-                is_urgent,
-            };
+            let finish = Finish { attempt, floor: 0, decision, timed: false, is_urgent };
             Urgency::of(&Message::Protocol(ToShard::Finish(finish).into()))
         };
         let commit = Decision::Commit { at: Timestamp::default(), place: Place(1) };

@@ -29,10 +29,7 @@ impl Cluster {
         host.clocks.offset_us = uptime_us - self.now.as_micros() as i64;
         let (topology, tuning) = (self.topology.clone(), self.tuning.clone());
         let (seed, clock) = (self.dice.u64(..), host.clocks.read(self.now));
-        let secret = u128::from(seed).to_le_bytes();
-        match Node::open(topology, node, tuning, seed, secret, clock, |group| {
-            host.drive.mount(group.id)
-        }) {
+        match Node::open(topology, node, tuning, seed, clock, |group| host.drive.mount(group.id)) {
             Ok(opened) => {
                 host.process = Some(Process::new(opened, Inbox::new(self.pace.slowdown)));
                 self.turn(node);

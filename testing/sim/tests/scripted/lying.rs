@@ -1,12 +1,12 @@
-//! A store that has been taken over claims commits that a decision group does not have.
+//! A store claims commits that a decision group does not have. It may have been taken over, or the
+//! group may have gone back to before it was formed anew, and then nothing else shows that.
 
-use std::{cell::Cell, rc::Rc};
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, status::Halt};
 use ledgerline_node::Message;
-use ledgerline_protocol::Message::{Coordinator, Shard};
-use ledgerline_protocol::{Admin, Decision, Place, Receipt, ToCoordinator, ToShard, codec};
+use ledgerline_protocol::Message::Coordinator;
+use ledgerline_protocol::{Admin, Place, Response, ToCoordinator, codec};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{clients::ops, ms};
 
@@ -15,70 +15,29 @@ use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
 const GROUP: GroupId = GroupId(1);
 const COORDINATORS: [NodeId; 3] = [C0, C1, C2];
 
-/// Commits this so often, and returns the receipt that came with the last.
-fn receipt_for(
-    script: &mut Script,
-    leader: NodeId,
-    op: ledgerline_model::Op,
-    times: usize,
-) -> Result<Receipt> {
-    let last = Rc::new(Cell::new(None));
-    let tap = last.clone();
-    script.cluster.hold = Some(Box::new(move |(_, to), message| {
-        if let Message::Protocol(Shard(ToShard::Finish(finish))) = message
-            && let (Decision::Commit { place, .. }, true) = (finish.decision, to == leader)
-        {
-            tap.set(Some(Receipt { place, seal: finish.seal }));
-        }
-        false
-    }));
-    (0..times).try_for_each(|_| script.commit(C0, vec![op.clone()]))?;
-    last.get().context(LOST_TRACK)
-}
-
-/// Every node of `orders` answers the roll call of each new leader with this lie, and with nothing else.
-fn sells_despite(lie: fn(Receipt, Receipt) -> Receipt, has_orders: bool) -> Result<()> {
-    let mut script = Script::new();
-    script.run_for(ms(300));
-    let order = ops::doc("ann", "1", ledgerline_model::doc::Change::Delete, None);
-    let own = if has_orders {
-        receipt_for(&mut script, ORDERS[0], order, 1)?
-    } else {
-        Receipt::default()
-    };
-    let anothers = receipt_for(&mut script, SEATS[0], ops::put("block", "1", "ann"), 5)?;
-    let (group, logged, receipt) = (GROUP, Place(5), lie(own, anothers));
-    script.hold(|(from, _), message| ORDERS.contains(&from) && message.contains("Surveyed"));
-    for claim in [
-        ToCoordinator::SurveyedAlone { group, logged, receipt },
-        ToCoordinator::Surveyed { group, logged, receipt },
-    ] {
-        let leader = script.await_leader(GROUP)?;
-        script.cluster.crash(leader);
-        script.cluster.start(leader);
-        let bytes = codec::encode(&Message::Protocol(Coordinator(claim)));
-        for _ in 0..300 {
-            for link in ORDERS.into_iter().flat_map(|from| COORDINATORS.map(|to| (from, to))) {
-                script.cluster.release(link, bytes.clone());
-            }
-            script.run_for(ms(10));
-        }
-        ensure!(script.cluster.leader(GROUP).is_some(), "the decision group serves nobody");
-        script.commit(C0, vec![ops::put("block", "2", "bob")])?;
-    }
-    script.lose_held();
-    script.finish()
-}
-
-#[test]
-fn a_claim_without_the_groups_own_receipt_halts_nothing() -> Result<()> {
-    sells_despite(|own, _| own, true).context("a true receipt for less")?;
-    sells_despite(|own, _| Receipt { place: Place(5), ..own }, true).context("an altered one")?;
-    sells_despite(|_, anothers| anothers, true).context("another shard's")?;
-    sells_despite(|own, _| own, false).context("a shard for which nothing has been committed")
-}
-
 impl Script {
+    fn with_a_sale() -> Result<Self> {
+        let mut script = Self::new();
+        script.commit(C0, vec![ops::put("block", "1", "ann")])?;
+        script.run_for(ms(1_000));
+        Ok(script)
+    }
+
+    /// Returns the first disks.
+    fn form_anew_and_sell(&mut self) -> Result<[Directory; 3]> {
+        let first = self.exchange(Default::default());
+        self.tell_the_group(Admin::Bootstrap);
+        self.await_halted_group()?;
+        self.tell_the_group(Admin::Vouch);
+        // The shard halts too, as soon as it is asked for anything.
+        let seats = self.group_of(SEATS[0]);
+        self.begin(C0, vec![ops::put("block", "2", "bob")]);
+        self.run_for(ms(4_000));
+        SEATS.into_iter().for_each(|node| drop(self.cluster.admin(node, Admin::Vouch(seats))));
+        (0..3).try_for_each(|_| self.commit(C0, vec![ops::put("block", "3", "cy")]))?;
+        Ok(first)
+    }
+
     /// Reboots the coordinators on other disks for the decision group, and returns their own.
     fn exchange(&mut self, disks: [Directory; 3]) -> [Directory; 3] {
         self.cluster.has_lost_data = true;
@@ -101,24 +60,12 @@ impl Script {
     }
 }
 
-/// Each history has a key of its own, so neither can check the receipts of the other.
 #[test]
 fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back() -> Result<()>
 {
     for is_excused in [false, true] {
-        let mut script = Script::new();
-        script.commit(C0, vec![ops::put("block", "1", "ann")])?;
-        let first = script.exchange(Default::default());
-        script.tell_the_group(Admin::Bootstrap);
-        script.await_halted_group()?;
-        script.tell_the_group(Admin::Vouch);
-        // The shard halts too, as soon as it is asked for anything.
-        let seats = script.group_of(SEATS[0]);
-        script.begin(C0, vec![ops::put("block", "2", "bob")]);
-        script.run_for(ms(4_000));
-        SEATS.into_iter().for_each(|node| drop(script.cluster.admin(node, Admin::Vouch(seats))));
-        (0..3).try_for_each(|_| script.commit(C0, vec![ops::put("block", "3", "cy")]))?;
-
+        let mut script = Script::with_a_sale()?;
+        let first = script.form_anew_and_sell()?;
         script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Surveyed"));
         script.exchange(first);
         script.run_for(ms(2_000));
@@ -132,30 +79,53 @@ fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_b
     Ok(())
 }
 
-/// Here the group is in use and has met the shard, so only the receipt can make it halt.
+/// It has not rebooted, and it shares nothing with the group that made the later sales.
 #[test]
-fn a_true_receipt_for_more_than_there_is_halts_the_group() -> Result<()> {
-    let mut script = Script::new();
-    script.run_for(ms(300));
-    let copy = |node| script.cluster.host(node).drive.state().directory(GROUP).copy();
-    let backup = COORDINATORS.map(copy);
-    let receipt = receipt_for(&mut script, SEATS[0], ops::put("block", "1", "ann"), 1)?;
-    script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Surveyed"));
-    script.exchange(backup);
-    for (logged, receipt) in [Default::default(), (receipt.place, receipt)] {
-        let claim = ToCoordinator::Surveyed { group: GROUP, logged, receipt };
-        script.run_for(ms(2_000));
-        for to in COORDINATORS {
-            let claim = Message::Protocol(Coordinator(claim.clone()));
-            script.cluster.release((SEATS[0], to), codec::encode(&claim));
-        }
-        if logged == Place::default() {
-            script.run_for(ms(300));
-            let leader = script.await_leader(GROUP)?;
-            script.cluster.admin(leader, Admin::Drain);
-        }
+fn a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election() -> Result<()> {
+    // Runs are deterministic, so the second is a snapshot of the first.
+    let (mut script, mut snapshot) = (Script::with_a_sale()?, Script::with_a_sale()?);
+    script.form_anew_and_sell()?;
+    let sale = script.transaction(vec![ops::take("block", "4", "dee")]);
+    let id = sale.id().expect(LOST_TRACK);
+    script.decide(C0, sale)?;
+    script.run_for(ms(500));
+
+    let gone_back = script.now() - snapshot.now();
+    for node in COORDINATORS {
+        snapshot.cluster.pause(node);
+        script.cluster.pause(node);
+        std::mem::swap(script.cluster.host(node), snapshot.cluster.host(node));
     }
+    for node in COORDINATORS {
+        script.cluster.reconnect(node);
+        script.cluster.resume(node, gone_back);
+    }
+    script.run_for(ms(1_000));
+    let leader = script.await_leader(GROUP)?;
+    script.cluster.admin(leader, Admin::Drain);
+    script.run_for(ms(2_000));
+    let answer = script.call(C0, Ask::Resolve(id), ms(3_000));
+    ensure!(!matches!(answer, Some(Response::Decided(_))), "a paid order is now {answer:?}");
     script.await_halted_group()
+}
+
+// Known issue: lying-store-halts-decisions
+#[test]
+#[should_panic(expected = "expected a commit")]
+fn a_store_that_claims_commits_which_never_were_halts_no_other() {
+    let mut script = Script::with_a_sale().unwrap();
+    // Otherwise the simulator itself objects to the halt.
+    script.cluster.has_lost_data = true;
+    script.hold(|(from, _), message| ORDERS.contains(&from) && message.contains("Surveyed"));
+    let leader = script.await_leader(GROUP).unwrap();
+    script.cluster.admin(leader, Admin::Drain);
+    let claim = ToCoordinator::Surveyed { group: GROUP, logged: Place(5) };
+    let bytes = codec::encode(&Message::Protocol(Coordinator(claim)));
+    for _ in 0..300 {
+        COORDINATORS.iter().for_each(|&to| script.cluster.release((ORDERS[0], to), bytes.clone()));
+        script.run_for(ms(10));
+    }
+    script.commit(C0, vec![ops::put("block", "2", "bob")]).unwrap();
 }
 
 // Known issue: silent-store-holds-up-rebooted-groups
