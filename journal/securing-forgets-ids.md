@@ -27,5 +27,4 @@ root token's later ids.
 
 **Checked.** An independent check found that committed, aborted and cancelled ids all kept their outcomes, and that four near
 misses of a name were refused. It also pointed out that an operator who names another real application, or uses the root token
-over HTTP and names none, still hears "cancelled". That is left so: the answer is true of the id that was asked about, and [no
-application's ids may depend on another's](../docs/security.md#permissions). The command line makes the operator name one.
+over HTTP and names none, still heard "cancelled". [That is fixed too](admin-calls-a-sale-cancelled.md).

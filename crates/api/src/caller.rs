@@ -83,7 +83,10 @@ impl Caller {
                 header `Ledgerline-App`";
             return Err(Rejection::Forbidden(Invalid::new("token", problem)).into());
         }
-        Ok(Request::Resolve(TxnKey { id, app: self.app }))
+        // Without authentication there is only one application.
+        let is_admin = self.app != AppId::default() && self.has(|it| *it == Permission::Admin);
+        let txn = TxnKey { id, app: self.app };
+        Ok(if is_admin { Request::ResolveAsAdmin(txn) } else { Request::Resolve(txn) })
     }
 
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.

@@ -88,7 +88,9 @@ enum Work {
 pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
     match request {
         Request::Commit(plan) => Some(topology.decision_group_of(plan.key.id)),
-        Request::Lookup(txn) | Request::Resolve(txn) => Some(topology.decision_group_of(txn.id)),
+        Request::Lookup(txn) | Request::Resolve(txn) | Request::ResolveAsAdmin(txn) => {
+            Some(topology.decision_group_of(txn.id))
+        }
         Request::Registry | Request::Register { .. } => Some(Topology::CATALOG),
         Request::Read(_) | Request::Leaders | Request::Admin(..) => None,
     }
@@ -420,7 +422,9 @@ impl Work {
         let (txn, kind) = match self {
             Self::Forward(Request::Commit(plan)) | Self::Vet(plan) => (plan.key, Kind::Other),
             Self::Forward(Request::Lookup(txn)) => (*txn, Kind::Other),
-            Self::Forward(Request::Resolve(txn)) => (*txn, Kind::Resolve),
+            Self::Forward(Request::Resolve(txn) | Request::ResolveAsAdmin(txn)) => {
+                (*txn, Kind::Resolve)
+            }
             Self::Forward(_) | Self::Stamp(_) | Self::Read { .. } => return None,
         };
         Some((topology.decision_group_of(txn.id), kind))
@@ -442,7 +446,10 @@ impl Call {
     fn make_late(&mut self, number: u64, late: &mut VecDeque<u64>) {
         match (self.resend_at.take(), &self.work) {
             (None, _) => {}
-            (_, Work::Forward(Request::Registry | Request::Resolve(_))) => late.push_front(number),
+            (
+                _,
+                Work::Forward(Request::Registry | Request::Resolve(_) | Request::ResolveAsAdmin(_)),
+            ) => late.push_front(number),
             _ => late.push_back(number),
         }
     }

@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology};
+use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
     AttemptId, ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work,
 };
@@ -156,6 +156,20 @@ pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
         None if txn != anonymous => table.values(&key(anonymous), decode),
         own => Ok(own),
     }
+}
+
+/// Whether any application has committed a transaction under this id.
+pub fn is_committed_by_any(table: &Table, id: TxnId) -> Result<bool, Fault> {
+    let first = key(TxnKey { id, app: AppId(0) });
+    let mut cursor = table.seek(&first)?;
+    while let Some((_, row)) = cursor.row().filter(|(key, _)| key.starts_with(&first[..18])) {
+        let decided: Decided = codec::decode(row).expect("checksummed");
+        if matches!(decided.outcome, Outcome::Committed(_)) {
+            return Ok(true);
+        }
+        cursor.advance()?;
+    }
+    Ok(false)
 }
 
 /// An id begins with six bytes of milliseconds, so two zeros before it make those its family.

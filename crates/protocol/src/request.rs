@@ -23,6 +23,9 @@ pub enum Request {
     Lookup(TxnKey),
     /// Cancels the id if it has no outcome. Answered with [`Response::Decided`].
     Resolve(TxnKey),
+    /// The same for an administrator, who may have named the wrong application, or none. It is
+    /// rejected if it would be told "cancelled" of an id that another application has committed.
+    ResolveAsAdmin(TxnKey),
     /// Answered with [`Response::Gathered`].
     Read(ReadPlan),
     /// Answered with [`Response::Registry`], as of some instant after the request.
@@ -36,6 +39,17 @@ pub enum Request {
     Leaders,
     /// Carried out by the node named.
     Admin(NodeId, Admin),
+}
+
+impl Request {
+    /// The id that it commits, or asks about.
+    pub fn txn(&self) -> Option<TxnKey> {
+        match self {
+            Self::Commit(plan) => Some(plan.key),
+            Self::Lookup(txn) | Self::Resolve(txn) | Self::ResolveAsAdmin(txn) => Some(*txn),
+            _ => None,
+        }
+    }
 }
 
 /// The catalog's few cluster-wide settings, such as access tokens.

@@ -275,11 +275,7 @@ impl NodeHandle {
 
 impl Letter {
     fn about(&self) -> Option<TxnId> {
-        match &self.request {
-            Request::Commit(plan) => Some(plan.key.id),
-            Request::Lookup(txn) | Request::Resolve(txn) => Some(txn.id),
-            _ => None,
-        }
+        self.request.txn().map(|txn| txn.id)
     }
 
     fn bytes(&self) -> usize {

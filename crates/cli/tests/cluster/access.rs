@@ -197,6 +197,35 @@ async fn nothing_is_called_cancelled_in_the_name_of_an_application_that_never_wa
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_administrator_is_never_told_that_another_applications_sale_is_cancelled() {
+    let cluster = Cluster::secure().await;
+    let [shop, rival] = ["shop", "rival"]
+        .map(|app| client_with(&cluster, Some(enrol(&cluster, app, "write:seats").0)));
+    let sale = Transaction::new(theft());
+    committed(shop.commit(&sale).await.unwrap());
+    let wire = Wire::to(&cluster, cluster.group("catalog").members[0]);
+    let root = Wire::bearer(&cluster.keys().read_root_token().unwrap());
+    let call = format!("POST /v1/transactions/{}/resolve?timeout_ms=60000", sale.id);
+    let resolve = |header: &str| wire.call(&call, &format!("{root}{header}"), "");
+    // The second time, the rival has an outcome of its own.
+    for _ in 0..2 {
+        let refusal = cluster.client.resolve(sale.id).await;
+        assert!(matches!(refusal, Err(Error::Rejected(Rejection::Forbidden(_)))), "{refusal:?}");
+        for header in ["", "Ledgerline-App: rival\r\n"] {
+            until("a refusal", async || {
+                let (status, body) = resolve(header);
+                assert_ne!(status, 200, "{body}");
+                status == 403 && body.contains("another application")
+            })
+            .await;
+        }
+        let cancelled = Outcome::Aborted { reason: Reason::Cancelled, op: None };
+        assert_eq!(rival.resolve(sale.id).await, Ok(cancelled), "it learns nothing");
+    }
+    assert!(resolve("Ledgerline-App: shop\r\n").1.contains("committed"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revoked_token_loses_its_open_streams_and_stays_revoked() {
     let cluster = stocked().await;
     let [(token, id), (kept, _)] =

@@ -18,11 +18,11 @@ mod load;
 mod proposals;
 mod stamping;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
-use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Rejection, Term};
+use ledgerline_model::{AppId, GroupId, GroupKind, Invalid, Outcome, Reason, Rejection, Term};
 use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
@@ -50,6 +50,8 @@ pub struct Driver {
     /// Every id that has been taken on and has no outcome yet.
     pending: HashMap<TxnKey, Pending>,
     pending_bytes: usize,
+    /// Every application that has had one of those.
+    apps: BTreeSet<AppId>,
     /// How many of those have had to wait for a key.
     parked: usize,
     /// Every attempt that may still commit, by sequence number.
@@ -63,8 +65,9 @@ pub struct Driver {
     fences: Vec<Term>,
     pub room: Room,
     proposals: Proposals,
-    /// "No outcome yet" is a read, which a deposed leader must not answer.
-    lookups: VecDeque<(Round, Caller, TxnKey)>,
+    /// "No outcome yet" is a read, which a deposed leader must not answer. So is "nobody else has
+    /// committed it".
+    lookups: VecDeque<(Round, Caller, Request)>,
     cold: ColdRequests,
     /// The abort that is being timed, and since when.
     timed_undo: Option<(u64, Moment)>,
@@ -115,6 +118,7 @@ impl Driver {
             term,
             pending: HashMap::default(),
             pending_bytes: 0,
+            apps: BTreeSet::new(),
             parked: 0,
             attempts: BTreeMap::new(),
             next_sequence: 1,
@@ -166,15 +170,13 @@ impl Driver {
         cx: &mut Context,
     ) -> Result<(), Fault> {
         work::charge(cost::STEP);
-        let (txn, digest) = match &request {
-            Request::Commit(plan) => (plan.key, Some(plan.digest)),
-            Request::Lookup(txn) | Request::Resolve(txn) => (*txn, None),
-            _ => return Ok(()),
-        };
+        let Some(txn) = request.txn() else { return Ok(()) };
         // A leader that is behind is asked about the same ids again and again. The table cannot have
         // an outcome that is still pending, and a search of all its layers would put the leader further behind.
-        let is_pending = self.pending.contains_key(&txn) && !cx.state.has_expired(txn);
-        let known = match if is_pending { Ok(None) } else { known(txn, digest, cx) } {
+        let is_pending = self.pending.contains_key(&txn)
+            && !cx.state.has_expired(txn)
+            && !matches!(request, Request::ResolveAsAdmin(_));
+        let known = match if is_pending { Ok(None) } else { known(txn, &request, cx) } {
             Err(Fault::Miss(miss)) => {
                 probe!("a request waits for an outcome from the disk");
                 missed.join_new(miss);
@@ -187,19 +189,41 @@ impl Driver {
             known => known?,
         };
         let response = match (known, request) {
-            (Some(response), _) => Some(response),
-            (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
-            (None, Request::Resolve(_)) => self.cancel(caller, txn, cx).err(),
-            (None, _) if self.lookups.len() >= cx.shared.tuning.transactions => Some(OVERLOADED),
-            (None, _) => {
-                self.lookups.push_back((cx.replica.confirm(), caller, txn));
+            // Nobody can say yet whether that one will commit. The gateway asks again.
+            (None | Some(Response::Decided(CANCELLED)), Request::ResolveAsAdmin(_))
+                if self.is_anothers(txn) =>
+            {
                 None
             }
+            (Some(Response::Decided(CANCELLED)), request @ Request::ResolveAsAdmin(_)) => {
+                self.look_up(caller, request, cx)
+            }
+            (Some(response), _) => Some(response),
+            (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
+            (None, Request::Resolve(_) | Request::ResolveAsAdmin(_)) => {
+                self.cancel(caller, txn, cx).err()
+            }
+            (None, request) => self.look_up(caller, request, cx),
         };
         if let Some(response) = response {
             cx.shared.respond(caller, response);
         }
         Ok(())
+    }
+
+    /// Whether another application has the same id under way.
+    fn is_anothers(&self, txn: TxnKey) -> bool {
+        let mut others = self.apps.iter().filter(|&&app| app != txn.app);
+        others.any(|&app| self.pending.contains_key(&TxnKey { app, ..txn }))
+    }
+
+    /// Has the request answered once this leader is confirmed, unless it returns a refusal.
+    fn look_up(&mut self, caller: Caller, request: Request, cx: &mut Context) -> Option<Response> {
+        if self.lookups.len() >= cx.shared.tuning.transactions {
+            return Some(OVERLOADED);
+        }
+        self.lookups.push_back((cx.replica.confirm(), caller, request));
+        None
     }
 
     /// The outcome has come back from the log, or else the id expired on its way there.
@@ -299,13 +323,12 @@ impl Driver {
     fn answer_lookups(&mut self, cx: &mut Context) -> Result<(), Fault> {
         let (confirmed, slice) = (cx.replica.confirmed(), cx.shared.budget.slice());
         while cx.shared.budget.allows(slice)
-            && let Some((_, caller, txn)) = self.lookups.pop_front_if(|next| next.0 <= confirmed)
+            && let Some((_, caller, request)) =
+                self.lookups.pop_front_if(|next| next.0 <= confirmed)
         {
-            match known(txn, None, cx) {
+            match known(request.txn().expect("it is about an id"), &request, cx) {
                 // The block has been evicted since the lookup arrived, so that begins again.
-                Err(Fault::Miss(_)) => {
-                    self.handle_request(caller, Request::Lookup(txn), RESEND_AFTER, cx)?
-                }
+                Err(Fault::Miss(_)) => self.handle_request(caller, request, RESEND_AFTER, cx)?,
                 known => cx.shared.respond(caller, known?.unwrap_or(Response::Undecided)),
             }
         }
@@ -372,7 +395,7 @@ impl Driver {
         let pending = &self.pending[&txn];
         if pending.proposed.is_none() {
             self.end_attempt(pending.sequence, None, cx);
-            self.propose(txn, None, Outcome::Aborted { reason: Reason::Cancelled, op: None }, cx);
+            self.propose(txn, None, CANCELLED, cx);
         }
         Ok(())
     }
@@ -389,6 +412,7 @@ impl Driver {
 
     fn take_on(&mut self, txn: TxnKey, asker: Asker, bytes: usize, now: Moment) {
         self.pending_bytes += bytes;
+        self.apps.insert(txn.app);
         let pending = Pending {
             askers: [asker].into(),
             bytes,
@@ -424,6 +448,7 @@ impl Driver {
     }
 }
 
+const CANCELLED: Outcome = Outcome::Aborted { reason: Reason::Cancelled, op: None };
 const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
 
 fn shed(cause: Unavailable, cx: &mut Context) -> Response {
@@ -432,16 +457,22 @@ fn shed(cause: Unavailable, cx: &mut Context) -> Response {
     Response::Unavailable(cause)
 }
 
-/// The answer, if the applied log has one. It can never change, so any replica could give it.
-fn known(
-    txn: TxnKey,
-    digest: Option<ContentDigest>,
-    cx: &Context,
-) -> Result<Option<Response>, Fault> {
+/// The answer, if the applied log has one. An outcome never changes, so any replica could give it.
+fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response>, Fault> {
+    let digest = if let Request::Commit(plan) = request { Some(plan.digest) } else { None };
     if cx.state.has_expired(txn) {
         return Ok(Some(response(None, digest)));
     }
-    Ok(outcomes::find(cx.replica.table(), txn)?.map(|decided| response(Some(decided), digest)))
+    let own = outcomes::find(cx.replica.table(), txn)?;
+    if matches!(request, Request::ResolveAsAdmin(_))
+        && own.is_none_or(|it| it.digest.is_none())
+        && outcomes::is_committed_by_any(cx.replica.table(), txn.id)?
+    {
+        let problem = "was committed by another application: name that one with `--as-app`, or in \
+            the header `Ledgerline-App`";
+        return Ok(Some(Response::Rejected(Rejection::Forbidden(Invalid::new("id", problem)))));
+    }
+    Ok(own.map(|decided| response(Some(decided), digest)))
 }
 
 fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Response {

@@ -1,0 +1,72 @@
+//! Requests of applications that have tokens. The history knows of none, so these go past it.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::{AppId, NodeId, Outcome, Reason, Rejection, Transaction};
+use ledgerline_protocol::{CommitPlan, Request, RequestId, Response, TxnKey};
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+const SHOP: AppId = AppId(7);
+const RIVAL: AppId = AppId(8);
+
+impl Script {
+    fn sale_by_the_shop(&mut self) -> Result<CommitPlan> {
+        let (id, ops) = (self.new_id(0), vec![ops::put("block", "1", "ann")]);
+        Ok(CommitPlan::new(&self.setup.topology, SHOP, &Transaction { id, ops, basis: None })?)
+    }
+
+    /// Returns the next response to this or an earlier request, if one comes in that time.
+    fn submit(&mut self, via: NodeId, request: Request, wait_ms: u64) -> Option<Response> {
+        let id = RequestId(1 << 40 | self.now().as_micros() as u64);
+        self.cluster.submit(via, id, request, ms(5_000), ms(0));
+        self.next_response(wait_ms)
+    }
+
+    fn next_response(&mut self, wait_ms: u64) -> Option<Response> {
+        let until = self.now() + ms(wait_ms);
+        self.cluster.run_until(until)?.1
+    }
+}
+
+fn is_committed(response: &Option<Response>) -> bool {
+    matches!(response, Some(Response::Decided(Outcome::Committed(_))))
+}
+
+fn is_refused(response: &Option<Response>) -> bool {
+    matches!(response, Some(Response::Rejected(Rejection::Forbidden(_))))
+}
+
+#[test]
+fn an_administrator_who_names_the_wrong_application_waits_for_a_sale_that_is_under_way()
+-> Result<()> {
+    let mut script = Script::new();
+    let sale = script.sale_by_the_shop()?;
+    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key });
+    script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    ensure!(script.submit(C0, Request::Commit(sale), 50).is_none(), LOST_TRACK);
+    let early = script.submit(C1, mistaken, 100);
+    ensure!(early.is_none(), "it was told {early:?}");
+    script.release();
+    ensure!(is_committed(&script.next_response(1_000)), LOST_TRACK);
+    let told = script.next_response(1_000);
+    ensure!(is_refused(&told), "it was told {told:?}");
+    Ok(())
+}
+
+/// That would tell them of it.
+#[test]
+fn an_administrator_cancels_an_id_for_no_other_application() -> Result<()> {
+    let mut script = Script::new();
+    let sale = script.sale_by_the_shop()?;
+    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key });
+    let cancelled = Outcome::Aborted { reason: Reason::Cancelled, op: None };
+    for _ in 0..2 {
+        let told = script.submit(C1, mistaken.clone(), 1_000);
+        ensure!(matches!(told, Some(Response::Decided(it)) if it == cancelled), "{told:?}");
+    }
+    ensure!(is_committed(&script.submit(C0, Request::Commit(sale), 1_000)));
+    let told = script.submit(C1, mistaken, 1_000);
+    ensure!(is_refused(&told), "it was told {told:?}");
+    Ok(())
+}
