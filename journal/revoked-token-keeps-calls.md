@@ -7,7 +7,7 @@
 **Fix.** Each token has one *lease* on a coordinator (`crates/api/src/lease.rs`), which every fetch of the list renews or revokes, and which all its requests share. It is asked while a body arrives, when the request is planned,
 and when it leaves the queue. When a lease ends, its requests are withdrawn from the gateway, so that nothing more is sent for them. They are told "unknown", never 401, since they may have had their effect.
 
-A copy that is already on its way to a leader is not called back. It can still be decided there, within the promised five seconds of its arrival. Its caller learns nothing of it.
+A copy that is already on its way to a leader is not called back, so [the leader checks it again](revoked-token-commits-late.md).
 
 **Test.** `crates/api/src/tests/revocation.rs` takes eight kinds of request through each stage.
 

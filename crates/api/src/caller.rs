@@ -8,7 +8,7 @@ use ledgerline_model::{
     Action, AppId, Invalid, Op, Read, ReadRequest, Rejection, Topology, Transaction, TxnId, doc,
     kv, ledger, limits,
 };
-use ledgerline_protocol::{CommitPlan, ReadPlan, Request, Response, TxnKey, Unavailable};
+use ledgerline_protocol::{CommitPlan, EntryTag, ReadPlan, Request, Response, TxnKey, Unavailable};
 use tokio::time::Instant;
 
 use crate::{costly::NoRoom, lease::Lease};
@@ -21,6 +21,8 @@ pub struct Caller {
     pub permissions: Option<Arc<[Permission]>>,
     /// Of its token, if that is in the registry and so can be revoked.
     pub hash: Option<Arc<str>>,
+    /// Of that entry in the registry, by which a decision group's leader checks it again.
+    pub tag: Option<EntryTag>,
     pub lease: Lease,
     /// An administrator has said whose ids the request means.
     pub names_its_app: bool,
@@ -58,7 +60,7 @@ impl Caller {
             self.may_apply(op).map_err(|lack| Rejection::Forbidden(lack.within("ops", index)))?;
         }
         self.may_read(txn.basis.as_ref().map_or(&[], |basis| &basis.reads))?;
-        self.is_verified().map(|()| Request::Commit(plan))
+        self.is_verified().map(|()| Request::Commit(CommitPlan { token: self.tag, ..plan }))
     }
 
     pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Denial> {

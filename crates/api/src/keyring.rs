@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use ledgerline_model::access::{Grant, Permission};
 use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Topology};
-use ledgerline_protocol::{Registry, Request, Response};
+use ledgerline_protocol::{EntryTag, Registry, Request, Response, timing::TOKEN_LEASE};
 use ledgerline_security::{APP_HEADER, ROOT_APP, Token, app_id};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -28,8 +28,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A new token is handed out this long after it was registered. So a copy that was asked for more
 /// recently has every token that anyone holds, and only such a copy may call a token unknown.
 pub const SETTLING: Duration = Duration::from_secs(1);
-/// An older copy no longer lets anyone at data. This bounds how long a revoked token can work.
-const LEASE: Duration = Duration::from_secs(10);
 
 pub struct Keyring {
     /// `None` on a cluster without authentication.
@@ -138,12 +136,13 @@ impl Keyring {
             let asked = Instant::now();
             if let Response::Registry(registry) = node.call(Request::Registry, FETCH_TIMEOUT).await
             {
-                let (mut callers, end) = (HashMap::new(), asked + LEASE);
+                let (mut callers, end) = (HashMap::new(), asked + TOKEN_LEASE);
                 for (hash, Grant { app, permissions }) in grants(&registry) {
                     let known = copy.borrow().callers.get(hash).map(|it| it.lease.clone());
                     let lease = known.inspect(|it| it.renew(end)).unwrap_or(Lease::until(end));
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
-                    let caller = Caller { app, permissions, lease, ..Caller::default() };
+                    let tag = Some(EntryTag::of(&format!("{REGISTRY_PREFIX}{hash}")));
+                    let caller = Caller { app, permissions, tag, lease, ..Caller::default() };
                     callers.insert(hash.into(), Caller { hash: Some(hash.into()), ..caller });
                 }
                 let present = callers.values().map(|caller| caller.app);

@@ -191,6 +191,10 @@ impl Gateway {
                 probe!("an id expires after it was taken on");
                 Response::Unavailable(Unavailable::TimedOut)
             }
+            (Work::Forward(Request::Registry), Response::Registry(registry)) => {
+                shared.tokens.learn(&registry, call.began);
+                Response::Registry(registry)
+            }
             (Work::Forward(_) | Work::Vet(_), response) => response,
         };
         self.end(id.0, response, shared);

@@ -26,6 +26,7 @@ mod questions;
 mod roll_call;
 mod stamper;
 mod timers;
+mod tokens;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -44,6 +45,7 @@ use self::dates::Dates;
 use self::driver::{Context, Driver};
 use self::questions::Question;
 use self::stamper::{Answer, Purpose, Stamper};
+use self::tokens::Tokens;
 use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
 
 const REMINDER_PERIOD: Duration = Duration::from_millis(250);
@@ -67,6 +69,7 @@ struct Shared {
     dates: Dates,
     directory: Directory,
     stamper: Stamper,
+    tokens: Tokens,
     out: Outbox,
 }
 
@@ -110,6 +113,7 @@ impl Coordinator {
                 dates: Dates::new(&topology),
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
+                tokens: Tokens::default(),
                 clock: Clock::default(),
                 out: Outbox::new(),
                 topology,

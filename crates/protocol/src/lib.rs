@@ -29,7 +29,9 @@ pub use message::{
     ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
-pub use request::{Admin, REMOVALS, Registry, Request, RequestId, Response, Unavailable, removals};
+pub use request::{
+    Admin, EntryTag, REMOVALS, Registry, Request, RequestId, Response, Unavailable, removals,
+};
 pub use seen::Seen;
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;

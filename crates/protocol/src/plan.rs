@@ -13,7 +13,7 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, canonical, check, codec};
+use crate::{ContentDigest, EntryTag, canonical, check, codec};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct TxnKey {
 pub struct CommitPlan {
     pub key: TxnKey,
     pub digest: ContentDigest,
+    /// The token that it was sent with, if that can be revoked.
+    pub token: Option<EntryTag>,
     /// An interactive transaction's snapshot.
     pub snapshot: Option<Timestamp>,
     /// As in its [`Basis`](ledgerline_model::Basis).
@@ -98,7 +100,7 @@ impl CommitPlan {
         let branches = encode_together(&bodies.0);
         let digest = ContentDigest::of(txn.id, &ops, snapshot, &reads, conditions_first);
         let key = TxnKey { id: txn.id, app };
-        let plan = Self { key, digest, snapshot, conditions_first, branches };
+        let plan = Self { key, digest, token: None, snapshot, conditions_first, branches };
         check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)
     }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use ledgerline_model::status::{LockHolder, NodeStatus};
-use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection};
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection, partition_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{CommitPlan, Gathered, ReadPlan, TxnKey, codec};
@@ -54,6 +54,16 @@ impl Request {
 
 /// The catalog's few cluster-wide settings, such as access tokens.
 pub type Registry = BTreeMap<String, Bytes>;
+
+/// Stands for the name of an entry of the registry, in eight bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryTag([u8; 8]);
+
+impl EntryTag {
+    pub fn of(name: &str) -> Self {
+        Self(partition_hash(name).to_le_bytes())
+    }
+}
 
 /// The catalog's own entry in the registry.
 pub const REMOVALS: &str = "removals";

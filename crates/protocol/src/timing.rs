@@ -12,6 +12,9 @@ use std::time::Duration;
 /// Once majorities can reach each other, outcomes are known and keys are free within this time.
 pub const PROMISE: Duration = Duration::from_secs(5);
 
+/// An older copy of the registry lets nobody at data. This bounds how long a revoked token can work.
+pub const TOKEN_LEASE: Duration = Duration::from_secs(10);
+
 /// A shut window probes its group after this much silence, and a gateway repeats its ping.
 pub const PROBE_AFTER: Duration = Duration::from_millis(100);
 /// A window grows while each round trip takes no longer. It is more than twice the round trip of

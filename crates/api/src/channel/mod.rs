@@ -342,8 +342,7 @@ impl Inbox {
             }
             if let Some(end) = warrant.end(lease) {
                 *first_lapse = Some(first_lapse.map_or(end, |first| first.min(end)));
-                // What has been passed on to a leader cannot be called back. It ends within the
-                // promised time, or by its timeout.
+                // Its caller should hear how it ended before the lease does.
                 if end - now < PROMISE {
                     timeout = timeout.min(end - now);
                 }

@@ -9,7 +9,7 @@ use futures_util::{FutureExt, stream};
 use http_body_util::BodyExt;
 use ledgerline_model::{NodeId, Topology, TxnId, cluster::Security};
 use ledgerline_proto::{Call, Encoded, pb};
-use ledgerline_protocol::{REMOVALS, Registry, Request, RequestId, Response, codec};
+use ledgerline_protocol::{EntryTag, REMOVALS, Registry, Request, RequestId, Response, codec};
 use ledgerline_security::Token;
 use prost::Message;
 use serde_json::json;
@@ -162,6 +162,18 @@ async fn a_request_that_was_begun_before_the_revocation_cannot_be_finished_after
                 "{path}: {status}"
             );
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_tells_its_leader_which_entry_of_the_registry_it_depends_on() {
+    for (path, body) in requests().iter().step_by(2).take(3) {
+        let scene = Scene::new().await;
+        let _status = scene.send(path, body).await;
+        let node = scene.node();
+        let (_, Request::Commit(plan)) = &node.taken[0] else { panic!("{path} is no commit") };
+        let entry = node.registry.iter().flat_map(Registry::keys).next();
+        assert_eq!(plan.token, entry.map(|name| EntryTag::of(name)));
     }
 }
 

@@ -364,6 +364,8 @@ impl Driver {
         } else if attempt.plan.snapshot >= Some(at) {
             // The client made the snapshot up, so nobody can say what it would have read.
             return self.abort(sequence, Reason::Conflict, None, cx);
+        } else if !cx.shared.tokens.allow(&attempt.plan, cx.now) {
+            return self.abort(sequence, Reason::Unavailable, None, cx);
         } else if !self.room.take(&attempt.plan.branches) {
             probe!("the feeds have no room for a commit");
             return self.abort(sequence, Reason::Busy, None, cx);

@@ -199,6 +199,8 @@ impl Driver {
                 self.look_up(caller, request, cx)
             }
             (Some(response), _) => Some(response),
+            // Its token is revoked, or else this node will soon know better, and the gateway asks again.
+            (None, Request::Commit(plan)) if !cx.shared.tokens.allow(&plan, cx.now) => None,
             (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
             (None, Request::Resolve(_) | Request::ResolveAsAdmin(_)) => {
                 self.cancel(caller, txn, cx).err()

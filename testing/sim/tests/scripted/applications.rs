@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_model::{AppId, NodeId, Outcome, Reason, Rejection, Transaction};
-use ledgerline_protocol::{CommitPlan, Request, RequestId, Response, TxnKey};
+use ledgerline_protocol::{CommitPlan, EntryTag, Request, RequestId, Response, TxnKey};
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -21,6 +21,27 @@ impl Script {
         let id = RequestId(1 << 40 | self.now().as_micros() as u64);
         self.cluster.submit(via, id, request, ms(5_000), ms(0));
         self.next_response(wait_ms)
+    }
+
+    /// The leader has heard of the token, as its API layer would see to.
+    fn sale_with_a_token(&mut self) -> Result<Request> {
+        self.set_token(Some(""))?;
+        self.tell_the_leader()?;
+        let token = Some(EntryTag::of("token"));
+        Ok(Request::Commit(CommitPlan { token, ..self.sale_by_the_shop()? }))
+    }
+
+    fn set_token(&mut self, value: Option<&'static str>) -> Result<()> {
+        let (name, value) = ("token".into(), value.map(Into::into));
+        let done = self.submit(C0, Request::Register { name, value, removals: 0 }, 1_000);
+        ensure!(matches!(done, Some(Response::Done)), LOST_TRACK);
+        Ok(())
+    }
+
+    fn tell_the_leader(&mut self) -> Result<()> {
+        let copy = self.submit(C2, Request::Registry, 1_000);
+        ensure!(matches!(copy, Some(Response::Registry(_))), LOST_TRACK);
+        Ok(())
     }
 
     fn next_response(&mut self, wait_ms: u64) -> Option<Response> {
@@ -68,5 +89,42 @@ fn an_administrator_cancels_an_id_for_no_other_application() -> Result<()> {
     ensure!(is_committed(&script.submit(C0, Request::Commit(sale), 1_000)));
     let told = script.submit(C1, mistaken, 1_000);
     ensure!(is_refused(&told), "it was told {told:?}");
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> {
+    for (is_revoked, is_leader_told) in [(false, true), (true, true), (true, false)] {
+        let mut script = Script::new();
+        let sale = script.sale_with_a_token()?;
+        let lookup = Request::Lookup(sale.txn().expect(LOST_TRACK));
+        script.hold(|link, text| link == (C1, C2) && text.contains("CommitPlan"));
+        ensure!(!is_committed(&script.submit(C1, sale, 6_000)), LOST_TRACK);
+        if is_revoked {
+            script.set_token(None)?;
+        }
+        script.next_response(10_000);
+        if is_leader_told {
+            script.tell_the_leader()?;
+        }
+        script.release();
+        script.next_response(500);
+        let found = script.submit(C0, lookup, 1_000);
+        ensure!(is_committed(&found) != is_revoked, "revoked: {is_revoked}, and it is {found:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted() -> Result<()> {
+    let mut script = Script::new();
+    let sale = script.sale_with_a_token()?;
+    script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    ensure!(script.submit(C1, sale, 50).is_none(), LOST_TRACK);
+    script.set_token(None)?;
+    script.tell_the_leader()?;
+    script.release();
+    let told = script.next_response(1_000);
+    ensure!(matches!(told, Some(Response::Decided(Outcome::Aborted { .. }))), "{told:?}");
     Ok(())
 }

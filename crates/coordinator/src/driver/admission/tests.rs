@@ -36,6 +36,7 @@ fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
     let plan = CommitPlan {
         key: TxnKey { id: TxnId::generate(), app: AppId(0) },
         digest: codec::decode(&[0; 16]).expect("any sixteen bytes are a digest"),
+        token: None,
         snapshot: None,
         conditions_first: false,
         branches: [Branch {
