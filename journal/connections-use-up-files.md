@@ -9,6 +9,6 @@ for 10 s at a time. A node refuses to start with a limit that is too low for its
 
 **Test.** `connections::leaked_connections_leave_a_node_its_own_files_and_let_newcomers_in`.
 
-**Cost.** Below a limit of about 33,000, a node takes fewer than 16,384 connections. Its own files are not counted: a table that needs more than the rest still stops it.
+**Cost.** Below a limit of about 33,000, a node takes fewer than 16,384 connections. Its own files are not counted: a table that needs more than the rest [still stops it](tables-use-up-files.md).
 
 **Checked.** An independent check read the change, ran nothing against it, and found nothing.

@@ -20,6 +20,11 @@ impl MemoryDisk {
         self.create(name, Access::Bulk).unwrap().write_at(0, bytes).unwrap();
     }
 
+    #[cfg(test)]
+    pub fn open_files(&self) -> usize {
+        self.files.lock().unwrap().values().filter(|file| Arc::strong_count(file) > 1).count()
+    }
+
     pub fn contents(&self) -> BTreeMap<String, Vec<u8>> {
         let files = self.files.lock().unwrap();
         files.iter().map(|(name, file)| (name.clone(), file.0.lock().unwrap().clone())).collect()

@@ -342,3 +342,28 @@ async fn a_web_page_from_elsewhere_cannot_use_a_local_cluster() {
     let own = format!("{host}Origin: http://{}\r\n", wire.address);
     assert_eq!(wire.call("GET /v1/status", &own, "").0, 200);
 }
+
+// Known issue: connections-hold-buffers
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "half-sent frames took")]
+async fn a_connection_that_stops_in_the_middle_of_a_frame_holds_little() {
+    const CONNECTIONS: u64 = 400;
+    let cluster = Cluster::small().await;
+    let node = cluster.group("catalog").members[0];
+    let (wire, before) = (Wire::to(&cluster, node), peak_mib(&cluster, node));
+    let large = frame(0xf0, 0, 0, &vec![1; ledgerline_proto::FRAME_BYTES as usize]);
+    let _stalled = Vec::from_iter((0..CONNECTIONS).map(|_| {
+        let preface = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(4, 0, 0, &[])].concat();
+        let mut stream = wire.begin_with(&preface);
+        // The node's settings allow so large a frame once they are acknowledged.
+        stream.read_exact(&mut [0; 9]).unwrap();
+        stream.write_all(&[&frame(4, 1, 0, &[]), &large[..large.len() - 1]].concat()).unwrap();
+        stream
+    }));
+    for _ in 0..200 {
+        let each_kib = ((peak_mib(&cluster, node) - before) << 10) / CONNECTIONS;
+        assert!(each_kib < 64, "half-sent frames took {each_kib} KiB on each connection");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

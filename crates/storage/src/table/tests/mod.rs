@@ -2,6 +2,7 @@
 
 mod cold;
 mod cramped;
+mod files;
 mod large;
 mod misplaced;
 mod model;
