@@ -1,14 +1,18 @@
-# Nobody relays for a coordinator that is cut off from one leader
+# Nobody relayed for a coordinator that was cut off from one leader
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** A coordinator that could not reach one leader answered "unknown" for that group's ids for as long as the link was cut. It cost time, and gave no wrong answer.
 
-**How it shows.** A coordinator that cannot reach one leader answers "unknown" for that group's ids for as long as the link is cut.
+**Cause.** A coordinator sent only to the leader itself.
 
-**Cause.** A coordinator forwards only to the leader itself.
+**Fix.** The reminders that coordinators exchange four times a second now say who hears whom. After about a second in which a link has not worked both ways, each end sends by way of a third coordinator that reaches both
+(`crates/coordinator/src/detours.rs`). That covers requests, their answers, timestamps and the news of leaders, but not Raft. A store node's detour is dropped.
 
-**Fixed for the Rust client.** If it cannot reach a leader itself, it passes over the coordinators that name no leader for that group.
-It then has the outcome in 0.3 s. The test is `calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it`, in
-`crates/client/src/routes.rs`. During an election a slow call may be resent once or twice more. No independent check has tried to break it yet.
-A caller over HTTP must still ask another coordinator, as the Python client does.
+The Rust client, if it cannot reach a leader itself, also passes over the coordinators that name no leader for that group. During an election a slow call may then be resent once or twice more.
 
-**Expected to fail:** `testing/defects/nobody-relays.py`, and `known_issues::an_outcome_can_be_had_from_a_coordinator_that_is_cut_from_the_leader_alone`, in the simulator.
+**What it does not cover.** A link that is only slow or lossy is still used, and there is no way through two others. A coordinator that is cut off from a shard's leader [gets no help from this](reads-take-no-detour.md).
+
+**Tests.** `scripted/detours.rs`, and `calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it` in `crates/client/src/routes.rs`. `rush` [no longer avoids](corrected-checks.md#a-coordinator-that-is-cut-off-from-the-leader) such a coordinator.
+
+**Cost.** A reminder has one more byte for each coordinator. A detour takes two hops, and the helpers' bandwidth. After a link is mended, it may go unused for half a second. The peer protocol has one more message.
+
+**Checked.** An independent check read it for loops, forged senders and a helper's restart, and ran nothing. It asked for the reads to be listed as open.

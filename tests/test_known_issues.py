@@ -16,7 +16,6 @@ pytestmark = pytest.mark.script
 OPEN = [
     "cold-commit-starves",
     "cold-replay-never-ends",
-    "nobody-relays",
     "offers-jam-a-link",
     "retries-outlast-the-surge",
     "shard-waits-for-unrelated-group",

@@ -5,7 +5,8 @@
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `driver` runs
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
-//! - The `directory` remembers who leads each group, and `dates` what the other clocks say.
+//! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
+//!   `detours` which links are cut.
 //!
 //! These parts talk by messages even within a node, so there is one path whoever leads what. They
 //! share the thread by a `budget`, so that a turn is short however much is waiting.
@@ -14,6 +15,7 @@ mod budget;
 mod catalog;
 mod dates;
 mod decider;
+mod detours;
 mod directory;
 mod driver;
 mod feeds;
@@ -42,6 +44,7 @@ use ledgerline_storage::{Fault, Job, Lane};
 
 use self::budget::Budget;
 use self::dates::Dates;
+use self::detours::Detours;
 use self::driver::{Context, Driver};
 use self::questions::Question;
 use self::stamper::{Answer, Purpose, Stamper};
@@ -58,6 +61,7 @@ pub struct Coordinator {
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
     stamped: VecDeque<(Purpose, Timestamp)>,
     reminding: Every,
+    detours: Detours,
 }
 
 /// What every part of the node uses.
@@ -99,6 +103,7 @@ impl Coordinator {
     pub fn new(
         replicas: Vec<Replica>,
         topology: Arc<Topology>,
+        me: NodeId,
         tuning: Tuning,
         first_number: u64,
     ) -> Self {
@@ -121,6 +126,7 @@ impl Coordinator {
             },
             stamped: VecDeque::new(),
             reminding: Every::new(REMINDER_PERIOD),
+            detours: Detours::new(me),
         }
     }
 
@@ -237,13 +243,17 @@ impl Coordinator {
             (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
                 self.handle_stamped(from, batch, Answer { term, stamps, seen });
             }
-            (ToCoordinator::Reminder { issued, unix_ms, believed_ms }, None) => {
+            (
+                ToCoordinator::Reminder { issued, unix_ms, believed_ms, hears_you, reaches },
+                None,
+            ) => {
+                self.detours.hear(from, hears_you, reaches);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
                     self.shared.dates.hear(from, unix_ms, believed_ms);
                 } else {
                     // A gateway that is in no group hears the date only by asking.
-                    self.shared.send(from, self.reminder());
+                    self.shared.send(from, self.reminder_for(from));
                 }
             }
             (ToCoordinator::Halted(group, halt), None) => {
@@ -284,6 +294,11 @@ impl Coordinator {
     /// Messages to send, some of them to this node, to be drained.
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.shared.out
+    }
+
+    /// Whom to send what, so that a message gets to another node.
+    pub fn route(&self, to: NodeId, message: Message) -> (NodeId, Message) {
+        self.detours.route(to, message)
     }
 
     /// Responses to accepted requests, to be drained.
@@ -339,18 +354,22 @@ impl Coordinator {
 
     fn remind(&mut self) {
         if self.reminding.is_due(self.shared.clock.now) {
-            let (reminder, Shared { topology, out, .. }) = (self.reminder(), &mut self.shared);
-            out.extend(topology.coordinators().iter().map(|&node| (node, reminder.clone().into())));
+            self.detours.begin_round();
+            for &node in self.shared.topology.clone().coordinators() {
+                self.shared.out.push((node, self.reminder_for(node).into()));
+            }
         }
     }
 
-    fn reminder(&self) -> ToCoordinator {
+    fn reminder_for(&self, node: NodeId) -> ToCoordinator {
         let commits = self.deciders.iter().map(Decider::newest_commit);
         let issued = commits.fold(self.shared.stamper.issued(), Timestamp::max);
         ToCoordinator::Reminder {
             issued,
             unix_ms: self.shared.clock.unix_ms,
             believed_ms: self.date_ms(),
+            hears_you: self.detours.hears(node),
+            reaches: self.detours.reaches(),
         }
     }
 

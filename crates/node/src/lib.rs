@@ -84,7 +84,7 @@ impl Node {
             _ => {
                 let first_number = rng.u64(..1 << 62);
                 let coordinator =
-                    Coordinator::new(replicas, topology.clone(), tuning, first_number);
+                    Coordinator::new(replicas, topology.clone(), me, tuning, first_number);
                 Role::Coordinator(Box::new(coordinator))
             }
         };
@@ -250,6 +250,10 @@ impl Node {
                 any_own = true;
                 self.route(to, message)?;
             } else {
+                let (to, message) = match &self.role {
+                    Role::Coordinator(coordinator) => coordinator.route(to, message),
+                    Role::Store(_) => (to, message),
+                };
                 output.messages.push((to, Message::Protocol(message)));
             }
         }
@@ -296,6 +300,13 @@ impl Node {
             }
             (Request(id, request, timeout), Role::Coordinator(it)) if sender_shard.is_none() => {
                 it.handle_request(from, id, request, timeout)?;
+            }
+            (Detour(detour), Role::Coordinator(_)) if sender_shard.is_none() => {
+                if detour.to != self.me {
+                    self.outbox.push((detour.to, Detour(detour)));
+                } else if let Ok(message) = protocol::codec::decode(&detour.body) {
+                    self.route(detour.from, message)?;
+                }
             }
             (Response(id, response), Role::Coordinator(it)) => {
                 it.handle_response(from, id, response)

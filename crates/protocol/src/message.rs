@@ -21,6 +21,18 @@ pub enum Message {
     /// From the coordinator that took a request, to the node that can carry it out.
     Request(RequestId, Request, Duration),
     Response(RequestId, Response),
+    Detour(Detour),
+}
+
+/// A message between two coordinators that are cut off from each other, by way of a third.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// It is a request to commit, of which clients can cause any amount.
+    pub is_bulk: bool,
+    /// An encoded [`Message`], so that no sender can make decoding recurse.
+    pub body: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +146,7 @@ pub enum ToCoordinator {
         /// By seat, the sender's own included.
         seen: Vec<crate::Seen>,
     },
-    /// To every coordinator now and then.
+    /// To every coordinator now and then, and never by a [`Detour`].
     Reminder {
         /// For the catalog's replicas, in case all their disks have gone back to before this.
         issued: Timestamp,
@@ -142,6 +154,10 @@ pub enum ToCoordinator {
         unix_ms: u64,
         /// The date as the sender has had it from a majority, if it has.
         believed_ms: Option<u64>,
+        /// Whether the sender has lately had a reminder from the recipient.
+        hears_you: bool,
+        /// Those whom it hears, and who hear it.
+        reaches: Vec<NodeId>,
     },
     /// From a decision group's leader to its followers, now and then, in place of [`Message::Leads`].
     Halted(GroupId, Halt),

@@ -77,6 +77,8 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                     issued: Timestamp::MAX,
                     unix_ms: u64::MAX,
                     believed_ms: Some(0),
+                    hears_you: true,
+                    reaches: vec![NodeId(0), NodeId(1), NodeId(2)],
                 }
                 .into(),
             ]
@@ -87,6 +89,17 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                 Response(*id, protocol::Response::Decided(Outcome::Committed(Timestamp(1)))),
                 Request(RequestId(1), protocol::Request::Registry, *timeout),
                 Request(RequestId(2), drain, *timeout),
+                // In the name of the node that was asked.
+                protocol::Message::Detour(protocol::Detour {
+                    from: to,
+                    to: NodeId(0),
+                    is_bulk: false,
+                    body: codec::encode(&Response(
+                        *id,
+                        protocol::Response::Decided(Outcome::Committed(Timestamp(1))),
+                    ))
+                    .into(),
+                }),
             ]
         }
         Leads(group, _) if *group == own.id => return Vec::new(),

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_node::Message;
-use ledgerline_protocol::{self as protocol, Request, ToCoordinator, ToShard};
+use ledgerline_protocol::{self as protocol, Detour, Request, ToCoordinator, ToShard};
 use serde::Serialize;
 
 use super::frame::{self, BadFrame};
@@ -26,6 +26,7 @@ pub fn is_bulk(message: &Message) -> bool {
             Shard(ToShard::Read(_))
                 | Coordinator(ToCoordinator::Readings { .. })
                 | protocol::Message::Request(_, Request::Commit(_), _)
+                | protocol::Message::Detour(Detour { is_bulk: true, .. })
         )
     )
 }

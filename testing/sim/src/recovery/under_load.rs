@@ -56,10 +56,7 @@ pub fn within_five_seconds_under_load(
         }
         for (&id, call) in &mut questions {
             if is_over(sim, *call) {
-                let last = call.and_then(|call| sim.history.call(call).node);
-                let mut worth_asking = nodes.clone();
-                worth_asking.retain(|&it| Some(it) != last || !is_partly_cut_off(sim, it, &nodes));
-                *call = Some(sim.send(dice.pick(&worth_asking), Ask::Resolve(id), TIMEOUT));
+                *call = Some(sim.send(dice.pick(&nodes), Ask::Resolve(id), TIMEOUT));
             }
         }
         if !has_served {
@@ -105,14 +102,6 @@ pub fn keys_keep_clearing(
         clients.run_until(sim, sim.now() + 2 * POLL);
     }
     Ok(())
-}
-
-/// Whether a coordinator is cut from one that another of the `healed` still reaches. That one may
-/// lead, and nobody relays requests to it, so a client has to try elsewhere.
-fn is_partly_cut_off(sim: &Sim, node: NodeId, healed: &[NodeId]) -> bool {
-    let is_cut = |a, b| sim.cluster.network.is_cut((a, b)) || sim.cluster.network.is_cut((b, a));
-    let mut lost = sim.setup.topology.coordinators().iter().filter(|&&other| is_cut(node, other));
-    lost.any(|&other| healed.iter().any(|&it| it != other && !is_cut(it, other)))
 }
 
 fn is_over(sim: &Sim, call: Option<RequestId>) -> bool {

@@ -19,7 +19,7 @@ const PATIENCE: Duration = ms(60_000);
 
 impl Script {
     /// Asks each of these coordinators in turn, and fails unless the outcome comes in five seconds.
-    fn must_resolve_in_time(&mut self, id: TxnId, via: &[NodeId]) -> Result<Outcome> {
+    pub fn must_resolve_in_time(&mut self, id: TxnId, via: &[NodeId]) -> Result<Outcome> {
         let began = self.now();
         for &node in via.iter().cycle() {
             let response = self.call(node, Ask::Resolve(id), PROMISE);
@@ -61,19 +61,6 @@ fn each<T: std::fmt::Debug + Copy>(control: T, cases: &[T], run: impl Fn(T) -> R
     let failed = cases.iter().filter_map(|&it| Some(format!("{it:?}: {:#}", run(it).err()?)));
     let failed = Vec::from_iter(failed);
     assert!(failed.is_empty(), "{}", failed.join("\n"));
-}
-
-/// "Any coordinator takes any request", and `C1` reaches a majority.
-// Known issue: nobody-relays
-#[test]
-#[should_panic(expected = "the answer is still Some(Unavailable")]
-fn an_outcome_can_be_had_from_a_coordinator_that_is_cut_from_the_leader_alone() {
-    each(C0, &[C1], |via| {
-        let mut script = Script::new();
-        script.cut(&[C1], &[C2]);
-        let id = script.new_id(0);
-        script.must_resolve_in_time(id, &[via]).map(drop)
-    })
 }
 
 /// Two of three are up, on their own disks, and reach each other.

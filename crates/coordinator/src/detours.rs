@@ -1,0 +1,89 @@
+//! The way round a link between two coordinators that is cut, while others reach both.
+//!
+//! Otherwise a gateway that could not reach one leader would have no outcomes, timestamps or tokens for
+//! as long as that lasted. The reminders that coordinators exchange show which links work both ways.
+//! Raft's messages take no detour: a group needs only a majority. A wrong choice loses messages, and
+//! so costs time.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::NodeId;
+use ledgerline_protocol::{Detour, Message, Request, ToCoordinator, codec, probe};
+
+/// A link counts as cut once this node has sent more reminders than this with no sign of it. They are
+/// counted rather than timed, so that a node that was stalled blames no link for it.
+const SILENT_ROUNDS: u64 = 3;
+
+pub struct Detours {
+    me: NodeId,
+    round: u64,
+    peers: BTreeMap<NodeId, Peer>,
+    /// For each node that is reached only through another. As a rule it is empty.
+    via: BTreeMap<NodeId, NodeId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The rounds of its last reminder, and of its last that said that it hears this node.
+    heard: u64,
+    linked: Option<u64>,
+    reaches: Vec<NodeId>,
+}
+
+impl Detours {
+    pub fn new(me: NodeId) -> Self {
+        Self { me, round: 0, peers: BTreeMap::new(), via: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, from: NodeId, hears_me: bool, reaches: Vec<NodeId>) {
+        if from == self.me {
+            return;
+        }
+        let peer = self.peers.entry(from).or_default();
+        (peer.heard, peer.reaches) = (self.round, reaches);
+        if hears_me {
+            peer.linked = Some(self.round);
+            self.via.remove(&from);
+        }
+    }
+
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| self.round - peer.heard <= SILENT_ROUNDS)
+    }
+
+    pub fn reaches(&self) -> Vec<NodeId> {
+        let is_recent = |round| self.round - round <= SILENT_ROUNDS;
+        let linked = self.peers.iter().filter(|(_, peer)| peer.linked.is_some_and(is_recent));
+        linked.map(|(&node, _)| node).collect()
+    }
+
+    /// Those who could pass messages on take turns, since one of them may be slow.
+    pub fn begin_round(&mut self) {
+        self.round += 1;
+        let (reached, mut ways) = (self.reaches(), BTreeMap::<_, Vec<_>>::new());
+        for &helper in &reached {
+            let beyond = self.peers[&helper].reaches.iter();
+            for &node in beyond.filter(|&it| *it != self.me && !reached.contains(it)) {
+                ways.entry(node).or_default().push(helper);
+            }
+        }
+        let choose = |helpers: Vec<NodeId>| helpers[self.round as usize % helpers.len()];
+        self.via = ways.into_iter().map(|(node, helpers)| (node, choose(helpers))).collect();
+    }
+
+    /// Whom to send what, so that this message gets there.
+    pub fn route(&self, to: NodeId, message: Message) -> (NodeId, Message) {
+        match (self.via.get(&to), &message) {
+            (None, _)
+            | (_, Message::Detour(_) | Message::Coordinator(ToCoordinator::Reminder { .. })) => {
+                (to, message)
+            }
+            (Some(&helper), _) => {
+                probe!("a message goes round a cut link");
+                let is_bulk = matches!(message, Message::Request(_, Request::Commit(_), _));
+                let body = codec::encode(&message).into();
+                (helper, Message::Detour(Detour { from: self.me, to, is_bulk, body }))
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! One link is cut, and other coordinators reach both of its ends.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{NodeId, ReadRequest};
+use ledgerline_protocol::Response;
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::{C0, C1, C2, SEATS, Script};
+
+#[test]
+fn an_outcome_can_be_had_from_a_coordinator_that_is_cut_from_the_leader_alone() -> Result<()> {
+    for links in [&[(C1, C2), (C2, C1)][..], &[(C1, C2)], &[(C2, C1)]] {
+        let mut script = Script::new();
+        script.cluster.network.cut(links);
+        let id = script.new_id(0);
+        script.must_resolve_in_time(id, &[C1]).with_context(|| format!("{links:?}"))?;
+        script.commit(C1, vec![ops::take("block", "1", "ann")])?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
+fn reads_though_cut_from(leader: NodeId) -> Result<()> {
+    let mut script = Script::new();
+    script.cut(&[C1], &[leader]);
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+    let answer = script.call(C1, read, ms(5_000));
+    let is_read = matches!(answer, Some(Response::Read(_) | Response::Gathered(_)));
+    ensure!(is_read, "the read got {answer:?}");
+    script.finish()
+}
+
+#[test]
+fn a_coordinator_that_is_cut_from_the_catalogs_leader_alone_can_read() -> Result<()> {
+    reads_though_cut_from(C0)
+}
+
+// Known issue: reads-take-no-detour
+#[test]
+#[should_panic(expected = "the read got Some(Unavailable")]
+fn a_coordinator_that_is_cut_from_a_shards_leader_alone_can_read() {
+    reads_though_cut_from(SEATS[0]).unwrap();
+}
