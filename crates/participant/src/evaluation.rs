@@ -37,8 +37,8 @@ pub struct Evaluation {
     /// The first key that was in its way. Once there is one, the evaluation goes on only to the end
     /// of the slice, in case something later fails for certain and there is no need to wait.
     obstacle: Option<Obstacle>,
-    /// What its operations have needed from the disk. Once there is any, the evaluation goes on only
-    /// to find the rest, so that it is all read at once.
+    /// What its reads and operations have needed from the disk. Once there is any, the evaluation goes
+    /// on only to find the rest, so that it is all read at once.
     miss: Miss,
     reads_confirmed: usize,
     confirming: Option<Box<Confirmation>>,
@@ -111,11 +111,11 @@ impl Evaluation {
         }
         let verdict = match (result, self.obstacle.take()) {
             (Err(Stop::Fault(fault)), _) => return Err(fault),
-            (Err(Stop::Missed(miss)), _) => Verdict::Missed(miss),
+            (Err(Stop::Missed(_)), _) => unreachable!("whatever a branch misses is noted"),
             (Err(Stop::Paused), None) => {
                 self.changes.claim(locks).map_or_else(Verdict::Blocked, |()| Verdict::Paused)
             }
-            // Whatever came after a miss was judged without that operation.
+            // Whatever came after a miss was judged without that read or operation.
             _ if !self.miss.is_empty() => Verdict::Missed(mem::take(&mut self.miss)),
             (Err(Stop::Refused(reason)), _) if self.holds_failure && op.is_some() => {
                 self.hold_failure(reason, op, locks)
@@ -165,10 +165,12 @@ impl Evaluation {
             let (store, changes) = (view.setup.store, &mut self.changes);
             let begin = || Box::new(Confirmation::new(store, query, snapshot, changes, locks));
             let confirming = self.confirming.get_or_insert_with(begin);
-            match confirming.resume(query, view, &mut self.reads_tally, changes, locks)? {
-                Finding::Untouched => {}
-                Finding::Rewritten => self.has_rewritten_reads = true,
-                Finding::Blocked(obstacle) => drop(self.obstacle.get_or_insert(obstacle)),
+            match confirming.resume(query, view, &mut self.reads_tally, changes, locks) {
+                Ok(Finding::Untouched) => {}
+                Ok(Finding::Rewritten) => self.has_rewritten_reads = true,
+                Ok(Finding::Blocked(obstacle)) => drop(self.obstacle.get_or_insert(obstacle)),
+                Err(Stop::Missed(miss)) => self.miss.join(miss),
+                Err(stop) => return Err(stop),
             }
             (self.confirming, self.reads_confirmed) = (None, self.reads_confirmed + 1);
             view.pause_if_due()?;

@@ -11,10 +11,6 @@ use crate::{Finished, Replica};
 /// The owner's name for a request. An older one has a lower number.
 type Ticket = u64;
 
-/// A fetch takes no more requests once it has so many pieces. If it were long, its first pieces could
-/// be evicted before its end. Guessed: about what a device queues. See `journal/cold-reads.md`.
-const PIECES_PER_FETCH: usize = 128;
-
 #[derive(Default)]
 pub struct Fetches {
     /// Who waits for a later fetch, who for the one under way, and who can try again.
@@ -42,7 +38,7 @@ impl Fetches {
         }
         self.fetched.append(&mut self.fetching);
         let mut all = Miss::default();
-        while all.pieces() < PIECES_PER_FETCH
+        while all.pieces() < Miss::PIECES_AT_ONCE
             && let Some((ticket, miss)) = self.queued.pop_first()
         {
             all.join(miss);

@@ -17,7 +17,7 @@ pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
 pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::MemoryDisk;
-pub use table::{Miss, Table};
+pub use table::{Miss, Pins, Table};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 

@@ -2,6 +2,7 @@
 
 use ledgerline_model::{GroupId, NodeId, TxnId};
 use ledgerline_protocol::{AttemptId, BranchBody, Moment, Place};
+use ledgerline_storage::Pins;
 
 use super::fairness::{Flow, Share};
 use super::room::Weight;
@@ -23,6 +24,9 @@ pub struct Branch {
     pub body_bytes: usize,
     pub since: Moment,
     pub share: Share,
+    /// What has been fetched for it, and the memory for that.
+    pub pins: Pins,
+    pub pins_share: Share,
     pub weight: Weight,
     /// It is in the run queue, or waits for the [long branches'](super::long_branches) slot.
     pub is_scheduled: bool,
@@ -39,7 +43,7 @@ pub struct Branch {
 }
 
 impl Branch {
-    /// About how much memory it holds.
+    /// About how much memory it holds, apart from its pins.
     pub fn bytes(&self) -> usize {
         let decoded = size_of_val(&self.body.steps[..]) + size_of_val(&self.body.reads[..]);
         let evaluation = self.evaluation.as_ref().map_or(0, |it| it.bytes());

@@ -30,6 +30,9 @@ pub enum Flow {
     LongReads(u64),
     /// The one [long branch](super::long_branches) that is being evaluated.
     LongBranch,
+    /// What branches keep of what they have had fetched. It is never queued. As one flow, it leaves
+    /// at least half of the memory to the requests themselves.
+    Pins,
 }
 
 impl Flow {
@@ -169,6 +172,11 @@ impl Memory {
         true
     }
 
+    /// By how much a flow may grow.
+    pub fn spare(&self, flow: Flow) -> usize {
+        self.limit.saturating_sub(self.used + self.by_flow.get(&flow).unwrap_or(&0)) / 2
+    }
+
     pub fn release(&mut self, share: &mut Share) {
         let bytes = std::mem::take(&mut share.bytes);
         if bytes > 0
@@ -226,6 +234,14 @@ mod tests {
     fn a_flow_that_has_filled_its_share_leaves_room_for_others() {
         let mut memory = Memory::new(1_000);
         assert_eq!([fill(&mut memory, HOT), fill(&mut memory, OTHER)], [500, 250]);
+    }
+
+    #[test]
+    fn a_flow_may_take_what_it_is_told_is_spare_and_no_more() {
+        let (mut memory, mut share) = (Memory::new(1_000), Share::empty(Flow::Pins));
+        assert!(memory.resize(&mut Share::empty(HOT), 200) && memory.resize(&mut share, 100));
+        let most = 100 + memory.spare(Flow::Pins);
+        assert!(memory.resize(&mut share, most) && !memory.resize(&mut share, most + 1));
     }
 
     #[test]

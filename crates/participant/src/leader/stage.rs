@@ -3,7 +3,7 @@
 use ledgerline_model::{NodeId, Reason};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{BranchBody, Message, Moment, Reply, Stage, codec, probe};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Pins};
 
 use super::branches::{self, Branch};
 use super::fairness::{Flow, Share};
@@ -47,6 +47,8 @@ impl Leader {
             body_bytes: encoded.len(),
             since: cx.now,
             share: Share::empty(flow),
+            pins: Pins::default(),
+            pins_share: Share::empty(Flow::Pins),
             weight: Weight::Light,
             is_scheduled: false,
             evaluation: None,
@@ -133,7 +135,7 @@ impl Leader {
                     .holding_failure(branch.holds_failure)
             }
         };
-        let verdict = self.keys.resume(&mut evaluation, &branch.body, cx)?;
+        let verdict = branch.pins.lend(|| self.keys.resume(&mut evaluation, &branch.body, cx))?;
         let is_heavy = match &verdict {
             Verdict::Valid(intent) => 2 * intent.work > cx.setup.tuning.slice_work,
             Verdict::Paused => true,
@@ -216,5 +218,6 @@ impl Leader {
         self.long_branches.release(branch.ticket);
         self.fetches.forget(branch.ticket);
         self.memory.release(&mut branch.share);
+        self.memory.release(&mut branch.pins_share);
     }
 }

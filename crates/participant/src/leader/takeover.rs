@@ -30,7 +30,7 @@ use ledgerline_protocol::{
     ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::Fetches;
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Pins};
 
 use super::batch::Batches;
 use super::{Context, Keys};
@@ -46,6 +46,8 @@ pub struct Takeover {
     term: Term,
     feeds: BTreeMap<GroupId, Feed>,
     stage: Stage,
+    /// What has been fetched for the next commit.
+    pins: Pins,
     /// An operator has said to go on without whatever is lost.
     is_vouched: bool,
 }
@@ -135,7 +137,7 @@ impl Takeover {
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
         let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
-        Self { term, feeds, stage, is_vouched: false }
+        Self { term, feeds, stage, pins: Pins::default(), is_vouched: false }
     }
 
     pub fn is_done(&self) -> bool {
@@ -284,11 +286,13 @@ impl Takeover {
         cx: &mut Context,
     ) -> Result<Stage, Fault> {
         let transaction = replay.commit.txn;
-        let intent = match replay.resume(keys, cx)? {
+        let intent = match self.pins.lend(|| replay.resume(keys, cx))? {
             Some(Verdict::Valid(intent)) => intent,
             Some(Verdict::Paused) => return Ok(Stage::Replaying(Some(replay))),
-            Some(Verdict::Missed(miss)) => {
+            Some(Verdict::Missed(mut miss)) => {
                 probe!("a replay waits for the disk");
+                // The requests that fill the leader's memory all wait for this, so it cannot give way.
+                self.pins.add(&mut miss, usize::MAX);
                 fetches.wait(Owner::REPLAY.ticket, miss);
                 self.put_back(*replay);
                 return Ok(Stage::Fetching);
@@ -299,6 +303,7 @@ impl Takeover {
             }
             _ => return Ok(halted(Halt::Invalid { transaction })),
         };
+        self.pins = Pins::default();
         let Replay { group, commit, .. } = &*replay;
         if intent.writes_hash() != commit.writes {
             if !self.is_vouched {

@@ -113,9 +113,14 @@ impl Leader {
         self.branches.insert(branch);
     }
 
-    /// Has the branch wait for the disk. It holds nothing meanwhile, not even a place in a queue:
+    /// Has the branch wait for the disk. It holds no keys meanwhile, and no place in a queue:
     /// those behind it would otherwise have their data read one after another.
-    pub(super) fn await_fetch(&mut self, mut branch: Box<Branch>, miss: Miss, cx: &mut Context) {
+    pub(super) fn await_fetch(
+        &mut self,
+        mut branch: Box<Branch>,
+        mut miss: Miss,
+        cx: &mut Context,
+    ) {
         probe!("a branch waits for the disk");
         self.long_branches.release(branch.ticket);
         if branch.obstacle.is_some() {
@@ -126,6 +131,9 @@ impl Leader {
         if !self.memory.resize(&mut branch.share, bytes) {
             return self.refuse_as_busy(branch, cx);
         }
+        branch.pins.add(&mut miss, self.memory.spare(Flow::Pins));
+        let has_room = self.memory.resize(&mut branch.pins_share, branch.pins.bytes());
+        debug_assert!(has_room, "it has taken only what was spare");
         self.fetches.wait(branch.ticket, miss);
         self.branches.insert(branch);
     }

@@ -2,20 +2,40 @@
 //!
 //! The system begins to read each piece at the moment that it is missed, so any number of reads are
 //! under way at once. To fetch them is only to wait for those reads, which one thread can do for all.
-//! The pieces are left in the page cache. If one is evicted too soon, the lookup misses again.
+//! The pieces are left in the page cache. If one is evicted too soon, the lookup misses again, unless
+//! its request has [pinned](super::Pins) it.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{fmt, ops::Range};
 
 use super::Run;
 use crate::{Fault, Job, Lane};
 
 /// Pieces of runs that lookups need, and that are not in the page cache.
 #[derive(Clone, Default)]
-pub struct Miss(Vec<(Arc<Run>, Range<u64>)>);
+pub struct Miss(pub(super) Vec<Piece>);
+
+#[derive(Clone)]
+pub(super) struct Piece {
+    pub run: Arc<Run>,
+    pub extent: Range<u64>,
+    /// Where its request wants it kept, if it does and has not ended.
+    pub pin: Weak<OnceLock<Vec<u8>>>,
+}
+
+impl Piece {
+    pub fn bytes(&self) -> usize {
+        (self.extent.end - self.extent.start) as usize
+    }
+}
 
 impl Miss {
+    /// So many pieces are read at once. Of many more, the first could be evicted before the last had
+    /// come. Guessed: about what a device queues. See `journal/cold-reads.md`.
+    pub const PIECES_AT_ONCE: usize = 128;
+
     pub(super) fn of(run: Arc<Run>, extent: Range<u64>) -> Self {
-        Self(vec![(run, extent)])
+        Self(vec![Piece { run, extent, pin: Weak::new() }])
     }
 
     pub fn is_empty(&self) -> bool {
@@ -32,9 +52,9 @@ impl Miss {
 
     /// Like [`join`](Self::join), but adds no piece twice. It is quadratic, so it suits one lookup's few pieces.
     pub fn join_new(&mut self, other: Self) {
-        for (run, extent) in other.0 {
-            if !self.0.iter().any(|known| Arc::ptr_eq(&known.0, &run) && known.1 == extent) {
-                self.0.push((run, extent));
+        for new in other.0 {
+            if !self.0.iter().any(|it| Arc::ptr_eq(&it.run, &new.run) && it.extent == new.extent) {
+                self.0.push(new);
             }
         }
     }
@@ -54,14 +74,25 @@ impl Miss {
     /// A job that ends when all of the pieces have been read.
     pub fn fetch(self) -> Job<Result<(), Fault>> {
         Job::new(Lane::Fetch, move || {
-            // A piece that has been evicted since it was missed begins to be read again here.
-            let mut rest = Self::default();
-            for (run, extent) in self.0 {
-                rest.absorb(run.read_if_cached(extent))?;
+            let keep = |piece: &Piece, bytes| {
+                if let Some(pin) = piece.pin.upgrade() {
+                    pin.get_or_init(|| bytes);
+                }
+            };
+            for pieces in self.0.chunks(Self::PIECES_AT_ONCE) {
+                // A piece that has been evicted since it was missed begins to be read again here.
+                let mut rest = Vec::new();
+                for piece in pieces {
+                    match piece.run.read_if_cached(piece.extent.clone()) {
+                        Err(Fault::Miss(_)) => rest.push(piece),
+                        bytes => keep(piece, bytes?),
+                    }
+                }
+                for piece in rest {
+                    keep(piece, piece.run.read_raw(piece.extent.start, piece.bytes())?);
+                }
             }
-            rest.0.into_iter().try_for_each(|(run, extent)| {
-                run.read_raw(extent.start, (extent.end - extent.start) as usize).map(drop)
-            })
+            Ok(())
         })
     }
 
@@ -78,6 +109,6 @@ impl Miss {
 
 impl fmt::Debug for Miss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_list().entries(self.0.iter().map(|(run, at)| (run.info.name, at))).finish()
+        f.debug_list().entries(self.0.iter().map(|it| (it.run.info.name, &it.extent))).finish()
     }
 }

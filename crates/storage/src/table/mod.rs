@@ -16,6 +16,7 @@ mod layers;
 mod memtable;
 mod merging;
 mod miss;
+mod pins;
 mod rewrite;
 mod run;
 #[cfg(test)]
@@ -37,6 +38,7 @@ use self::layers::Layers;
 use self::memtable::{Frozen, Indexed, Memtable};
 use self::merging::Policy;
 pub use self::miss::Miss;
+pub use self::pins::Pins;
 use self::rewrite::Rewrite;
 pub use self::rewrite::{Retention, Sieve, Verdict};
 use self::run::{Packing, Reader};

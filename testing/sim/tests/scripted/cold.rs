@@ -1,15 +1,17 @@
 //! Data that is not in the page cache, on a disk that is slow to read it.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Condition, Op, Outcome, Query, ReadRequest, kv};
+use ledgerline_model::{
+    Basis, Condition, Op, Outcome, Query, ReadRequest, Reason, Transaction, kv,
+};
 use ledgerline_protocol::{Response, Tuning};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::page_cache::PageCache;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, C2, SEATS, Script};
+use crate::{C0, C2, LOST_TRACK, SEATS, Script};
 
 /// Ann has seat 1, which is in a run on every replica, and in no page cache.
 fn with_a_cold_seat() -> Result<Script> {
@@ -126,5 +128,85 @@ fn a_repeat_of_an_old_id_waits_for_its_outcome_while_new_ids_commit() -> Result<
     script.cluster.stall(C2, &[]);
     script.run_for(ms(50));
     ensure!(matches!(script.response(repeat), Some(Response::Decided(Outcome::Committed(_)))));
+    script.finish()
+}
+
+const MANY: usize = 400;
+
+/// So many seats are sold, each in a block of its own.
+fn with_many_seats() -> Result<Script> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, block_bytes: 64, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    let seats = (0..MANY).map(|seat| ops::put("block", &seat.to_string(), &"sold".repeat(20)));
+    script.commit(C0, seats.collect())?;
+    script.run_for(ms(200));
+    Ok(script)
+}
+
+/// From now on the shard's page caches keep nothing for as long as a fetch takes.
+fn squeeze_page_caches(script: &mut Script) {
+    for node in SEATS {
+        let cache = PageCache::new(ms(1), Dice::new(0));
+        script.cluster.host(node).drive.state().page_cache = Some(cache);
+        script.cluster.host(node).disk_delay = ms(3);
+    }
+}
+
+fn audit() -> Vec<Op> {
+    let is_sold = |seat: usize| {
+        ops::kv("block", &seat.to_string(), kv::Change::Check, Some(Condition::Present))
+    };
+    (0..MANY).map(is_sold).chain([ops::put("block", "audit", "done")]).collect()
+}
+
+#[test]
+fn a_branch_commits_though_its_blocks_are_never_all_in_the_page_cache() -> Result<()> {
+    let mut script = with_many_seats()?;
+    squeeze_page_caches(&mut script);
+    script.commit(C0, audit())?;
+    script.finish()
+}
+
+#[test]
+fn a_transactions_cold_reads_are_fetched_together_and_a_stale_one_is_found() -> Result<()> {
+    for is_stale in [false, true] {
+        let mut script = with_many_seats()?;
+        let reads = Vec::from_iter((0..MANY).map(|seat| ops::get("block", &seat.to_string())));
+        let request = ReadRequest { reads: reads.clone(), snapshot: None };
+        let Some(Response::Read(read)) = script.call(C0, Ask::Read(request), ms(1_000)) else {
+            bail!("the read has failed");
+        };
+        if is_stale {
+            script.commit(C0, vec![ops::put("block", "200", "free")])?;
+            script.run_for(ms(200));
+        }
+        squeeze_page_caches(&mut script);
+        let (id, basis) = (script.new_id(0), Some(Basis::new(read.snapshot, reads)));
+        let ops = vec![ops::put("block", "audit", "done")];
+        let ask = script.history.add(Transaction { id, ops, basis });
+        match script.call(C0, ask, ms(500)) {
+            Some(Response::Decided(Outcome::Committed(_))) if !is_stale => {}
+            Some(Response::Decided(Outcome::Aborted { reason: Reason::Conflict, .. }))
+                if is_stale => {}
+            other => bail!("it got {other:?}"),
+        }
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replay_ends_though_its_blocks_are_never_all_in_the_page_cache() -> Result<()> {
+    let mut script = with_many_seats()?;
+    let seats = script.group_of(SEATS[0]);
+    script.hold(|_, message| message.contains("Finish"));
+    script.commit_unlogged(C0, audit())?;
+    script.cluster.crash(SEATS[0]);
+    script.lose_held();
+    squeeze_page_caches(&mut script);
+    script.until(script.now() + ms(2_000), "it serves", |it| it.cluster.leader(seats).is_some())?;
+    let leader = script.await_leader(seats)?;
+    ensure!(script.shard_stats(leader).is_some_and(|it| it.replayed == 1), "{LOST_TRACK}");
     script.finish()
 }

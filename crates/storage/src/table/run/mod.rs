@@ -33,7 +33,7 @@ pub(super) use self::{
     rows::Rows,
     writer::Writer,
 };
-use super::{Miss, cost};
+use super::{Miss, cost, pins};
 use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -138,6 +138,9 @@ impl Run {
 
     /// Fails with a [`Miss`] instead of waiting for the disk.
     pub(super) fn read_if_cached(self: &Arc<Self>, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+        if let Some(pinned) = pins::find(self, extent.start) {
+            return Ok(pinned);
+        }
         let mut bytes = vec![0; (extent.end - extent.start) as usize];
         let is_cached = self.file.read_if_cached(extent.start, &mut bytes);
         if is_cached.map_err(|error| self.note(error.into()))? {

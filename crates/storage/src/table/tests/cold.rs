@@ -2,18 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_protocol::Tuning;
 
 use super::{empty_table, flush, key};
-use crate::table::{Retention, Table};
-use crate::{Access, Disk, Fault, File, Space};
+use crate::table::{Pins, Retention, Table};
+use crate::{Access, Disk, Fault, File, Miss, Space};
 
-/// Only what has been read is cached.
+/// Only what has been read is cached, and not even that if it has no cache.
 struct ColdFile {
     file: Arc<dyn File>,
-    cached: Mutex<BTreeSet<u64>>,
+    cached: Option<Mutex<BTreeSet<u64>>>,
 }
 
 impl File for ColdFile {
@@ -22,13 +23,15 @@ impl File for ColdFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.cached.lock().unwrap().insert(offset);
+        if let Some(cached) = &self.cached {
+            cached.lock().unwrap().insert(offset);
+        }
         self.file.read_at(offset, buffer)
     }
 
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
         self.file.read_at(offset, buffer)?;
-        Ok(self.cached.lock().unwrap().contains(&offset))
+        Ok(self.cached.as_ref().is_some_and(|it| it.lock().unwrap().contains(&offset)))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -40,11 +43,15 @@ impl File for ColdFile {
     }
 }
 
-struct ColdDisk(Arc<dyn Disk>);
+/// With whether its files have a cache.
+struct ColdDisk(Arc<dyn Disk>, bool);
 
 impl Disk for ColdDisk {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(ColdFile { file: self.0.open(name, access)?, cached: Mutex::default() }))
+        Ok(Arc::new(ColdFile {
+            file: self.0.open(name, access)?,
+            cached: self.1.then(Mutex::default),
+        }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -83,7 +90,7 @@ impl Disk for ColdDisk {
 const ROWS: u64 = 2_000;
 
 /// One family of `ROWS` keys, merged into one layer of short runs, none of which is cached.
-fn cold_table() -> Table {
+fn cold_table(has_cache: bool) -> Table {
     let tuning = Tuning { block_bytes: 256, run_bytes: 256, ..Tuning::default() };
     let mut table = empty_table(&tuning);
     for half in 0..2 {
@@ -98,7 +105,7 @@ fn cold_table() -> Table {
     }
     let runs: Vec<_> = table.runs().map(|run| run.info).collect();
     let layers: Vec<_> = table.layers().collect();
-    Table::open(Arc::new(ColdDisk(table.disk.clone())), &runs, &layers, &tuning).unwrap()
+    Table::open(Arc::new(ColdDisk(table.disk.clone(), has_cache)), &runs, &layers, &tuning).unwrap()
 }
 
 /// Reads the rows from `next` on, and counts them off.
@@ -114,7 +121,7 @@ fn scan(table: &Table, next: &mut u64) -> Result<(), Fault> {
 
 #[test]
 fn a_scan_through_short_runs_waits_less_than_once_for_each() {
-    let (table, mut next, mut waits) = (cold_table(), 0, 0);
+    let (table, mut next, mut waits) = (cold_table(true), 0, 0);
     while let Err(fault) = scan(&table, &mut next) {
         let Fault::Miss(miss) = fault else { panic!("{fault}") };
         miss.fetch().run().unwrap();
@@ -123,4 +130,36 @@ fn a_scan_through_short_runs_waits_less_than_once_for_each() {
     assert_eq!(next, ROWS);
     let runs = table.runs().count();
     assert!(waits < runs, "{waits} waits for {runs} runs");
+}
+
+/// Looks up every row as a branch would, with no page cache. Returns how often it has waited, and the
+/// most that it has had pinned, or `None` if it does not end.
+fn look_up_all_at_once(most_bytes: usize) -> Option<(usize, usize)> {
+    let (table, mut pins, mut peak) = (cold_table(false), Pins::default(), 0);
+    for waits in 0..20 {
+        let mut miss = Miss::default();
+        pins.lend(|| {
+            for n in 0..ROWS {
+                let found = table.values(&key(1, n), |it| ControlFlow::Break(it.to_vec()));
+                let found = miss.absorb(found).unwrap();
+                assert!(found.is_none_or(|it| it.unwrap() == n.to_be_bytes()));
+            }
+        });
+        if miss.is_empty() {
+            return Some((waits, peak));
+        }
+        pins.add(&mut miss, most_bytes - pins.bytes());
+        peak = peak.max(pins.bytes());
+        assert!(peak <= most_bytes);
+        miss.fetch().run().unwrap();
+    }
+    None
+}
+
+#[test]
+fn lookups_that_start_again_miss_each_piece_once_and_keep_within_their_room() {
+    let (waits, bytes) = look_up_all_at_once(usize::MAX).expect("it has room");
+    assert_eq!(waits, 3, "for the filters, the indexes and the blocks");
+    assert_eq!(look_up_all_at_once(0), None);
+    assert!(look_up_all_at_once(bytes - 1).is_some(), "pages that the table has make room");
 }
