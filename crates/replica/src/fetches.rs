@@ -1,12 +1,17 @@
 //! A leader's requests that wait for the disk, because a lookup of theirs has missed the page cache.
 //!
 //! One fetch is under way at a time, for the oldest of them. When it ends, those can try again.
+//!
+//! A follower looks nothing up. To know whether its disk would read any better, it has to try.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use ledgerline_storage::Miss;
 
-use crate::{Finished, Replica};
+use crate::{Finished, Replica, TICK};
 
 /// The owner's name for a request. An older one has a lower number.
 type Ticket = u64;
@@ -33,7 +38,7 @@ impl Fetches {
 
     /// Notices the end of a fetch, and begins the next.
     pub fn advance(&mut self, replica: &mut Replica) {
-        if replica.is_fetching {
+        if replica.reading.is_under_way {
             return;
         }
         self.fetched.append(&mut self.fetching);
@@ -45,13 +50,60 @@ impl Fetches {
             self.fetching.insert(ticket);
         }
         if !all.is_empty() {
-            replica.is_fetching = true;
-            replica.spawn(all.fetch(), |()| Finished::Fetched);
+            replica.reading.is_under_way = true;
+            let pieces = replica.reading.pieces.clone();
+            let fetch = all.fetch(move || _ = pieces.fetch_add(1, Relaxed));
+            replica.spawn(fetch, |()| Finished::Fetched);
         }
     }
 
     /// The oldest request that can try again.
     pub fn pop_fetched(&mut self) -> Option<Ticket> {
         self.fetched.pop_first()
+    }
+}
+
+/// How a replica's fetches get on. They are timed by the piece, so a large one is not taken for a slow one.
+#[derive(Default)]
+pub(crate) struct Reading {
+    is_under_way: bool,
+    /// Counts up with each piece that comes, and with each fetch that ends. And its value at the last tick.
+    pieces: Arc<AtomicU64>,
+    seen: u64,
+    /// For how long no piece has come.
+    wait: Duration,
+    /// The longest such wait of the fetch under way, and of the one before.
+    longest: Duration,
+    last: Duration,
+}
+
+impl Reading {
+    pub fn tick(&mut self) {
+        let pieces = self.pieces.load(Relaxed);
+        let is_same = std::mem::replace(&mut self.seen, pieces) == pieces;
+        self.wait = if self.is_under_way && is_same { self.wait + TICK } else { Duration::ZERO };
+        self.longest = self.longest.max(self.wait);
+    }
+
+    pub fn end(&mut self) {
+        self.pieces.fetch_add(1, Relaxed);
+        (self.is_under_way, self.wait) = (false, Duration::ZERO);
+        self.last = std::mem::take(&mut self.longest);
+    }
+}
+
+impl Replica {
+    /// For how long a leader's requests have been waiting for their next piece. For a follower it is at
+    /// least what its last read took.
+    pub fn read_wait(&self) -> Duration {
+        let Reading { wait, longest, last, .. } = self.reading;
+        if self.is_leader() { wait } else { longest.max(last) }
+    }
+
+    /// Has a follower find out how quickly its disk reads, unless it is still waiting to.
+    pub fn try_read(&mut self) {
+        if !std::mem::replace(&mut self.reading.is_under_way, true) {
+            self.spawn(self.table.try_read(self.ticks), |()| Finished::Fetched);
+        }
     }
 }

@@ -38,6 +38,8 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 const ASKED_ROUNDS: u32 = 3;
 /// Only a decision group's syncs are on a commit's path. The other groups' logs can lag a little.
 const OTHER_DISKS_MATTER_LESS_BY: u32 = 3;
+/// A disk that is merely busy gives some piece of a fetch sooner than this (guessed).
+const SLOW_READ: Duration = Duration::from_millis(100);
 
 /// Each goes with a group: the one that is pinged or checked, or else the sender's own.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub enum Signal {
     Compare {
         round: u64,
         thorough: bool,
+        /// The leader's reads are slow, so try yours.
+        with_reads: bool,
     },
     Report(u64, Health),
     /// For `hand_back`. From a shard's leader to the preferred one, and back.
@@ -122,6 +126,12 @@ struct Asked {
 
 fn whole_ms(duration: Duration) -> u16 {
     duration.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+/// What the replica's reads count for. A follower that is compared `with_reads` counts any wait, so that
+/// it does not outdo a leader whose disk is only just slower.
+fn read_delay(replica: &Replica, with_reads: bool) -> Option<Duration> {
+    Some(replica.read_wait()).filter(|&wait| with_reads || wait >= SLOW_READ)
 }
 
 fn is_shard(group: &Group) -> bool {
@@ -205,8 +215,12 @@ impl Placement {
                 let took = took.min(LONGEST_ROUND_TRIP);
                 self.prober.note_pong(group, from, Pong { leads, took, disk_ms });
             }
-            (Signal::Compare { round, thorough }, Some(replica)) if is_member => {
-                let mut health = self.health(group, FOLLOWERS_FRESH_ROUNDS);
+            (Signal::Compare { round, thorough, with_reads }, Some(replica)) if is_member => {
+                let reads = read_delay(replica, with_reads);
+                let mut health = self.health(group, reads, FOLLOWERS_FRESH_ROUNDS);
+                if with_reads && !replica.is_leader() {
+                    replica.try_read();
+                }
                 if replica.fitness() == Fitness::Hollow {
                     health.lacks_quorum =
                         !self.prober.has_majority_without(group, from, FOLLOWERS_FRESH_ROUNDS);
@@ -297,19 +311,24 @@ impl Placement {
         self.place(replica, false);
     }
 
-    fn begin_round(&mut self, replica: &Replica) {
+    fn begin_round(&mut self, replica: &mut Replica) {
         let (topology, now) = (self.topology.clone(), self.now);
         let group = topology.group(replica.group());
         let watched = self.watched(group.id);
         watched.disk.end_round(group.kind);
         watched.log.end_round(group.kind);
 
-        let mine = self.health(group, FRESH_ROUNDS);
+        let slow_read = read_delay(replica, false);
+        let mine = self.health(group, slow_read, FRESH_ROUNDS);
         let Watched { policy, asked, .. } = self.watched(group.id);
         *asked =
             asked.and_then(|it| Some(Asked { rounds_left: it.rounds_left.checked_sub(1)?, ..it }));
         if !replica.is_leader() {
             policy.follow(mine, now);
+            // Otherwise it would never learn that its disk is well again.
+            if slow_read.is_some() {
+                replica.try_read();
+            }
             if let Some(thorough) = asked.map(|it| it.thorough).or(mine.is_resting.then_some(false))
             {
                 self.ping_for(group, thorough);
@@ -320,10 +339,14 @@ impl Placement {
         let (is_in_doubt, is_due) = (policy.is_in_doubt(), policy.is_due_to_hand_back());
         let (thorough, preferred) = (mine.gaps.leaders > 0, group.members[0]);
         self.ping_for(group, thorough);
-        let round = self.prober.round();
+        let (round, with_reads) = (self.prober.round(), slow_read.is_some());
         for follower in group.members.into_iter().filter(|&node| node != self.me) {
             if is_in_doubt || follower == preferred {
-                self.signals.push((follower, group.id, Signal::Compare { round, thorough }));
+                self.signals.push((
+                    follower,
+                    group.id,
+                    Signal::Compare { round, thorough, with_reads },
+                ));
             }
         }
         if is_due && is_shard(group) {
@@ -331,12 +354,13 @@ impl Placement {
         }
     }
 
-    fn health(&self, group: &Group, fresh_rounds: u64) -> Health {
+    fn health(&self, group: &Group, reads: Option<Duration>, fresh_rounds: u64) -> Health {
         let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
+        let stalls = cpu.stalls + reads.unwrap_or_default();
         Health {
             gaps: self.prober.gaps(group, &self.topology, fresh_rounds),
             lacks_quorum: !self.prober.has_majority(group, fresh_rounds),
-            waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + cpu.stalls),
+            waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + stalls),
             // A leader applies only what it has synced itself.
             disk_ms: watched.disk.ms.max(self.prober.disks_of_majority_ms(group)),
             worked_ms: whole_ms(cpu.worked),

@@ -46,7 +46,8 @@ pub struct Health {
     /// No majority of its own group is within its reach, so it could win no election. A hollow
     /// follower does not count its leader, because it needs some other replica to pass the group on to.
     pub lacks_quorum: bool,
-    /// What a transaction waits for the network and for a CPU, beyond the node's own work.
+    /// What a transaction waits for the network, for a CPU and for a slow read, beyond the node's own
+    /// work. Leading may itself be the cause of each.
     pub waiting_ms: u16,
     /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
     pub disk_ms: u16,

@@ -71,10 +71,11 @@ impl Miss {
         }
     }
 
-    /// A job that ends when all of the pieces have been read.
-    pub fn fetch(self) -> Job<Result<(), Fault>> {
+    /// A job that ends when all of the pieces have been read. It calls `note_piece` after each.
+    pub fn fetch(self, note_piece: impl Fn() + Send + 'static) -> Job<Result<(), Fault>> {
         Job::new(Lane::Fetch, move || {
             let keep = |piece: &Piece, bytes| {
+                note_piece();
                 if let Some(pin) = piece.pin.upgrade() {
                     pin.get_or_init(|| bytes);
                 }
@@ -100,7 +101,7 @@ impl Miss {
     pub fn wait_out<T>(mut lookup: impl FnMut() -> Result<T, Fault>) -> Result<T, Fault> {
         loop {
             match lookup() {
-                Err(Fault::Miss(miss)) => miss.fetch().run()?,
+                Err(Fault::Miss(miss)) => miss.fetch(|| ()).run()?,
                 result => return result,
             }
         }

@@ -296,6 +296,13 @@ impl Table {
         })
     }
 
+    /// A job that reads a byte from the device, as a fetch would have to. `choice` picks the place.
+    pub fn try_read(&self, choice: u64) -> Job<Result<(), Fault>> {
+        let choice = run::hash(&choice.to_le_bytes());
+        let run = self.runs().nth(choice as usize % self.runs().count().max(1)).cloned();
+        Job::new(Lane::Fetch, move || run.map_or(Ok(()), |it| it.try_read(choice % it.info.bytes)))
+    }
+
     /// Evicts pages of indexes and filters that are beyond the budget. Call it after every few
     /// milliseconds of lookups.
     pub fn trim_cache(&mut self, allowance: Allowance) {

@@ -115,7 +115,7 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
 
 fn keep_broken(cluster: &mut Cluster, node: NodeId, dice: &mut Dice) {
     let all = Vec::from_iter(cluster.topology.nodes());
-    let lanes = [Lane::Log, Lane::Checkpoint, Lane::Copy, Lane::Cleanup, Lane::Merge];
+    let lanes = [Lane::Log, Lane::Checkpoint, Lane::Copy, Lane::Cleanup, Lane::Merge, Lane::Fetch];
     let way = dice.u32(..22);
     trace!(cluster.now(), "{node} stays broken, in way {way}");
     match way {

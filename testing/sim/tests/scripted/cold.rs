@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{
-    Basis, Condition, Op, Outcome, Query, ReadRequest, Reason, Transaction, kv,
+    Basis, Condition, NodeId, Op, Outcome, Query, ReadRequest, Reason, Transaction, kv,
 };
 use ledgerline_protocol::{Response, Tuning};
 use ledgerline_sim::clients::ops;
@@ -209,4 +209,87 @@ fn a_replay_ends_though_its_blocks_are_never_all_in_the_page_cache() -> Result<(
     let leader = script.await_leader(seats)?;
     ensure!(script.shard_stats(leader).is_some_and(|it| it.replayed == 1), "{LOST_TRACK}");
     script.finish()
+}
+
+/// The two followers are well, and either could answer at once.
+#[test]
+fn an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read() -> Result<()> {
+    for disk_delay_ms in [10, 2_000, 3_000] {
+        let setup = Setup::steady(Shape::default());
+        let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
+        let mut script = Script::with(Setup { tuning, ..setup });
+        let sale = script.transaction(vec![ops::add("gala", "sold", 1, None, None)]);
+        let id = sale.id().expect("it is a commit");
+        script.decide(C0, sale)?;
+        script.run_for(ms(2_000));
+        let cache = PageCache::new(ms(300), Dice::new(0));
+        script.cluster.host(C2).drive.state().page_cache = Some(cache);
+        script.cluster.host(C2).disk_delay = ms(disk_delay_ms);
+
+        let began = script.now();
+        while !matches!(script.call(C0, Ask::Resolve(id), ms(5_000)), Some(Response::Decided(_))) {
+            ensure!(script.now() < began + ms(50_000), "there is no outcome after 50 s");
+        }
+        let took = script.now() - began;
+        ensure!(took <= ms(5_000), "with {disk_delay_ms} ms, the outcome took {took:.1?}");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_reads_hang_hands_over_and_returns_only_once_they_do_not() -> Result<()> {
+    let mut script = with_a_cold_seat()?;
+    let seats = script.group_of(SEATS[0]);
+    script.cluster.stall(SEATS[0], &[Lane::Fetch]);
+    script.commit(C0, pass_on("ann", "bob"))?;
+    script.run_for(ms(40_000));
+    ensure!(script.await_leader(seats)? != SEATS[0], "it was given its group again");
+
+    script.cluster.stall(SEATS[0], &[]);
+    let is_back = |script: &mut Script| script.cluster.leader(seats) == Some(SEATS[0]);
+    script.until(script.now() + ms(5_000), "it leads again", is_back)?;
+    script.finish()
+}
+
+/// Who leads the shard in 25 s of cold reads. `stalls` is given the leader, a node and a step of 100 ms.
+fn leaders_while(stalls: impl Fn(NodeId, NodeId, u64) -> bool) -> Result<Vec<NodeId>> {
+    let mut script = with_a_cold_seat()?;
+    let (seats, mut leaders) = (script.group_of(SEATS[0]), Vec::new());
+    for node in SEATS {
+        let cache = PageCache::new(ms(1), Dice::new(0));
+        script.cluster.host(node).drive.state().page_cache = Some(cache);
+    }
+    for step in 0..250 {
+        let leader = script.await_leader(seats)?;
+        for node in SEATS {
+            let lanes: &[_] = if stalls(leader, node, step) { &[Lane::Fetch] } else { &[] };
+            script.cluster.stall(node, lanes);
+        }
+        let reads = vec![ops::get("block", "1")];
+        script.send(C0, Ask::Read(ReadRequest { reads, snapshot: None }), ms(1_000));
+        script.run_for(ms(100));
+        leaders.push(leader);
+    }
+    SEATS.into_iter().for_each(|node| script.cluster.stall(node, &[]));
+    leaders.dedup();
+    script.finish().map(|()| leaders)
+}
+
+#[test]
+fn no_leader_moves_when_every_disk_is_slow_to_read() -> Result<()> {
+    let leaders = leaders_while(|_, _, _| true)?;
+    ensure!(leaders == [SEATS[0]], "with reads that hang, it was led by {leaders:?}");
+    for steps in [3, 10, 40] {
+        let leaders = leaders_while(|_, _, step| step % steps > 0)?;
+        ensure!(leaders == [SEATS[0]], "with reads of {steps} steps, it was led by {leaders:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_group_does_not_go_round_and_round_when_leading_makes_reads_slow() -> Result<()> {
+    let leaders = leaders_while(|leader, node, _| node == leader)?;
+    ensure!((2..=4).contains(&leaders.len()), "it has been led by {leaders:?}");
+    Ok(())
 }

@@ -7,10 +7,10 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{NodeId, Outcome, TxnId};
-use ledgerline_protocol::{Response, Tuning};
+use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::cluster::{network::Limp, page_cache::PageCache, platter::Directory};
-use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_sim::cluster::{network::Limp, platter::Directory};
+use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -135,33 +135,6 @@ fn a_shard_serves_through_a_healthy_decision_group_after_losing_one_node() {
         script.run_for(PATIENCE);
         let ask = script.led_by(well.members[0], vec![ops::put("block", "1", "")]);
         script.decide(well.members[0], ask)
-    })
-}
-
-/// The two followers are well, and either could answer at once.
-// Known issue: stalled-reads-keep-leader
-#[test]
-#[should_panic(expected = "the outcome took")]
-fn an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read() {
-    each(10, &[2_000, 3_000], |disk_delay_ms| {
-        let setup = Setup::steady(Shape::default());
-        let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
-        let mut script = Script::with(Setup { tuning, ..setup });
-        let sale = script.transaction(vec![ops::add("gala", "sold", 1, None, None)]);
-        let id = sale.id().expect("it is a commit");
-        script.decide(C0, sale)?;
-        script.run_for(ms(2_000));
-        let cache = PageCache::new(ms(300), Dice::new(0));
-        script.cluster.host(C2).drive.state().page_cache = Some(cache);
-        script.cluster.host(C2).disk_delay = ms(disk_delay_ms);
-
-        let began = script.now();
-        while !matches!(script.call(C0, Ask::Resolve(id), ms(5_000)), Some(Response::Decided(_))) {
-            ensure!(script.now() < began + ms(50_000), "there is no outcome after 50 s");
-        }
-        let took = script.now() - began;
-        ensure!(took <= ms(5_000), "the outcome took {took:.1?}");
-        script.finish()
     })
 }
 

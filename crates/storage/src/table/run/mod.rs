@@ -111,6 +111,10 @@ impl Run {
         self.check_hash(&hash)
     }
 
+    pub(super) fn try_read(&self, offset: u64) -> Result<(), Fault> {
+        self.file.read_from_device(offset, &mut [0]).map_err(|error| self.note(error.into()))
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.damaged.load(Ordering::Relaxed)
     }

@@ -124,7 +124,7 @@ fn a_scan_through_short_runs_waits_less_than_once_for_each() {
     let (table, mut next, mut waits) = (cold_table(true), 0, 0);
     while let Err(fault) = scan(&table, &mut next) {
         let Fault::Miss(miss) = fault else { panic!("{fault}") };
-        miss.fetch().run().unwrap();
+        miss.fetch(|| ()).run().unwrap();
         waits += 1;
     }
     assert_eq!(next, ROWS);
@@ -151,7 +151,7 @@ fn look_up_all_at_once(most_bytes: usize) -> Option<(usize, usize)> {
         pins.add(&mut miss, most_bytes - pins.bytes());
         peak = peak.max(pins.bytes());
         assert!(peak <= most_bytes);
-        miss.fetch().run().unwrap();
+        miss.fetch(|| ()).run().unwrap();
     }
     None
 }
