@@ -120,8 +120,8 @@ struct Rest {
     until: Moment,
     length: Duration,
     /// How often it has been slow since, as a follower. If it was well as soon as it followed, then
-    /// leading was the cause, as under a quota or on a full network card. Each successor would fare
-    /// the same, so if this replica has to lead again while it rests, it stays.
+    /// leading may be the cause, as under a quota or on a full network card. If its successor fared
+    /// the same, so would any. So if this replica then has to lead again while it rests, it stays.
     slow_rounds: u32,
 }
 
@@ -169,10 +169,13 @@ impl Policy {
 
     /// Begins a round in which this replica leads.
     pub fn lead(&mut self, mut mine: Health, now: Moment) {
-        if self.is_resting(now) && self.rest.slow_rounds < STILL_SLOW_ROUNDS {
+        let was_well = self.is_resting(now) && self.rest.slow_rounds < STILL_SLOW_ROUNDS;
+        let term = self.term.get_or_insert_default();
+        // One that has crashed or was drained says nothing about what leading does to a node.
+        let was_outdone = |node| term.followers.get(&node).is_some_and(|it| it.health.is_resting);
+        if was_well && self.predecessor.is_none_or(was_outdone) {
             mine.waiting_ms = 0;
         }
-        let term = self.term.get_or_insert_default();
         term.was_overdue = term.rounds > 0 && now - term.began >= super::ROUND * 3 / 2;
         (term.rounds, term.began, term.mine) = (term.rounds + 1, now, mine);
         for follower in term.followers.values_mut() {

@@ -154,40 +154,6 @@ fn any_majority_of_the_coordinators_gives_outcomes() {
     })
 }
 
-/// It gave way once, was well as a follower, and has been elected again because its heir restarted.
-// Known issue: starved-winner-keeps-its-groups
-#[test]
-#[should_panic(expected = "it still leads after five seconds")]
-fn a_starved_leader_hands_over_though_it_was_elected_a_moment_ago() {
-    each(false, &[true], |was_starved_before| {
-        let mut script = Script::new();
-        let (node, seats) = (SEATS[0], script.group_of(SEATS[0]));
-        let starve_until_it_goes = |script: &mut Script| {
-            let deadline = script.now() + PROMISE;
-            while script.cluster.leader(seats).is_none_or(|it| it == node) {
-                ensure!(script.now() < deadline, "it still leads after five seconds");
-                script.starve(&[node], 120, 1);
-            }
-            Ok(())
-        };
-        if was_starved_before {
-            starve_until_it_goes(&mut script).ok().context(LOST_TRACK)?;
-            script.run_for(ms(1_000));
-            SEATS[1..].iter().for_each(|&it| script.cluster.drain(it));
-            script.until(script.now() + PROMISE, "it leads", |it| {
-                it.cluster.leader(seats) == Some(node)
-            })?;
-            for other in [SEATS[1], SEATS[2]] {
-                script.cluster.crash(other);
-                script.cluster.start(other);
-                script.run_for(ms(500));
-            }
-            ensure!(script.await_leader(seats)? == node, "{LOST_TRACK}");
-        }
-        starve_until_it_goes(&mut script)
-    })
-}
-
 /// The leader runs throughout, and no chunk of the table that is being copied arrives.
 // Known issue: reboot-waits-for-a-copy
 #[test]

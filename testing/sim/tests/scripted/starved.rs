@@ -5,7 +5,7 @@ use ledgerline_model::NodeId;
 use ledgerline_sim::{clients::ops, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, C1, C2, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 impl Script {
     /// These nodes run for 10 ms at a time. With pauses over 170 ms, an idle leader is simply deposed.
@@ -124,4 +124,31 @@ fn a_group_does_not_go_round_and_round_when_whoever_leads_is_starved() -> Result
     leaders.dedup();
     ensure!(leaders.len() <= 4, "it has been led by {leaders:?}");
     script.finish()
+}
+
+/// It gave way once, was well as a follower, and has been elected again because its heir restarted.
+#[test]
+fn a_starved_leader_hands_over_though_it_was_elected_a_moment_ago() -> Result<()> {
+    let mut script = Script::new();
+    let (node, seats) = (SEATS[0], script.group_of(SEATS[0]));
+    let starve_until_it_goes = |script: &mut Script| {
+        let deadline = script.now() + ms(5_000);
+        while script.cluster.leader(seats).is_none_or(|it| it == node) {
+            ensure!(script.now() < deadline, "it still leads after five seconds");
+            script.starve(&[node], 120, 1);
+        }
+        Ok(())
+    };
+    starve_until_it_goes(&mut script)?;
+    script.run_for(ms(1_000));
+    SEATS[1..].iter().for_each(|&it| script.cluster.drain(it));
+    script
+        .until(script.now() + ms(5_000), "it leads", |it| it.cluster.leader(seats) == Some(node))?;
+    for other in [SEATS[1], SEATS[2]] {
+        script.cluster.crash(other);
+        script.cluster.start(other);
+        script.run_for(ms(500));
+    }
+    ensure!(script.await_leader(seats)? == node, "{LOST_TRACK}");
+    starve_until_it_goes(&mut script)
 }

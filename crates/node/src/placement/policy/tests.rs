@@ -230,3 +230,15 @@ fn a_leader_that_is_deposed_rests_only_if_it_was_late() {
     });
     assert_eq!(rests, [true, false]);
 }
+
+#[test]
+fn a_replica_that_was_slow_only_while_it_led_stays_only_if_its_successor_was_outdone_too() {
+    for (is_resting, next_time) in [(true, None), (false, Some(4))] {
+        let mut leader = Leader::of(SHARD);
+        assert_eq!(leader.against(waiting(90), waiting(1)), Some(4));
+        leader.policy.note_leader(OTHER);
+        leader.follows(5, waiting(1));
+        leader.settle();
+        assert_eq!(leader.against(waiting(90), Health { is_resting, ..waiting(1) }), next_time);
+    }
+}
