@@ -8,7 +8,7 @@ block is not cached, Linux begins to read it and says so, and the lookup fails w
 reads under way, and we need no pool of threads: one lane waits for them, 128 at a time, for the oldest requests first.
 
 - **A branch** gives up its claims and its place in any queue, and is evaluated afresh. After its first miss it goes on only to
-  find the others. Nothing that it found then is used, so there is nothing to validate.
+  find the others. Nothing that it found then is used, so there is nothing to validate. The blocks that were fetched for it [are kept](cold-commit-starves.md).
 - **A read** goes on from its last row. At each miss it also looks up its next 16 queries, so that their blocks come together.
   The first version looked each up once, which fetched only its filter. The simulator's seed 527 then had a read that never met its deadline.
   That fix was half of the cause, and the seed soon failed again: a long scan took one block at a time. It now asks for the next 16 too,
@@ -49,7 +49,7 @@ read the evicted blocks one at a time, which made it longer still. A fetch is no
 | A pool of threads that read | The kernel already has the reads under way. |
 | `io_uring` | It is often forbidden in containers, and the warm path would change too. |
 | Trying again on a timer, with no lane | A sector that cannot be read would never be reported. |
-| A cache of blocks of our own | It would guarantee progress, but needs a budget beside the page cache's. |
+| A cache of blocks of our own | It would need a budget beside the page cache's. [Each branch now keeps its own blocks](cold-commit-starves.md) instead. |
 | Keeping a branch's claims while it waits | Keys would be held for as long as the disk is slow, and two such branches could block each other. |
 
 ## What still blocks
@@ -57,5 +57,3 @@ read the evicted blocks one at a time, which made it longer still. A fetch is no
 - **Beginning a read** can wait in the kernel, if the device's queue is full or the file's extents are not cached.
 - **Other systems, and file systems that refuse the flag,** read as before. Before Linux 5.9 a miss may not begin the read, and the
   lane then reads one block at a time.
-- A transaction whose *reads* are cold when they are confirmed starts again at each miss, so it finds them one at a time.
-  If they are evicted faster than that, it is refused as `busy`.

@@ -1,11 +1,12 @@
-# A replay never ends on a cold cache
+# A replay never ended on a cold cache
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** While its page cache was under pressure, a shard's new leader never began to serve if it had to run a very large commit again.
+The simulator met it in `cold` seed 470311788493.
 
-**How it shows.** While its page cache is under pressure, a shard's new leader never begins to serve if it must run a very large commit again.
+**Cause and fix.** Those of [cold-commit-starves](cold-commit-starves.md). A takeover pins what is fetched for its next commit, until that commit is applied.
 
-**Cause.** A branch starts again at each cache miss, and keeps nothing that it has read.
+**Test.** `cold::a_replay_ends_though_its_blocks_are_never_all_in_the_page_cache`, in the simulator.
 
-**Tried.** Nothing yet.
+**Cost.** Up to 48 MiB during a takeover, beside the memory for unfinished requests. Those all wait for the replay, so it must not depend on what they leave.
 
-**Expected to fail:** `testing/defects/cold-replay-never-ends.py`.
+No independent check has tried to break it yet.

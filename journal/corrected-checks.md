@@ -650,3 +650,9 @@ that the budget is charged for exactly the unfinished one, beyond the 2 KiB that
 
 [They were less safe than believing the shard](lying-store-halts-decisions.md). `a_claim_without_the_groups_own_receipt_halts_nothing` is now an expected failure, with the same lie and no receipt.
 The test of a true receipt, and the planted bug that ignored one, went with the code. The test of a group that is formed anew demands what it did, and a new one adds resumed machines.
+## Reads that stall
+
+| change | why | as strict? |
+|---|---|---|
+| The simulator's stalled disks stall `Lane::Fetch` too, wherever they stall merges | [A disk that hangs does not go on reading](stalled-reads-keep-leader.md). | Stricter. The dice are the same. |
+| `an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read` and `a_starved_leader_hands_over_though_it_was_elected_a_moment_ago` are no longer expected to fail | Their bugs are fixed. | The demands and limits are the same. The second one's control is now its first step. |

@@ -1,11 +1,25 @@
-# A leader whose reads have stalled keeps its group
+# A leader whose reads had stalled kept its group
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** A leader whose disk hung on reads was not replaced, and whatever needed its disk failed. The simulator's `cold` seeds 7306757,
+276744907583 and 5276744908013 showed it on `714682b`.
 
-**How it shows.** A leader whose disk hangs on reads is not replaced, and whatever needs its disk fails.
+**Cause.** A leader judged its disk only by its writes.
 
-**Cause.** A leader judges its disk only by its writes. The simulator's `cold` seeds 7306757, 276744907583 and 5276744908013 showed it on `714682b`.
+**Fix.** The [placement policy](one-placement-policy.md) now counts for how long a leader's fetch has gone without a piece, once that is 100 ms.
+It is timed by the piece, so that a large fetch is not taken for a slow disk. Two things keep a group from going round:
 
-**Tried.** A rough change that counts a long read as a stall passed the script. It has not been reviewed. Followers read nothing, so it may pass a group round for ever where every disk is slow.
+- A follower looks nothing up, and so would always seem quicker. A leader whose reads are slow now has its followers read from their devices too,
+  past the page cache. Where every disk is slow, nobody moves. A follower whose last read was slow goes on trying, and is not handed its group back meanwhile.
+- The wait counts with those for the network and for a core, because leading may cause it, as under a limit on reads a second. The rule for those then applies:
+  a group changes leader at most once for each member in 30 s.
 
-**Expected to fail:** `testing/defects/stalled-reads-keep-leader.py`, and `known_issues::an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read`, in the simulator.
+**Tests.** In the simulator's `cold`: `an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read`, `a_leader_whose_reads_hang_hands_over_and_returns_only_once_they_do_not`,
+`no_leader_moves_when_every_disk_is_slow_to_read` and `a_group_does_not_go_round_and_round_when_leading_makes_reads_slow`. The simulator's stalled disks now stall reads too.
+
+**Cost.** One more field in a message between peers, within protocol 6. A follower makes up to ten small reads a second while its leader's reads, or its own, are slow.
+
+**What remains.** A leader finds the stall only when a request misses the page cache. One whose reads are slow does not give way to a follower that reaches fewer groups.
+
+**Not kept.** A rough change counted a long fetch as a stalled write, and measured nothing on the followers. By reading, it would pass a group round for ever where every disk is slow.
+
+No independent check has tried to break it yet.

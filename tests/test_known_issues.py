@@ -14,12 +14,9 @@ from known_issues import StillBroken, known_issue
 pytestmark = pytest.mark.script
 
 OPEN = [
-    "cold-commit-starves",
-    "cold-replay-never-ends",
     "offers-jam-a-link",
     "retries-outlast-the-surge",
     "shard-waits-for-unrelated-group",
-    "stalled-reads-keep-leader",
 ]
 
 
