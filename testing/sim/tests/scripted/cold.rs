@@ -144,13 +144,19 @@ fn with_many_seats() -> Result<Script> {
     Ok(script)
 }
 
-/// From now on the shard's page caches keep nothing for as long as a fetch takes.
+/// From now on the shard's page caches keep nothing from one turn to the next.
 fn squeeze_page_caches(script: &mut Script) {
     for node in SEATS {
-        let cache = PageCache::new(ms(1), Dice::new(0));
+        let cache = PageCache::new(ms(0), Dice::new(0));
         script.cluster.host(node).drive.state().page_cache = Some(cache);
         script.cluster.host(node).disk_delay = ms(3);
     }
+}
+
+/// The last check reads everything, which takes some page cache.
+fn relax_and_finish(mut script: Script) -> Result<()> {
+    SEATS.into_iter().for_each(|node| script.cluster.host(node).drive.state().page_cache = None);
+    script.finish()
 }
 
 fn audit() -> Vec<Op> {
@@ -165,7 +171,7 @@ fn a_branch_commits_though_its_blocks_are_never_all_in_the_page_cache() -> Resul
     let mut script = with_many_seats()?;
     squeeze_page_caches(&mut script);
     script.commit(C0, audit())?;
-    script.finish()
+    relax_and_finish(script)
 }
 
 #[test]
@@ -191,7 +197,7 @@ fn a_transactions_cold_reads_are_fetched_together_and_a_stale_one_is_found() -> 
                 if is_stale => {}
             other => bail!("it got {other:?}"),
         }
-        script.finish()?;
+        relax_and_finish(script)?;
     }
     Ok(())
 }
@@ -208,7 +214,7 @@ fn a_replay_ends_though_its_blocks_are_never_all_in_the_page_cache() -> Result<(
     script.until(script.now() + ms(2_000), "it serves", |it| it.cluster.leader(seats).is_some())?;
     let leader = script.await_leader(seats)?;
     ensure!(script.shard_stats(leader).is_some_and(|it| it.replayed == 1), "{LOST_TRACK}");
-    script.finish()
+    relax_and_finish(script)
 }
 
 /// The two followers are well, and either could answer at once.
