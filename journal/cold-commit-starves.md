@@ -23,4 +23,5 @@ within the default limits that takes very large neighbours or older versions, or
 
 **Not built.** A branch could keep its progress instead. It would then have to hold its keys, and the long branches' slot, for as long as the disk takes.
 
-No independent check has tried to break it yet.
+An independent check evicted the files every 50 ms under 12 MB of scans as conditions, three commits of 4,000 conditions at once, and a false condition or a stale read
+at the start, in the middle and at the end. All were answered truly within 0.6 s, with no election, and the largest node took 151 MB.

@@ -9,4 +9,4 @@ The simulator met it in `cold` seed 470311788493.
 
 **Cost.** Up to 48 MiB during a takeover, beside the memory for unfinished requests. Those all wait for the replay, so it must not depend on what they leave.
 
-No independent check has tried to break it yet.
+An independent check has read the change, but has run nothing against it.

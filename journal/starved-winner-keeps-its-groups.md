@@ -16,4 +16,4 @@ only because the successor had crashed or been drained.
 **What remains.** If a replica and its successor were both outdone within 30 s, and it is then starved a second time for some other reason, it stays until its rest ends.
 By its own measures that looks the same as a group whose every leader is slow.
 
-No independent check has tried to break it yet.
+An independent check has read the change, but has run nothing against it.

@@ -18,7 +18,7 @@ mod prober;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
-use ledgerline_protocol::{Clock, Every, Moment, probe};
+use ledgerline_protocol::{Clock, Every, Moment, probe, timing::BRANCH_WAIT};
 use ledgerline_replica::{Fitness, Replica, Round};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,9 @@ const ASKED_ROUNDS: u32 = 3;
 const OTHER_DISKS_MATTER_LESS_BY: u32 = 3;
 /// A disk that is merely busy gives some piece of a fetch sooner than this (guessed).
 const SLOW_READ: Duration = Duration::from_millis(100);
+/// Leading may make a read wait this long. Beyond it the disk is to blame: the request has been refused
+/// by then, so to change leader every few seconds is no worse than to keep this one.
+const HUNG_READ: Duration = BRANCH_WAIT;
 
 /// Each goes with a group: the one that is pinged or checked, or else the sender's own.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -356,13 +359,15 @@ impl Placement {
 
     fn health(&self, group: &Group, reads: Option<Duration>, fresh_rounds: u64) -> Health {
         let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
-        let stalls = cpu.stalls + reads.unwrap_or_default();
+        let reads = reads.unwrap_or_default();
+        let stalls = cpu.stalls + reads.min(HUNG_READ);
+        // A leader applies only what it has synced itself.
+        let writes_ms = watched.disk.ms.max(self.prober.disks_of_majority_ms(group));
         Health {
             gaps: self.prober.gaps(group, &self.topology, fresh_rounds),
             lacks_quorum: !self.prober.has_majority(group, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + stalls),
-            // A leader applies only what it has synced itself.
-            disk_ms: watched.disk.ms.max(self.prober.disks_of_majority_ms(group)),
+            disk_ms: writes_ms.saturating_add(whole_ms(reads.saturating_sub(HUNG_READ))),
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,
             is_resting: watched.policy.is_resting(self.now),

@@ -50,6 +50,7 @@ pub struct Health {
     /// work. Leading may itself be the cause of each.
     pub waiting_ms: u16,
     /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
+    /// A read that has hung counts here too.
     pub disk_ms: u16,
     /// The CPU time of the node's turns, and how long they queued for a core for each 100 ms of it.
     pub worked_ms: u16,

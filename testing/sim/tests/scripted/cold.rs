@@ -295,7 +295,14 @@ fn no_leader_moves_when_every_disk_is_slow_to_read() -> Result<()> {
 
 #[test]
 fn a_group_does_not_go_round_and_round_when_leading_makes_reads_slow() -> Result<()> {
-    let leaders = leaders_while(|leader, node, _| node == leader)?;
+    let leaders = leaders_while(|leader, node, step| node == leader && step % 18 > 0)?;
     ensure!((2..=4).contains(&leaders.len()), "it has been led by {leaders:?}");
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_reads_hang_hands_over_though_every_replica_has_done_so_before() -> Result<()> {
+    let leaders = leaders_while(|leader, node, _| node == leader)?;
+    ensure!(leaders.len() >= 7, "in 25 s it has been led only by {leaders:?}");
     Ok(())
 }
