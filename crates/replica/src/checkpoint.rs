@@ -210,7 +210,9 @@ impl Replica {
         let Checkpoints { latest, taking, logged_bytes, due_percent, compaction, .. } =
             &self.checkpoints;
         let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
-        let table_limit = self.tuning.checkpoint_table_bytes as u64;
+        // Like a merge, it writes smaller runs when there is little room, so that those can still be merged.
+        let usual = self.tuning.checkpoint_table_bytes as u64;
+        let table_limit = (self.room.for_merges() / 8).clamp(usual / 8, usual);
         let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
             || reaches(self.table.unflushed_bytes() as u64, table_limit)
             || self.room.for_freeing() <= self.owed_bytes() && self.table.unflushed_bytes() > 0

@@ -21,6 +21,8 @@ const MOST_PILES: usize = 6;
 const RUNS_IN_A_LARGE_TABLE: u64 = 512;
 /// A merge holds 8 bytes for each key of the run that it is writing.
 const LARGEST_RUN_FACTOR: u64 = 8;
+/// On a disk with almost no room, steps can be this short whatever the usual size of a run.
+const MOST_SHORTEST_STEP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
@@ -82,7 +84,7 @@ impl Policy {
     }
 
     pub fn shortest_step_bytes(self) -> u64 {
-        self.run_bytes.div_ceil(LARGEST_RUN_FACTOR)
+        self.run_bytes.div_ceil(LARGEST_RUN_FACTOR).min(MOST_SHORTEST_STEP_BYTES)
     }
 
     /// Layers to merge, among those from `first` on. `layers` is the whole table, oldest first, and
