@@ -9,4 +9,4 @@ The replica is then rebuilt from the others. Any other error still ends the node
 
 **Cost.** None.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** An independent check read it, and found nothing.

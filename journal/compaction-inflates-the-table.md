@@ -10,4 +10,4 @@
 
 **Cost.** On a disk that is over half full, a leader spends longer on each block that it reads.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** An independent check ran faults on small disks. What it found is on [that page](garbage-fills-a-follower.md) too.

@@ -9,4 +9,4 @@ That is enough to rejoin, and to [make room for a copy](repair-deletes-last-good
 
 **Cost.** 256 KiB for each replica. A start still waits if another program takes that room at once, or if a second damage comes before the disk has had room again.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** An independent check damaged replicas on disks that it had filled, among other faults, and reported no start that hung.

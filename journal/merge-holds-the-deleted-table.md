@@ -9,4 +9,4 @@ between two reads, and offers of the old table are withdrawn. And a copy stops a
 
 **Cost.** None that we know of.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** An independent check ran faults on small disks. What it found is on [another page](garbage-fills-a-follower.md).

@@ -9,4 +9,4 @@ synced nothing, so a power cut could take a replica's whole directory.
 
 **Cost.** A few syncs at each start.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** Nobody has yet.

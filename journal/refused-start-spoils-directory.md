@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** An independent check read it, and found nothing.

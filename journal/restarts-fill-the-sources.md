@@ -12,4 +12,4 @@ had no script, so this is the cause that we could reproduce.
 
 **Cost.** A shard's checkpoint has a few hundred bytes more.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** Nobody has yet.

@@ -12,4 +12,4 @@ check of a run that has been copied, and [a source's check](repair-deletes-last-
 
 **Cost.** A copy reads each run back from the device, and a digest reads the whole table from there.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** An independent check read it, and found nothing.

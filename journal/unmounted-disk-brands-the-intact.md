@@ -13,4 +13,4 @@ One empty directory in a healthy group does, and the intact disk then catches up
 
 **Cost.** None that we know of.
 
-**Who tried to break it.** An independent check went over this change and those beside it, and reported nothing about this one.
+**Who tried to break it.** Nobody has yet.

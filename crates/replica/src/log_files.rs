@@ -12,8 +12,6 @@ use crate::{Finished, Replica, persist::Record};
 const REWRITTEN_DIVISOR: u64 = 4;
 
 impl Replica {
-    /// On a roomy disk the log keeps its files, since a sync is quickest in one that has been used before. It
-    /// also does while a copy would not fit without them either, because until then only the log needs room.
     pub(crate) fn keep_log_small(&mut self) {
         if self.is_log_crowding_disk() {
             let entry_bytes = self.raft.store().bytes_after(self.dispensable_index());
@@ -22,8 +20,7 @@ impl Replica {
                 self.rewrite_log(room_bytes / REWRITTEN_DIVISOR);
             }
         }
-        let keeps = self.room.is_ample() && !self.is_tight() || self.replacing.awaits_room();
-        if self.log.retire_segments(if keeps { u64::MAX } else { self.log_bytes_for(0) }) {
+        if self.log.retire_segments(self.most_log_bytes()) {
             self.log_vows();
         }
         if let Some(removal) = self.log.remove_retired() {
@@ -64,6 +61,19 @@ impl Replica {
         }
         self.record_latest_again();
         true
+    }
+
+    /// On a roomy disk the log keeps its files, since a sync is quickest in one that has been used before. It
+    /// also does while a copy would not fit without them either, because until then only the log needs room.
+    /// But a group that takes no writes has no use for spare files, and a merge may be waiting for their room.
+    fn most_log_bytes(&self) -> u64 {
+        if self.room.is_ample() && !self.is_tight() || self.replacing.awaits_room() {
+            u64::MAX
+        } else if self.is_group_refusing() && self.has_merge_left() && !self.is_freeing_room() {
+            0
+        } else {
+            self.log_bytes_for(0)
+        }
     }
 
     /// What the files may take: the usual amount, and more for entries that cannot be cut.

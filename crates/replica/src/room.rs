@@ -206,7 +206,7 @@ impl Replica {
     }
 
     /// Whether the group logs only what finishes the work that has begun, for which any room may be used.
-    fn is_group_refusing(&self) -> bool {
+    pub(crate) fn is_group_refusing(&self) -> bool {
         match Seat::from_raft(self.raft.raft.leader_id) {
             Some(leader) if leader == self.me => self.lacks_majority_with_room(),
             Some(leader) => self.room.is_peer_refusing[leader.0],
