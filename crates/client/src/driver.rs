@@ -31,7 +31,7 @@ const QUEUED_CALLS: usize = 16_384;
 const PLACE_BITS: u32 = 24;
 const _: () = assert!(MOST_BYTES / size_of::<Flight>() < 1 << PLACE_BITS);
 
-const SWEEP: Duration = Duration::from_millis(20);
+pub const SWEEP: Duration = Duration::from_millis(20);
 /// New work goes to one group for this long, because a message costs several times as much as a call in it.
 const STEERING: Duration = Duration::from_millis(1);
 /// A call that has waited this long hints at a change of leader, and follows one.
@@ -243,7 +243,7 @@ impl Driver {
 
     fn take_replies(&mut self, context: &mut Context) {
         for link in 0..self.links.len() {
-            while let Poll::Ready(replies) = self.links[link].poll_replies(context) {
+            while let Poll::Ready(replies) = self.links[link].poll_replies(context, self.now) {
                 self.routes.set_trusted(link, self.links[link].is_trusted());
                 replies.into_iter().flatten().for_each(|reply| self.take_reply(link, reply));
             }
@@ -278,7 +278,7 @@ impl Driver {
     fn sweep(&mut self) {
         self.next_sweep = self.now + SWEEP;
         for (index, link) in self.links.iter_mut().enumerate() {
-            link.sweep(self.worried);
+            link.sweep(self.worried, self.now);
             self.routes.set_trusted(index, link.is_trusted());
             self.routes.set_lag(index, link.lag());
         }
@@ -473,6 +473,30 @@ mod tests {
     #[test]
     fn a_distant_client_clears_its_backlog_while_new_calls_keep_coming() {
         assert_eq!(held_back_at(220, 20_000, 4_000).last(), Some(&0));
+    }
+
+    #[test]
+    fn the_distance_is_not_shortened_by_an_idle_moment_or_a_late_answer() {
+        let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+        let (_calls, replies) = driver.links[0].play();
+        let answer = |driver: &mut Driver| {
+            let reply = pb::Reply { tag: 0, response: Some(Response::Outcome(Default::default())) };
+            replies.send(pb::Replies { replies: vec![reply], window: 1 }).unwrap();
+            driver.take_replies(&mut Context::from_waker(Waker::noop()));
+            driver.links[0].distance()
+        };
+        // The last call ends just after a probe has left, so there are no sweeps until its answer.
+        driver.sweep();
+        driver.now += 11 * SWEEP;
+        assert_eq!(answer(&mut driver), 11);
+
+        // The next is answered so late that another has just been sent in its place.
+        (0..59).for_each(|_| wait(&mut driver, SWEEP));
+        let other = pb::Reply { tag: 1, response: Some(Response::Outcome(Default::default())) };
+        replies.send(pb::Replies { replies: vec![other], window: 1 }).unwrap();
+        driver.take_replies(&mut Context::from_waker(Waker::noop()));
+        (0..2).for_each(|_| wait(&mut driver, SWEEP));
+        assert_eq!(answer(&mut driver), 11);
     }
 
     #[test]

@@ -11,10 +11,11 @@ use ledgerline_model::Rejection;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
 use prost::Message;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 
 use crate::Error;
 use crate::dial::{self, Dialler};
+use crate::driver::SWEEP;
 
 /// Calls that may wait for room in the socket.
 const QUEUED_CALLS: usize = 65_536;
@@ -50,7 +51,10 @@ pub struct Link {
     /// The age of the probe that is out, and how long the last few took.
     probe_sweeps: Option<u32>,
     lags: [u32; 3],
-    /// The shortest that any probe has taken.
+    /// When the probe that is out was sent, unless an answer could be to a lost one before it.
+    probe_sent: Option<Instant>,
+    has_lost_a_probe: bool,
+    /// The shortest that any probe has taken. It is timed, since an idle client does not sweep.
     distance: Option<u32>,
 }
 
@@ -72,6 +76,8 @@ impl Link {
             silent_sweeps: None,
             probe_sweeps: None,
             lags: [0; 3],
+            probe_sent: None,
+            has_lost_a_probe: false,
             distance: None,
         }
     }
@@ -110,10 +116,12 @@ impl Link {
     }
 
     /// Connects, asks who leads, and notices silence. A `worried` driver asks more often.
-    pub fn sweep(&mut self, worried: bool) {
+    pub fn sweep(&mut self, worried: bool, now: Instant) {
         self.sweeps_since_probe += 1;
-        self.probe_sweeps =
-            self.probe_sweeps.map(|age| age + 1).filter(|&age| age < LOST_PROBE_SWEEPS);
+        self.probe_sweeps = self.probe_sweeps.map(|age| age + 1);
+        if self.probe_sweeps.take_if(|age| *age >= LOST_PROBE_SWEEPS).is_some() {
+            self.has_lost_a_probe = true;
+        }
         let hurry = worried && self.stream.is_some();
         let between_probes = if hurry { WORRIED_PROBE_SWEEPS } else { PROBE_SWEEPS };
         match &mut self.silent_sweeps {
@@ -122,13 +130,17 @@ impl Link {
                 *sweeps += 1;
                 self.trusted &= *sweeps < DISTRUST_SWEEPS;
             }
-            None if self.sweeps_since_probe >= between_probes => self.probe(),
+            None if self.sweeps_since_probe >= between_probes => self.probe(now),
             None => {}
         }
     }
 
     /// `None` when the stream has just broken.
-    pub fn poll_replies(&mut self, context: &mut Context) -> Poll<Option<Vec<pb::Reply>>> {
+    pub fn poll_replies(
+        &mut self,
+        context: &mut Context,
+        now: Instant,
+    ) -> Poll<Option<Vec<pb::Reply>>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let next = ready!(stream.replies.poll_next_unpin(context));
         let Some(Ok(pb::Replies { replies, window })) = next else {
@@ -151,12 +163,15 @@ impl Link {
             && let Some(lag) = self.probe_sweeps.take()
         {
             self.lags = [self.lags[1], self.lags[2], lag];
-            self.distance = Some(self.distance.map_or(lag, |least| least.min(lag)));
+            if let Some(sent) = self.probe_sent {
+                let took = (now - sent).div_duration_f64(SWEEP) as u32;
+                self.distance = Some(self.distance.map_or(took, |least| least.min(took)));
+            }
         }
         Poll::Ready(Some(replies))
     }
 
-    fn probe(&mut self) {
+    fn probe(&mut self, now: Instant) {
         if self.stream.is_none() {
             self.stream = Some(Stream::open(self.dialler.clone()));
             self.opened = self.opened.wrapping_add(1);
@@ -166,6 +181,7 @@ impl Link {
             let request = Some(Encoded::Leaders(pb::Empty {}));
             let probe = Call { tag: PROBE_TAG, timeout_ms: PROBE_TIMEOUT_MS, request };
             self.probe_sweeps = self.send(probe).map(|_| 0);
+            self.probe_sent = (!std::mem::take(&mut self.has_lost_a_probe)).then_some(now);
         }
         (self.sweeps_since_probe, self.silent_sweeps) = (0, Some(0));
     }
