@@ -50,7 +50,7 @@ enum Command {
     Vouch(vouch::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
     Drain(upkeep::Args),
-    /// Hash a node's data, holding it up meanwhile. Replicas that have applied as much must agree
+    /// Hash a node's data, reading all of it. Replicas that have applied as much must agree
     Digest(upkeep::Args),
     Token(token::Args),
     Rekey(rekey::Args),
