@@ -21,3 +21,5 @@ as during a change of authority without a stop. It does not remove it. Asking a 
 
 **Tests.** In `lying.rs`, `a_store_that_claims_commits_which_never_were_halts_no_other` is the expected failure. Any new attempt must pass `a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election`, which failed with receipts,
 and `a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`. Before that election a resumed group [notices nothing](unseen-snapshot.md), as on 714682b.
+
+**Checked.** An independent check read the removal of the receipts, ran nothing against it, and found nothing.

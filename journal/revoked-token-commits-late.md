@@ -16,4 +16,4 @@ leaves them unanswered, where it used to abort them for want of a timestamp. `re
 
 **Considered.** A deadline in the message needs clocks that agree, or a round trip to compare them.
 
-**Checked.** An independent check read it for restarts, pauses and an absent catalog. It ran nothing, and found nothing.
+**Checked.** An independent check held ten commits in a real link until after their token's revocation. None took effect. New tokens, a restart and a pause of all coordinators for 11 s each delayed good commits by under 1 s.
