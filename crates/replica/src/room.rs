@@ -319,7 +319,7 @@ impl Replica {
     fn lay_ballast(&mut self) {
         if !self.room.is_short() && !std::mem::replace(&mut self.room.has_ballast, true) {
             let (disk, bytes) =
-                (self.disk.clone(), MOST_BALLAST_BYTES.min(self.tuning.segment_bytes));
+                (self.disk.clone(), MOST_BALLAST_BYTES.min(2 * self.tuning.segment_bytes));
             let lay = Job::new(Lane::Merge, move || directory::lay_ballast(&*disk, bytes));
             self.spawn(lay, |()| Finished::Chore);
         }
@@ -328,10 +328,12 @@ impl Replica {
     pub(crate) fn tick_room(&mut self) {
         if self.room.tick() {
             self.measure_room();
-            if self.room.count_reading() {
+            // Its checkpoint would take some of the last room, and no merge could follow.
+            let may_compact = self.room.for_freeing() > 0;
+            if may_compact && self.room.count_reading() {
                 self.checkpoints.compaction = Compaction::AwaitsCheckpoint;
             }
-            let rests = !self.is_freeing_room() && !self.is_copying();
+            let rests = may_compact && !self.is_freeing_room() && !self.is_copying();
             if rests && self.room.note_rest(self.table.unwritten_bytes()) {
                 probe!("a replica compacts while its merges still have room");
                 self.checkpoints.insist_on_compaction();

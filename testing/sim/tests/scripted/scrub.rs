@@ -92,6 +92,9 @@ fn damage_beneath_the_page_cache_is_found() -> Result<()> {
 }
 
 #[test]
-fn a_run_that_is_deleted_under_its_replica_is_missed() -> Result<()> {
-    is_found_in_a_run(|directory, run| directory.edit(Edit { remove: Some(run), add: None }))
+fn a_run_that_is_moved_from_under_its_replica_is_missed() -> Result<()> {
+    is_found_in_a_run(|directory, run| {
+        let add = Some(("elsewhere".into(), directory.files[&run].clone()));
+        directory.edit(Edit { remove: Some(run), add });
+    })
 }
