@@ -33,4 +33,5 @@ burst larger than its reserve on one reading of the free space, and its flush th
 Both are fixed, and the first has a test. Runs became smaller still, and a group that refuses writes now gives up its spare log too. Four of five shorter runs then passed, on 220 to 400 MB.
 In the fifth a replica took over 30 s to recover. In one run before that last change, a leader still filled its disk while neither of the others was up to date with a table.
 
-**What is left.** [A majority with no room to merge](no-room-to-merge.md).
+**What is left.** [A majority with no room to merge](no-room-to-merge.md). Of 160 seeds of the simulator's test, two failed, both while two replicas were without a table and so no log could be cut.
+Its reserve is only 50 pages, which a log can use up with nothing but its own records.
