@@ -6,13 +6,14 @@
 
 **Fix.** Those repeated questions now get a small page, of at most 2 KB. The leader asks for a full page only of one replica that has just answered, and for the next only
 when that has come. If it has not after 400 ms, it turns to whichever replica answers next. A replica's answer cannot overtake its own full page, so each link holds about one.
-Pages may now overlap. The script's two cases take 1.8 s, and send 18 and 23 MB.
+A follower that helps asks one replica too. Pages may now overlap. The script's two cases take 1.8 s, and send 18 and 23 MB.
 
-**Test.** `takeover::a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again`.
+**Test.** `takeover::a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again`, and the story after it.
 
-**Cost.** A feed of over 2 KB takes one more round trip. A lost full page costs 400 ms, not 50. Where a page takes over 400 ms, or goes through a follower, several replicas may each send
+**Cost.** A feed of over 2 KB takes one more round trip. A lost full page costs 400 ms, not 50. Where a page takes over 400 ms, several replicas may each send
 it once. A fence, which is also a record of the log, and a page have new fields.
 
 **Not chosen.** To pause the questions after each page leaves the first page, and any that takes longer than the pause, to pile up as before.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check tried links of 10 to 100 Mbit/s. It found that a follower passed on every replica's full page, which is fixed and has a test. With commits of 3 MB, a takeover was late
+at 50 Mbit/s and never ended at 10. That is [still open](huge-page-deposes-leader.md).

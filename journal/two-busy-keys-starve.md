@@ -4,13 +4,13 @@
 
 **Cause.** A branch waited in one queue at a time. It gave up its place for one key to wait for the other, and newcomers took the first again.
 
-**Fix.** After two such moves a branch keeps its places, so the keys come free one after another and stay so. A place holds up only younger branches, and a waiter holds no key in
-that shard, so this closes no cycle. A branch that waits to confirm reads is treated alike from then on.
+**Fix.** A branch that must wait again for a key which it has already seen come free keeps its other places. So the keys come free one after another, and stay so. A place holds up only
+younger branches, and a waiter holds no key in that shard, so this closes no cycle. A branch that waits to confirm reads is treated alike.
 
-**Test.** `starvation::a_transaction_gets_two_keys_that_are_never_free_at_once`. The story after it shows that a branch which has moved only once holds up nobody.
+**Test.** `starvation::a_transaction_gets_two_keys_that_are_never_free_at_once`. Other stories there show that a key in doubt holds up no other.
 
-**Cost.** The first key stands idle while such a branch waits for the second: for about one commit as a rule, and for up to two seconds if the second is in doubt. Each place that is kept counts as a waiter.
+**Cost.** The first key stands idle while such a branch waits for the second, for about one commit. If the second falls into doubt just then, it is up to two seconds, once. Each place that is kept counts as a waiter.
 
-**Not chosen.** To keep every place from the start would let any buyer who waits for one seat in doubt stop a hot counter.
+**An attempt that failed.** At first a branch kept its places after any two moves. But those who wait for a key in doubt wake each other, and so keep moving. They then stopped a busy key for as long as the doubt lasted.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check found that, and it is fixed and has a test. Before, it had run 25,000 transactions over two to five keys of one shard, of every kind of access: none got `busy`, and it found no cycle of waits.

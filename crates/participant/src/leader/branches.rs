@@ -6,6 +6,7 @@ use ledgerline_storage::Pins;
 
 use super::fairness::{Flow, Share};
 use super::room::Weight;
+use crate::Key;
 use crate::evaluation::Evaluation;
 use crate::locks::{Obstacle, Ticket};
 use crate::sorted_queue::{ByAttempt, SortedQueue};
@@ -34,9 +35,9 @@ pub struct Branch {
     pub evaluation: Option<Box<Evaluation>>,
     /// The wait queue that it is in. It keeps its place there while it is evaluated again.
     pub obstacle: Option<Obstacle>,
-    /// How often it has gone from one queue to another.
-    pub moves: u8,
-    /// The queues of other keys, in which it has kept its place since that happened too often.
+    /// The keys that it has waited for and seen come free, when another was in its way.
+    pub missed_keys: Vec<Key>,
+    /// The queues in which it keeps its place while it waits for one of those again.
     pub kept_places: Vec<Obstacle>,
     /// Its coordinator has been told that it waits for a key.
     pub is_reported: bool,

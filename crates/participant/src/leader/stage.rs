@@ -53,7 +53,7 @@ impl Leader {
             is_scheduled: false,
             evaluation: None,
             obstacle: None,
-            moves: 0,
+            missed_keys: Vec::new(),
             kept_places: Vec::new(),
             is_reported: false,
         });

@@ -14,10 +14,6 @@ use crate::locks::{Lane, Obstacle};
 
 /// One key's queue may grow to this many times the places that are still free in all queues.
 const QUEUE_SHARE: usize = 4;
-/// A branch that finds another key in its way gives up its place for the first, which would
-/// otherwise stand idle. But two busy keys may never be free at once. So after this many moves it
-/// keeps its places. Only younger branches wait for those, which can close no cycle.
-const FREE_MOVES: u8 = 2;
 
 impl Leader {
     /// Has a branch that is new, or has just been paused, wait for the thread.
@@ -56,6 +52,10 @@ impl Leader {
     }
 
     /// Has the branch wait for a key. It holds nothing meanwhile.
+    ///
+    /// It gives up its places for other keys, which would stand idle for as long as this one is in
+    /// doubt. But two busy keys may never be free at once. So if it has seen this one come free
+    /// before, it keeps them. Only younger branches wait for those, which can close no cycle.
     pub(super) fn make_wait(
         &mut self,
         mut branch: Box<Branch>,
@@ -63,21 +63,23 @@ impl Leader {
         cx: &mut Context,
     ) {
         self.long_branches.release(branch.ticket);
-        let queues = &mut self.keys.locks.queues;
-        let keeps_places = branch.moves >= FREE_MOVES && !room::is_room(&obstacle);
+        let locks = &mut self.keys.locks;
+        for Obstacle { key, .. } in branch.obstacle.iter().chain(&branch.kept_places) {
+            if *key != obstacle.key && locks.is_free(key) && !branch.missed_keys.contains(key) {
+                branch.missed_keys.push(key.clone());
+            }
+        }
+        let keeps_places = branch.missed_keys.contains(&obstacle.key) && !room::is_room(&obstacle);
+        let queues = &mut locks.queues;
         let is_same_key = |place: &Obstacle| place.key == obstacle.key;
         if obstacle.lane == Lane::Confirm
-            && (keeps_places || branch.obstacle.as_ref().is_some_and(is_same_key))
+            && (!branch.missed_keys.is_empty() || branch.obstacle.as_ref().is_some_and(is_same_key))
         {
             // The key has changed hands and the read may still hold, so being overtaken need not
             // end in a conflict. It could starve.
             obstacle.lane = Lane::Exclusive;
         }
-        match &branch.obstacle {
-            Some(earlier) if *earlier == obstacle => {}
-            Some(_) => branch.moves = branch.moves.saturating_add(1),
-            None => cx.stats.queued += 1,
-        }
+        cx.stats.queued += u64::from(branch.obstacle.is_none());
         let mut has_place = false;
         for place in branch.obstacle.take().into_iter().chain(mem::take(&mut branch.kept_places)) {
             let is_kept = keeps_places && place.lane != Lane::Confirm && !room::is_room(&place);

@@ -112,6 +112,11 @@ impl Locks {
         }
     }
 
+    /// Whether no branch has any claim on the key.
+    pub fn is_free(&self, key: &Key) -> bool {
+        self.changer(key).is_none() && !self.is_checked(key, Owner::REPLAY)
+    }
+
     /// Whether some branch needs the key to stay as it is. `asker`'s own ranges do not count.
     pub fn is_checked(&self, key: &Key, asker: Owner) -> bool {
         self.checkers.get(key).is_some()

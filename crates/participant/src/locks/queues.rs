@@ -1,7 +1,7 @@
 //! Who waits for which key, and whose turn it is to try again.
 //!
 //! A waiting branch holds nothing, and is in the queue of one key: the first that it found in its
-//! way. One that keeps changing queues stays in them all. A key that is free belongs to its waiters before any newcomer.
+//! way. One that has to return to a key keeps its other places. A key that is free belongs to its waiters before any newcomer.
 //!
 //! A queue has a *lane* for each kind of access. The lane of the oldest waiter goes first, and takes
 //! along everyone who is in that lane at the time, as in a phase-fair reader-writer lock. That

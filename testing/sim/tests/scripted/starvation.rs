@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Condition, NodeId, Op, Outcome, ReadRequest, kv};
+use ledgerline_model::{Condition, NodeId, Op, Outcome, Query, ReadRequest, kv, ledger};
 use ledgerline_protocol::Response;
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{clients::ops, ms, us};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -88,5 +88,57 @@ fn a_shard_keeps_a_read_for_as_long_as_its_gateway_asks_and_little_longer() -> R
     script.cluster.crash(C1);
     ensure!(after(&mut script, ms(2_000)) == Some((1, 0)), "the read is still there");
     script.release();
+    script.finish()
+}
+
+/// Such waiters wake each other, and then find the busy key held again, so they keep changing queues.
+#[test]
+fn those_who_also_need_a_key_in_doubt_never_hold_up_a_busy_one() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    script.commit(C0, vec![ops::put("gala", "busy", "")])?;
+    script.hold(|_, text| text.contains("Finish(") && text.contains("group: GroupId(2)"));
+    let ask = script.led_by(C0, vec![ops::put("gala", "in doubt", "")]);
+    script.decide(C0, ask)?;
+    for round in 0..2_000 {
+        let busy = ops::put("gala", "busy", "");
+        if round % 50 == 0 {
+            let ask = script.led_by(C2, vec![busy.clone(), ops::put("gala", "in doubt", "")]);
+            script.send(C2, ask, ms(5_000));
+        }
+        let (began, ask) = (script.now(), script.led_by(C2, vec![busy]));
+        script.decide(C2, ask)?;
+        let took = script.now() - began;
+        ensure!(took < ms(50), "a commit of the busy key alone took {took:?}");
+    }
+    script.release();
+    script.finish()
+}
+
+/// Each balance could come back to what was read, and neither is ever free by itself.
+#[test]
+fn reads_of_two_balances_that_are_never_free_at_once_are_confirmed() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let open = ["a", "b", "to a", "to b"].map(|account| ops::open(account, true));
+    script.commit(C0, open.into())?;
+    let balance =
+        |it: &str| ops::read(Query::Ledger(ledger::Query::Balance { account: it.into() }));
+    let mut basis = script.basis(balance("a"))?;
+    basis.reads.push(balance("b"));
+    let churn = |script: &mut Script, rounds| {
+        for (leader, account) in COUNTERS.into_iter().cycle().take(rounds) {
+            let other = format!("to {account}");
+            let there_and_back = [(account, &*other), (&*other, account)];
+            let ops = there_and_back.map(|(from, to)| ops::transfer(from, to, 1, None));
+            let ask = script.led_by(leader, ops.into());
+            script.send(leader, ask, ms(5_000));
+            script.run_for(us(200));
+        }
+    };
+    churn(&mut script, 100);
+    let ask = script.interactive(basis, ops::put("block", "1", ""));
+    let call = script.send(C2, ask, ms(5_000));
+    churn(&mut script, 500);
+    let response = script.response(call);
+    ensure!(matches!(response, Some(Response::Decided(Outcome::Committed(_)))), "{response:?}");
     script.finish()
 }

@@ -1,6 +1,6 @@
 //! A shard's leader is lost with commits that only it had applied, and another takes over.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
@@ -72,6 +72,31 @@ fn a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again() -> 
         script.finish()?;
     }
     Ok(())
+}
+
+/// The new leader hears from no coordinator, so every page must cross its link with a follower.
+#[test]
+fn a_follower_asks_only_one_replica_for_a_full_page() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|(from, _), message| from == SEATS[0] && message.contains("MsgAppend,"));
+    script.commit_unlogged(C2, vec![ops::put("block", "1", &"x".repeat(10_000))])?;
+    script.run_for(ms(200));
+    script.lose_held();
+    script.cluster.crash(SEATS[0]);
+    let (passed_on, mut heir) = (Rc::new(Cell::new(0)), None);
+    let count = passed_on.clone();
+    script.hold(move |(from, to), message| {
+        let (is_page, is_relayed) = (message.contains("Page("), SEATS.contains(&from));
+        count.set(count.get() + u32::from(is_page && is_relayed && message.contains("Full")));
+        is_page && !is_relayed && to == *heir.get_or_insert(to)
+    });
+    script.wait(ms(3_000), |sim| {
+        sim.cluster.leader(sim.setup.topology.shards()[0].id).context("nobody serves")
+    })?;
+    script.run_for(ms(100));
+    ensure!(passed_on.get() == 1, "{} full pages were passed on", passed_on.get());
+    script.lose_held();
+    script.finish()
 }
 
 /// Each is valid only after the one before it, which is in the other feed.
