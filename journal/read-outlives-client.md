@@ -13,4 +13,5 @@ A shard keeps a read only for 1.5 s after the last repeat, which also covers a g
 
 **What is left.** A caller that stays can still hold up its partition's long reads until its timeout, since deleted keys count towards no limit.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check left over HTTP/2 and with pipelined requests, killed the gateway, and stayed for a read of 3.4 s. All went as they should. It noted that a caller who
+gives up one read on a stream that stays open, as with the Rust client, cancels nothing: that read runs until its timeout.

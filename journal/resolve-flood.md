@@ -16,7 +16,7 @@
 and `rush` seed 5000000902505 missed the five seconds by 300 ms.
 
 **What is left.** An independent check flooded each of twelve coordinators with two million patient calls a second in all, and outcomes still took 9.0 s. Most other callers never reached
-the queue: a group's places in a gateway go to whoever comes first, and the flood held them all. Those that did had timeouts of 500 ms, and were never the oldest. A cure must share the places, and the order of
+the queue: a group's places in a gateway go to whoever comes first, and the flood held them all. Those that did had timeouts of 500 ms, and were never the oldest. The script fails too if its flood has timeouts of 30 s: the slowest outcome took 12.2 s. A cure must share the places, and the order of
 release, among connections, of which the gateway knows nothing today. That has not been tried.
 
 **Expected to fail:** the recorder's `flood-everywhere`, in `tests/test_known_issues.py`.
