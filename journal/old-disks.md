@@ -26,7 +26,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | 8 | Entries are named by checksum too, and a replica has lost data if it is echoed a tick which it has not reached, or leads without an entry of its own term. | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `resumed-leader-ignores-its-followers-logs`, `old-majority-outruns-the-marks` | not modelled |
 | 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps` | not modelled |
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
-| 11 | Until a group has served since all its machines booted, its roll call waits for every shard, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `strays-deleted-too-soon` | not modelled |
+| 11 | Until a group has served since all its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
 | 12 | A log that ends in a broken frame is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | not modelled |
 
 The model is `testing/models/old-disks.rs`, and its results are beside it. It has one group, and a leader in it writes one entry, named by its
@@ -44,12 +44,19 @@ every election. Parts 5 to 12 only add suspicion.
 - [Four of five](four-of-five-stuck.md) no longer resume by themselves after a power cut. More generally, five with one away admit a
   rebooted member only while three others are sound.
 - After a whole decision group has rebooted, a shard without a majority of its replicas holds up every outcome, until it is back or an operator vouches.
+- After all of the catalog's machines have rebooted, nothing is read or committed until a decision group has served and none is halted, and for up to 1.5 s more if one is down.
 - A replica that rejoins, after a reboot too, waits for a sync of its own and one on a majority. So a stalled disk elsewhere holds it up.
 - Two old disks of three are exposed by the third, and the group then waits for an operator. `714682b` went on by itself if all three were there.
 - Two live machines for one seat keep displacing each other, and the seat counts for nothing meanwhile.
 - A log that falls quiet writes one more frame, 100 ms later. Every entry is checksummed once more on each replica, and messages and frames are longer by the marks.
 - A shard's leader defers votes and reads for one round trip to its followers whenever any node connects to it.
 - The directory format is 10 and the peer protocol 6, with no migration. A node refuses a directory of another format, says so, and changes nothing in it.
+
+## How it was checked
+
+Besides the tests above, every procedure of [recovery.md](../docs/recovery.md) was followed on local clusters of three and of five, with the commands that `status` offered.
+Processes were killed and witnesses removed in place of `systemctl` and reboots, and the `ssh` and `scp` steps were left out. The recorder ran its faults for old, empty and damaged disks
+and for power cuts on both, at a low rate. It found [one more wrong answer](restored-group-answers-too-soon.md), which is fixed. With five, only `power-but-one` missed the 5 seconds.
 
 ## What provably remains
 

@@ -9,4 +9,4 @@ If an operator vouches for the halted leader, they stay after that too. An indep
 
 **Test.** `losses::table_files_that_a_shortened_log_does_not_name_are_kept_while_the_shard_halts`.
 
-**Cost.** After a power cut, the remains of an interrupted merge keep their room until the group serves. Nothing confirms the catalog's log, so its files go as soon as it has a leader.
+**Cost.** After a power cut, the remains of an interrupted merge keep their room until the group serves.

@@ -13,6 +13,7 @@
 
 mod budget;
 mod catalog;
+mod confirmation;
 mod dates;
 mod decider;
 mod detours;
@@ -232,6 +233,10 @@ impl Coordinator {
                     decider.handle_surveyed_alone(from, logged);
                 }
             }
+            (ToCoordinator::Serves { group, newest }, None) => {
+                let now = self.shared.clock.now;
+                self.catalog.iter_mut().for_each(|it| it.handle_serves(group, newest, now));
+            }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
             }
@@ -258,6 +263,7 @@ impl Coordinator {
             }
             (ToCoordinator::Halted(group, halt), None) => {
                 find(&mut self.deciders, group).into_iter().for_each(|it| it.handle_halted(halt));
+                self.catalog.iter_mut().for_each(|catalog| catalog.handle_halted(group));
             }
             (ToCoordinator::Ping { group, count }, None) => {
                 self.shared.send(from, ToCoordinator::Echo { group, count });

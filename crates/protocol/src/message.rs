@@ -130,6 +130,11 @@ pub enum ToCoordinator {
         group: GroupId,
         logged: Place,
     },
+    /// From a decision leader that has held its log against the shards, to the catalog's replicas.
+    Serves {
+        group: GroupId,
+        newest: Timestamp,
+    },
     Readings {
         read: u64,
         result: Result<Readings, ReadFailure>,
