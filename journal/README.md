@@ -44,6 +44,8 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stop on a cold cache
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
+- [huge-page-deposes-leader](huge-page-deposes-leader.md): A shard never finishes a takeover whose commits each take seconds to arrive
+- [resolve-flood](resolve-flood.md): A flood of `resolve` calls starves other callers
 - [reads-take-no-detour](reads-take-no-detour.md): A coordinator that is cut off from one shard's leader cannot read that shard
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
@@ -136,7 +138,6 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [python-client-waits-too-long](python-client-waits-too-long.md): The Python client waited for far over five seconds
 - [python-resolve-loops-on-expired-id](python-resolve-loops-on-expired-id.md): Resolving an expired id never ended
 - [read-outlives-client](read-outlives-client.md): A read went on after its caller had left
-- [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved the oldest
 - [stalled-reads-keep-leader](stalled-reads-keep-leader.md): A leader whose reads had stalled kept its group
 - [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups
 - [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions

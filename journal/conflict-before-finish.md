@@ -29,3 +29,6 @@ wait for a commit or two, and holds up new payments to that account for as long.
 
 **Checked.** An independent check read the rule for each kind of answer, and found no false conflict and no cycle of waits. On real processes, readers of a balance with constant payments both ways
 never got `busy`, and waited for 0.32 s at most. That account's payments fell by 13%, in one run on a crowded machine, while its readers committed six times as often.
+
+**In a race** (`hot-section.toml`), the racers' p99 was 19, 19 and 16 ms with this and the other fixes, against 15, 17 and 15 on `714682b`. As many branches were undone
+for each refusal as before, 1.50. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).

@@ -608,6 +608,8 @@ An independent check read both changes, and found them as strict: a `status` tha
 Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are_evicted_before_its_last_are_read` so quick that it ended even with
 `read-starts-again-after-a-miss` planted. That test stays as it is. The planted bug now names a second one, with a longer scan on a slower disk, which catches it.
 
+An independent check read the change, and found that it only adds a test.
+
 ## Old disks
 
 | change | why | review |
@@ -617,6 +619,7 @@ Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are
 | `counts_no_forgotten_acknowledgment` keeps the entry from the third replica by cutting its link, and not by stalling its log | A replica now rejoins only once those that answer have logged [its new generation](replaced-machine-returns.md), so it could not while that log was stalled. For the same reason an acknowledgment can no longer wait for its sync while the last answer leaves, so the planted bug `news-older-than-the-sync` could do no harm and is removed. The assertion is unchanged. | An independent check found it sound. |
 | The expected failure `a_sick_leader_is_replaced_though_its_followers_are_very_far_apart` accepts a commit that is late, as well as none | Both are the same miss, and which comes depends on the dice. | An independent check found it sound. |
 | The expected failure `an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read` also tries reads of 3 s | With another layout of the table it needs only two reads, and at 2 s each it passed though the bug is open. | An independent check found it sound. |
+
 ## True reasons, and a majority's date
 
 | change | why | as strict? |
@@ -628,11 +631,16 @@ Reading ahead had made the scan of `a_long_read_ends_though_its_first_blocks_are
 | The planted `horizon-revives-ids` is caught by a new script, in which all the clocks jump back | One clock no longer reaches that code. | The old script stays. |
 | Four planted bugs follow renamed code | | They plant the same bugs. |
 
+An independent check read these, but not the planted bugs. It found the checkers stricter, and the replaced test stricter for a minority of clocks but **weaker where most clocks and all ids are wrong**. The script for that case was added in answer, and has had no review.
+
 ## A script that needed a commit after the last checkpoint
 
 `a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other` makes one commit so that the copy will need a new checkpoint. After an unrelated change
 had shifted the dice, that commit brought on a checkpoint itself. The copy then rightly needed none, and the script failed for want of an urgent one. It now makes a
 second commit in that case. Its demands and their limits are the same.
+
+An independent check read the change, and found it sound: a second unlucky commit would fail the test, not pass it.
+
 ## The last copy, and full disks
 
 | change | why | as strict? |
@@ -641,18 +649,27 @@ second commit in that case. Its demands and their limits are the same.
 | The simulator flips no bit in the file `ballast` | [The file holds nothing](damage-on-a-full-disk-hangs.md), so the fault would be wasted. | It flips as many bits, in the same files as before. |
 | The tests in `full_disks.rs` fail if they cannot mount and `LEDGERLINE_REQUIRE_TOOLS` is set | They passed without running. | Stricter. |
 
+An independent check read these changes, and found them sound.
+
 ## `only_the_unfinished_message_of_a_stream_counts_however_the_stream_is_cut`
 
 It read a private counter of a meter that no longer exists. It now sends the same kind of stream, cut in every way, through the whole reader. It demands each whole message, and
 that the budget is charged for exactly the unfinished one, beyond the 2 KiB that are free.
 
+An independent check read the change, and found it sound.
+
 ## Receipts were taken out
 
 [They were less safe than believing the shard](lying-store-halts-decisions.md). `a_claim_without_the_groups_own_receipt_halts_nothing` is now an expected failure, with the same lie and no receipt.
 The test of a true receipt, and the planted bug that ignored one, went with the code. The test of a group that is formed anew demands what it did, and a new one adds resumed machines.
+
+An independent check read these changes, and found them sound. They ask less only in that the undone fix is no longer demanded.
+
 ## Reads that stall
 
 | change | why | as strict? |
 |---|---|---|
 | The simulator's stalled disks stall `Lane::Fetch` too, wherever they stall merges | [A disk that hangs does not go on reading](stalled-reads-keep-leader.md). | Stricter. The dice are the same. |
 | `an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read` and `a_starved_leader_hands_over_though_it_was_elected_a_moment_ago` are no longer expected to fail | Their bugs are fixed. | The demands and limits are the same. The second one's control is now its first step. |
+
+An independent check read these changes, and found them sound.

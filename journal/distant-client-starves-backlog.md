@@ -23,3 +23,4 @@ is treated as before until the client is made again. So is a cluster that is slo
 **An independent check** broke the first version, which counted a probe's age in the client's sweeps. An idle client does not sweep, so one
 idle moment set the distance to zero for good, and the bug was back. So could a late answer to a lost probe. Probes are now timed, and one that
 follows a lost one is not used: `the_distance_is_not_shortened_by_an_idle_moment_or_a_late_answer`.
+Its rerun then passed: the longest wait was 5.6 s, and nobody gave up.

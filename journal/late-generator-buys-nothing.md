@@ -18,4 +18,4 @@ already.
 **An attempt that failed.** With a limit of 5 s it reported only 45% to 79%, in four runs. Probably an answer waits in the
 generator's own queue for as long as its visitor did.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check paused the coordinators for 5 and 12 s, the generator for 5 s, and both. The cluster's stalls showed in full, with nothing `unsent`. Dropped visitors counted as infinite waits and flagged the run, so no latency is flattered. When both stall, those visitors are put down to the generator.

@@ -85,3 +85,5 @@ overwritten logs past `vouch --rebooted`, and wedged groups that had a majority 
 as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back.
 
 One finding is left as it is: a shard's leader that has just been deposed can still end a roll call with an answer that is too low. That needs a restored decision group as well.
+
+**The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).

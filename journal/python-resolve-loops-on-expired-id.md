@@ -13,4 +13,4 @@ failures must not take it for one. So a loop that was written for the old page m
 
 **Cost.** None.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check tried expired, future and malformed ids and a bad token, and each raised `Unresolvable` at once. A restart of the cluster did not. Two misuses remain: a store node among the URLs can raise it too, and an id of 600 characters never does.
