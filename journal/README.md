@@ -39,6 +39,9 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
+- [brief-snapshot-forgets-a-vote](brief-snapshot-forgets-a-vote.md): A shard's leader that goes back by a moment forgets a vote
+- [stale-answer-ends-roll-call](stale-answer-ends-roll-call.md): A stale answer ends a restored group's roll call
+- [restored-catalog-outwaits-a-group](restored-catalog-outwaits-a-group.md): A restored catalog does not wait for a silent decision group
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasts a surge of clients that retry
 - [offers-jam-a-link](offers-jam-a-link.md): A repeated offer of a table jams a slow link
 - [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stop on a cold cache

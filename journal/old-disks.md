@@ -64,6 +64,12 @@ and for power cuts on both, at a low rate. It found [one more wrong answer](rest
 - [A majority of old disks that nothing contradicts](unnoticed-old-majority.md).
 - [A last frame that is erased without a trace, and then vouched for](erased-last-frame.md).
 
+## What remains, with a fix left to try
+
+- [A shard's leader that goes back by a moment forgets a vote](brief-snapshot-forgets-a-vote.md).
+- [A stale answer ends a restored group's roll call](stale-answer-ends-roll-call.md).
+- [A restored catalog does not wait for a silent decision group](restored-catalog-outwaits-a-group.md).
+
 ## What was tried and dropped
 
 - **Letting three resume with one empty disk and two reboots.** Those two know no more than two with the third away, and `714682b` waited there.
@@ -84,6 +90,6 @@ in two ways, with a successor on a copied disk (part 7) and with a shard's leade
 overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too,
 as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back.
 
-One finding is left as it is: a shard's leader that has just been deposed can still end a roll call with an answer that is too low. That needs a restored decision group as well.
+One finding is left as it is: a shard's leader that has just been deposed can still [end a roll call with an answer that is too low](stale-answer-ends-roll-call.md). That needs a restored decision group as well.
 
 **The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).

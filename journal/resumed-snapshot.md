@@ -16,5 +16,5 @@ process. They pause one, start a successor on a copy of its disk, and later resu
 
 **Cost.** See [the rule](old-disks.md), which also has what an independent check found.
 
-**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. Nor can a shard's leader that goes back by less than half a second,
-in which it logged nothing, and then hears no follower for as long. No hypervisor is that quick.
+**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. Nor, so far, is [a shard's leader that goes back by less than half a second](brief-snapshot-forgets-a-vote.md),
+in which it logged nothing, and then hears no follower for as long.
