@@ -50,6 +50,8 @@ pub struct Driver {
     /// Every id that has been taken on and has no outcome yet.
     pending: HashMap<TxnKey, Pending>,
     pending_bytes: usize,
+    /// How many of those ids came only to be cancelled.
+    cancelling: usize,
     /// Every application that has had one of those.
     apps: BTreeSet<AppId>,
     /// How many of those have had to wait for a key.
@@ -105,6 +107,7 @@ struct Pending {
     /// A shard has said that its snapshot is gone.
     is_outdated: bool,
     is_parked: bool,
+    came_to_be_cancelled: bool,
     /// When its outcome was put among the proposals. From then on nothing can change it.
     proposed: Option<Moment>,
 }
@@ -118,6 +121,7 @@ impl Driver {
             term,
             pending: HashMap::default(),
             pending_bytes: 0,
+            cancelling: 0,
             apps: BTreeSet::new(),
             parked: 0,
             attempts: BTreeMap::new(),
@@ -232,6 +236,7 @@ impl Driver {
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this driver proposed it");
         self.pending_bytes -= pending.bytes;
+        self.cancelling -= usize::from(pending.came_to_be_cancelled);
         self.parked -= usize::from(pending.is_parked);
         self.admission.decided(pending.first_sequence, cx.now);
         let outcome = decided.map(|decided| decided.outcome);
@@ -368,9 +373,8 @@ impl Driver {
         if cx.replica.refusal() == Some(Reason::DiskFull) {
             return Err(Response::Unavailable(Unavailable::DiskFull));
         }
-        // Transactions that are stuck must leave room for `resolve`, which needs no store.
         let tuning = &cx.shared.tuning;
-        if self.pending.len() + tuning.transactions.div_ceil(8) >= tuning.transactions
+        if !self.has_room_for_a_commit(tuning.transactions)
             || self.pending_bytes >= tuning.transaction_bytes
             || cx.replica.is_short_of_log()
         {
@@ -382,6 +386,16 @@ impl Driver {
         self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;
         self.take_on(txn, asker, bytes, cx.now);
         Ok(())
+    }
+
+    /// Transactions that are stuck must leave room for `resolve`, which needs no store. And while many
+    /// ids are being cancelled, commits must leave them the leader's time, since those outcomes are
+    /// owed in five seconds. Commits keep a little room, or a flood of `resolve` would stop them all.
+    fn has_room_for_a_commit(&self, room: usize) -> bool {
+        let is_clearing_doubt = self.cancelling >= room.div_ceil(16);
+        let commits = self.pending.len() - self.cancelling;
+        self.pending.len() + room.div_ceil(8) < room
+            && (!is_clearing_doubt || commits < room.div_ceil(128))
     }
 
     fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
@@ -413,6 +427,8 @@ impl Driver {
     }
 
     fn take_on(&mut self, txn: TxnKey, asker: Asker, bytes: usize, now: Moment) {
+        let came_to_be_cancelled = asker.digest.is_none();
+        self.cancelling += usize::from(came_to_be_cancelled);
         self.pending_bytes += bytes;
         self.apps.insert(txn.app);
         let pending = Pending {
@@ -423,6 +439,7 @@ impl Driver {
             sequence: 0,
             is_outdated: false,
             is_parked: false,
+            came_to_be_cancelled,
             proposed: None,
         };
         self.pending.insert(txn, pending);
