@@ -27,3 +27,5 @@ can deadlock, or does not wait, and can starve. To have every failing branch hol
 
 **Checked.** An independent check moved three stores in step on real processes, calmly and with pauses that deposed leaders. Its transactions rested on a filtered scan, a key or a
 balance, and failed in one store or two. None of 24,000 got a false reason, where 714682b gave two. 5,000 fresh `tangle` seeds pass.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

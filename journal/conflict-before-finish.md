@@ -32,3 +32,5 @@ never got `busy`, and waited for 0.32 s at most. That account's payments fell by
 
 **In a race** (`hot-section.toml`), the racers' p99 was 19, 19 and 16 ms with this and the other fixes, against 15, 17 and 15 on `714682b`. As many branches were undone
 for each refusal as before, 1.50. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

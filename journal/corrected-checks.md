@@ -673,3 +673,16 @@ An independent check read these changes, and found them sound. They ask less onl
 | `an_old_outcome_can_be_had_though_the_leaders_disk_is_slow_to_read` and `a_starved_leader_hands_over_though_it_was_elected_a_moment_ago` are no longer expected to fail | Their bugs are fixed. | The demands and limits are the same. The second one's control is now its first step. |
 
 An independent check read these changes, and found them sound.
+
+## Three planted bugs that a second defence hid
+
+Each was no longer caught once the code had a second defence against it. Their author saw all three caught after the change.
+
+| planted bug | change |
+|---|---|
+| `merges-outrun-removals` | The same edit. It now names `room::removals_that_have_fallen_behind_catch_up_in_one_go`, which demands that only one merge runs while removals are stalled. |
+| `accepted-loss-not-passed-on` | The same edit. It now names `replacing::a_table_from_before_an_accepted_loss_outlives_its_replacement_and_later_repairs`. |
+| `follower-memtable-unbounded` | The same test. A second edit also removes the second check for a full memtable. |
+
+An independent check read these changes, without running them, and found them sound: no test's demands changed. The third asks less in one point, since no planted bug now shows that the loss of
+just one of the two checks would be noticed.

@@ -13,3 +13,5 @@ A log that has been quiet for 100 ms gets one more frame, so that damage to olde
 **Cost.** After a power cut under load, with a machine away, the command may need that flag. [A frame that is erased without a trace](erased-last-frame.md) is not noticed.
 
 An independent check found that a first version missed a file that was cut short or overwritten with garbage, and let `vouch --name` skip the check. Both are fixed.
+
+An independent check cut and overwrote the last pages of a log again. `vouch --rebooted` refused all three cases.

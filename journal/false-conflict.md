@@ -6,3 +6,5 @@ It has the cause, the fix and the cost of [conflict-before-finish](conflict-befo
 `conflicts::nor_is_a_page_whose_shard_has_heard_of_two_commits_out_of_order`.
 
 **Checked.** An independent check tried it: see that page.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -6,3 +6,5 @@ It has the cause, the fix and the cost of [fast-clock-expires-outcomes](fast-clo
 `clocks::a_paid_orders_outcome_is_kept_though_the_first_leaders_clock_is_nearly_a_day_ahead` and `clocks::a_cluster_serves_though_its_first_leaders_clock_is_days_ahead`.
 
 **Checked.** An independent check tried it: see that page.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -34,3 +34,5 @@ The date first had a message of its own. That worked, but changed the course of 
 **Checked.** An independent check ran five coordinators with two wrong clocks, the leader's among them: 400 days out either way, from the start and jumping, and then with a right one killed.
 No id was refused, and outcomes lasted 4.0 to 4.6 s of 4. It found two things, which are fixed and have tests. A coordinator that had just started, or that heard only one other, dated new ids by its own
 wrong clock. And a leader whose clock *ran* fast kept forgetting the others' dates, so nothing expired. The recorder's faults of clocks break no promise.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -33,3 +33,5 @@ event loop, and 400 times during TLS handshakes. It found no swapped answer, han
 It did find a new bug: the fix had put off importing `httpcore` until the first call, and a child that was forked during that call
 waited for the import's lock for ever. A client now imports everything as it is made, which
 `test_a_call_imports_nothing_since_a_fork_meanwhile_would_inherit_the_lock` checks.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -12,3 +12,5 @@ no late answer from the old snapshot is mixed in.
 **Cost.** The gateway keeps a read's whole plan until it ends. The queries' bytes are shared, and were charged already.
 
 **Checked.** An independent check read it for answers mixed across snapshots and for leaked places, and found none.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

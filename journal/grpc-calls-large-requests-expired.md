@@ -16,3 +16,5 @@ would send it again for ever.
 **Checked.** An independent check sent garbage, no message, a cut one, a huge length and the flag for compression to five methods.
 No stream with a committed call ended in a rejection. One single call, with a second and oversized message after its first, still
 got `OUT_OF_RANGE`. That is fixed, and in the test.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

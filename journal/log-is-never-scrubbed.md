@@ -18,3 +18,5 @@ the log is near its bound. The log's record of the scrub has changed.
 **Who tried to break it.** An independent check found that after a restart, a file that was being reused passed for damaged. It also found that a long log was never written
 again and stopped the scrub, that a deleted identity cost a rebuild, and that an unreadable file among those set aside condemned a good directory. All four are fixed. The second
 and the last have no test.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -9,4 +9,4 @@ synced nothing, so a power cut could take a replica's whole directory.
 
 **Cost.** A few syncs at each start.
 
-**Who tried to break it.** Nobody has yet.
+**Who tried to break it.** No independent check has tried it yet.

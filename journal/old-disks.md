@@ -88,8 +88,13 @@ flight escaped them (6); ending a roll call by hand switched it off for good; an
 A second check attacked the code with real processes: 150 rounds of kills, pauses and power cuts with a minority of old, empty and shortened disks, and 480 scripted resumptions. It sold a seat twice
 in two ways, with a successor on a copied disk (part 7) and with a shard's leader resumed before any mark had gone out (8). It had set-aside files deleted by ending a roll call, got cut and
 overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too,
-as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back.
+as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back. That last fix [is incomplete for the catalog](newer-disks-count-as-lost.md).
 
 One finding is left as it is: a shard's leader that has just been deposed can still [end a roll call with an answer that is too low](stale-answer-ends-roll-call.md). That needs a restored decision group as well.
 
 **The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).
+
+A third independent check combined partitions with one old, empty or rebooted disk at a time, on groups of three and five. In 57 rounds and 18,000 sales nothing was lost or wrong.
+It found that a majority of old disks which uses a term again [is not seen to have forked](old-majority-reuses-a-term.md): the group then stays down, and `status` says that it is
+electing a leader, until those replicas' files are moved away. Putting newer disks back one at a time, with a link cut, left every replica of the catalog [marked as
+lost](newer-disks-count-as-lost.md) in two runs of three.

@@ -19,3 +19,5 @@ Arithmetic on a `Number` is a float's.
 
 **Checked.** An independent check read and wrote back numbers from 1e-400 to 6,000 digits, both zeros, and odd characters, also as
 conditions. All stayed the same, byte for byte.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -34,3 +34,5 @@ it might never end. And two old disks in a halted group counted as keepers. Two 
 under it passes until its scrub comes by. And a replica that returns after an accepted loss keeps its table, but not its log.
 
 **What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -12,3 +12,5 @@ seat has lost data: part 7 of [the rule](old-disks.md).
 **Cost.** Rejoining waits for one sync on a majority. If both machines stay on, they keep displacing each other, so switch one off.
 
 An independent check sold a seat twice with a successor on a *copy* of the disk, which at first took no generation. See also [the rule](old-disks.md).
+
+An independent check ran its cases again after the last fixes, with empty and copied disks, on a shard and a coordinator. No seat was sold twice.

@@ -12,4 +12,4 @@ had no script, so this is the cause that we could reproduce.
 
 **Cost.** A shard's checkpoint has a few hundred bytes more.
 
-**Who tried to break it.** Nobody has yet.
+**Who tried to break it.** No independent check has tried it yet.

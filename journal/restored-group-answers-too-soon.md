@@ -18,3 +18,5 @@ that another serves and none has halted. To wait for it without end was tried, a
 **Cost.** After a whole decision group has rebooted, a shard with no majority holds up all of that group's outcomes. After the whole catalog has, a halted decision group holds up everything.
 
 An independent check found that, in a first version, ending the wait by hand switched the roll call off for good. See also [the rule](old-disks.md).
+
+An independent check ended a roll call by hand in both ways after the last fixes. The files that had been set aside were kept, and the group halted when the shards returned.

@@ -21,3 +21,5 @@ call gets the value.
 reads all had different snapshots. It read the Rust client's fix, and did not run it.
 
 An independent check raced six Rust calls under one id 7,726 times while nodes were paused, with bodies that read, only wrote or failed. Each of the 5,793 commits gave one call the stored value, and no verdict was false.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

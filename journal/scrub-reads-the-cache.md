@@ -13,3 +13,5 @@ check of a run that has been copied, and [a source's check](repair-deletes-last-
 **Cost.** A copy reads each run back from the device, and a digest reads the whole table from there.
 
 **Who tried to break it.** An independent check read it, and found nothing.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -28,3 +28,5 @@ root token's later ids.
 **Checked.** An independent check found that committed, aborted and cancelled ids all kept their outcomes, and that four near
 misses of a name were refused. It also pointed out that an operator who names another real application, or uses the root token
 over HTTP and names none, still heard "cancelled". [That is fixed too](admin-calls-a-sale-cancelled.md).
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

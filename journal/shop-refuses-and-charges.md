@@ -21,3 +21,5 @@ pay for the seats that they hold, and a new id would have to be saved somewhere 
 **Checked.** An independent check lost the answer to each of a checkout's commits. For the one that counts a refusal,
 `OutcomeUnknown` got out with that commit's id, and resolving it said "committed" of a sale that never was. The shop now raises
 `Unavailable` there.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

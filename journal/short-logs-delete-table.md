@@ -10,3 +10,5 @@ If an operator vouches for the halted leader, they stay after that too. An indep
 **Test.** `losses::table_files_that_a_shortened_log_does_not_name_are_kept_while_the_shard_halts`.
 
 **Cost.** After a power cut, the remains of an interrupted merge keep their room until the group serves.
+
+An independent check ended a roll call by hand in both ways after the last fixes. The files that had been set aside were kept, and the group halted when the shards returned.

@@ -6,3 +6,5 @@ It has the cause, the fix and the cost of [fast-clock-expires-outcomes](fast-clo
 `clocks::outcomes_expire_on_time_whichever_clock_is_wrong_from_the_start` and `an_outage_is_made_up_within_two_periods`.
 
 **Checked.** An independent check tried it: see that page.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

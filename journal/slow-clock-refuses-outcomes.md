@@ -6,3 +6,5 @@ It has the cause, the fix and the cost of [fast-clock-expires-outcomes](fast-clo
 `clocks::an_outcome_can_be_had_though_the_decision_leaders_clock_is_behind` and `clocks::a_coordinator_with_a_wrong_clock_refuses_just_the_ids_that_the_others_do`.
 
 **Checked.** An independent check tried it: see that page.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

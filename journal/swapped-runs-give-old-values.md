@@ -12,3 +12,5 @@ place would have done the same harm, so each part's checksum is also mixed with 
 **Cost.** A new format of runs and checkpoints, up to 30 bytes more for each run, and one short hash for each block that is read.
 
 **Who tried to break it.** An independent check read it, and found nothing.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -13,4 +13,4 @@ One empty directory in a healthy group does, and the intact disk then catches up
 
 **Cost.** None that we know of.
 
-**Who tried to break it.** Nobody has yet.
+**Who tried to break it.** No independent check has tried it yet.

@@ -15,7 +15,10 @@ pytestmark = pytest.mark.script
 
 OPEN = [
     "huge-page-deposes-leader",
+    "newer-disks-count-as-lost",
     "offers-jam-a-link",
+    "old-majority-reuses-a-term",
+    "own-writes-fill-small-disks",
     "retries-outlast-the-surge",
     "shard-waits-for-unrelated-group",
 ]
