@@ -42,6 +42,8 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [brief-snapshot-forgets-a-vote](brief-snapshot-forgets-a-vote.md): A shard's leader that goes back by a moment forgets a vote
 - [stale-answer-ends-roll-call](stale-answer-ends-roll-call.md): A stale answer ends a restored group's roll call
 - [restored-catalog-outwaits-a-group](restored-catalog-outwaits-a-group.md): A restored catalog does not wait for a silent decision group
+- [old-majority-reuses-a-term](old-majority-reuses-a-term.md): A majority of old disks that uses a term again stays down
+- [newer-disks-count-as-lost](newer-disks-count-as-lost.md): Newer disks that are put back one at a time can all count as lost
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasts a surge of clients that retry
 - [offers-jam-a-link](offers-jam-a-link.md): A repeated offer of a table jams a slow link
 - [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stop on a cold cache
@@ -54,6 +56,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
+- [own-writes-fill-small-disks](own-writes-fill-small-disks.md): A group's own writes can fill small disks
 - [no-room-to-merge](no-room-to-merge.md): A majority with no room to merge stays full
 - [tables-use-up-files](tables-use-up-files.md): A table that outgrows its share of open files stops the node
 - [connections-hold-buffers](connections-hold-buffers.md): Connections' buffers are charged to no budget
@@ -135,6 +138,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [async-client-dies-of-cancels](async-client-dies-of-cancels.md): Cancelled calls killed the asyncio client
 - [cold-commit-starves](cold-commit-starves.md): A large commit starved on a cold cache
 - [cold-replay-never-ends](cold-replay-never-ends.md): A replay never ended on a cold cache
+- [commits-delay-outcomes](commits-delay-outcomes.md): New commits delayed the outcomes of a backlog
 - [distant-client-starves-backlog](distant-client-starves-backlog.md): A distant client starved its own backlog
 - [late-generator-buys-nothing](late-generator-buys-nothing.md): A late load generator reported a collapse of its own
 - [nobody-relays](nobody-relays.md): Nobody relayed for a coordinator that was cut off from one leader
