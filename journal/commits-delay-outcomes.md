@@ -14,3 +14,5 @@ The margin is still thin, since no leader can decide more ids in five seconds th
 
 **Attempts that failed.** Halving what a gateway forwards gave 5.2 and 5.5 s, and giving commits one place in 64 there gave 5.6 and 5.9 s. Turning every commit away meanwhile
 gave 3.7 and 4.4 s, but would let a flood of `resolve` calls stop all sales.
+
+**Checked.** 5,333 fresh runs of `rush` passed. An independent check read the change and found no way to a wrong count or a wrong answer, and under a flood of `resolve` calls on real processes sales stayed at 16,100 a second, though outcomes still took 9.9 s and it did not confirm that the new limit was reached. By reading only, it found that the 469 places are a cap and not a reserve: commits that wait for a busy key or an absent shard can take them all, and 52,500 pending cancellations still leave none.

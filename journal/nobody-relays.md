@@ -13,6 +13,6 @@ The Rust client, if it cannot reach a leader itself, also passes over the coordi
 
 **Tests.** `scripted/detours.rs`, and `calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it` in `crates/client/src/routes.rs`. `rush` [no longer avoids](corrected-checks.md#a-coordinator-that-is-cut-off-from-the-leader) such a coordinator.
 
-**Cost.** A reminder has one more byte for each coordinator. A detour takes two hops, and the helpers' bandwidth. After a link is mended, it may go unused for half a second. The peer protocol has one more message.
+**Cost.** A reminder has one more byte for each coordinator. A detour takes two hops, and the third coordinator's bandwidth. After a link is mended, it may go unused for half a second. The peer protocol has one more message.
 
 **Checked.** An independent check cut each link between three real coordinators in turn, under commits and reads through all of them. The longest gap was 1.2 s, and the store matched all 2,824 commits. It also reproduced the reads that are still open.
