@@ -1,7 +1,13 @@
+import resource
+
 import pytest
 
 from harness import PATIENCE, dev
 from ledgerline import Client
+
+# Some tests hold thousands of sockets, and a shell's usual limit is 1,024.
+_, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
 
 @pytest.fixture(autouse=True)

@@ -81,10 +81,11 @@ def test_it_says_why_a_checkout_is_stuck(cluster, client, page):
     id, stopped = new_id(), cluster.group("orders-0")["members"]
     with ThreadPoolExecutor() as pool:
         with cluster.paused(*stopped):
-            ops = seats.put("gala/A", "12", "ada", if_=ABSENT), orders.put("ada", "o", {})
-            checkout = pool.submit(client.commit, *ops, id=id)
             expect(page.locator("#findings")).to_contain_text(re.compile("No leader.*: orders-0"))
             expect(page.locator("#groups tr").nth(1)).to_contain_text(f"{stopped[0]}: silent")
+            # Only now, since the coordinator gives the checkout up within four seconds.
+            ops = seats.put("gala/A", "12", "ada", if_=ABSENT), orders.put("ada", "o", {})
+            checkout = pool.submit(client.commit, *ops, id=id)
             lock = page.locator("#locks tr", has_text=id)
             expect(lock).to_contain_text(re.compile("in doubt.*seats-0gala/A › 12"))
             rival = pool.submit(client.commit, ops[0])

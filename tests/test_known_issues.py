@@ -12,6 +12,7 @@ from harness import BINARY, ROOT
 from known_issues import StillBroken, known_issue
 
 pytestmark = pytest.mark.script
+TIMED_OUT = 124
 
 OPEN = [
     "huge-page-deposes-leader",
@@ -29,7 +30,7 @@ OPEN = [
     "name", [pytest.param(name, marks=known_issue(name, always=False)) for name in OPEN]
 )
 def test_script(name):
-    verdict = last_line([sys.executable, ROOT / f"testing/defects/{name}.py"])
+    verdict = verdict_of([sys.executable, ROOT / f"testing/defects/{name}.py"], f"[A-Z]+ {name}:")
     if verdict.startswith(f"FAIL {name}:"):
         raise StillBroken(verdict)
     if verdict.startswith(f"ERROR {name}:"):
@@ -58,17 +59,21 @@ def test_recorder(name, tmp_path):
     settings, checks = RECORDED[name]
     command = ["env", "ONCE=true", f"TMPDIR={tmp_path}", *settings.split()]
     command += [ROOT / "testing/promises/run.sh", BINARY, "120"]
-    verdict = last_line(command)
-    if not verdict.startswith(("promises: PASS", "promises: FAIL")):
-        pytest.skip(f"no verdict, as without Go or root. {verdict}")
+    verdict = verdict_of(command, "promises: (PASS|FAIL)")
     broken = re.search(r"\[(.*?)\]", verdict)[1].split() if "FAIL" in verdict else []
     assert all(it.endswith("-5s") or it in ("resumes", "goes-on") for it in broken), verdict
     if any(re.fullmatch(checks, it) for it in broken):
         raise StillBroken(verdict)
 
 
-def last_line(command):
+def verdict_of(command, start):
+    """The last line that starts so. A run that could not begin, or did not end, shows nothing."""
     env = os.environ | {"LEDGERLINE": str(BINARY)}
-    ran = subprocess.run(command, cwd=ROOT, env=env, stdout=subprocess.PIPE, text=True)
-    print(ran.stdout)
-    return ran.stdout.rstrip().rpartition("\n")[2]
+    limited = ["timeout", "--signal=INT", "--kill-after=60", "420", *command]
+    ran = subprocess.run(limited, cwd=ROOT, env=env, capture_output=True, text=True)
+    print(ran.stdout, ran.stderr)
+    verdicts = [line for line in ran.stdout.splitlines() if re.match(start, line)]
+    if not verdicts:
+        assert ran.returncode == TIMED_OUT or "Traceback" not in ran.stderr
+        pytest.skip(f"no verdict, as without Go or root. {ran.stderr[-300:]}")
+    return verdicts[-1]

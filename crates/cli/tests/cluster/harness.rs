@@ -128,6 +128,16 @@ impl Cluster {
         until("a replica to apply an entry", async || applied().await > Some(before)).await;
     }
 
+    /// A log that falls quiet gets one more frame a little later, which says who has its last entry.
+    pub async fn until_sealed(&self, group: &Group) {
+        let is_sealed =
+            |it: &ReplicaStatus| it.storage.marks.iter().all(|&mark| mark == it.last_index);
+        until("the logs to be sealed", async || {
+            self.replicas(group).await.iter().all(|it| it.as_ref().is_some_and(is_sealed))
+        })
+        .await;
+    }
+
     /// For a quiet cluster with every node up. It waits for the shards to log what they have.
     pub async fn assert_replicas_equal(&self) {
         let keeps_nothing =

@@ -155,6 +155,9 @@ async fn refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_n
     cluster.commit(sales::checkout(0)).await;
     cluster.until_nothing_is_held().await;
     cluster.assert_replicas_equal().await;
+    for shard in cluster.topology().shards() {
+        cluster.until_sealed(shard).await;
+    }
 
     // Bytes logged, messages and refusals, over the three replicas of each store.
     let count = async || {
