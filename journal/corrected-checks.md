@@ -701,3 +701,9 @@ Three more changes came of reading every test for such races. None of those test
 | `test_it_says_why_a_checkout_is_stuck` | It waits for the console to show the silent shard before it sends the checkout, which the coordinator gives up after 3.6 s. The assertions are the same. |
 | `tests/test_known_issues.py` | It finds the verdict anywhere in a script's output, and ends a run after seven minutes. A run that timed out or was refused a namespace is skipped, as one that said `ERROR` already was. A script that crashes still fails. |
 | The Python tests | The HTTP libraries are pinned, and the limit on open files is raised. |
+## A roll call's answers bear a nonce
+
+| change | why | as strict? |
+|---|---|---|
+| The liar in `a_store_that_claims_commits_which_never_were_halts_no_other` answers each question, where it repeated one claim | [A claim without the question's nonce is now ignored](stale-answer-ends-roll-call.md), so the test would have passed with the bug still there. | The same claim and demand. It still fails, as expected. |
+| `traitor.rs` and the `tangle` story's grudges know the new messages | They were surveys before. | The same. |

@@ -1,18 +1,17 @@
-# A stale answer ends a restored group's roll call
+# A stale answer ended a restored group's roll call
 
-Open. No fix has been tried. It needs a whole decision group that is restored from a backup. It has been seen only in the simulator.
+**How it showed.** In the simulator. A shard's leader is paused and cut off. Its successor logs a sale. The decision group is restored from before the sale, and its [roll call](restored-group-answers-too-soon.md) rightly waits,
+since it cannot reach the shard. The old leader wakes, and answers before it finds that it is deposed. The group then served, and reported the acknowledged sale as aborted.
 
-**How it shows.** A shard's leader is paused and cut off. Its successor logs a sale. The decision group is restored from before the sale, and its [roll call](restored-group-answers-too-soon.md) rightly waits,
-since it cannot reach the shard. The old leader wakes, and answers before it finds that it is deposed. The group then serves, and reports the acknowledged sale as aborted.
+An answer to an earlier roll call, delayed until after the restore, did the same, whether it came from a leader or from replicas that had none. And a leader whose disks had stalled reported only its log, though it had the sale in memory.
 
-An answer to an earlier roll call, delayed until after the restore, does the same. That is less likely outside the simulator, because no connection survives the reboot.
+**Cause.** The roll call borrowed the survey by which feeds are trimmed. That needs only a place that was once true. A roll call needs the furthest, as of now.
 
-**Cause.** A replica that believes that it leads answers `Survey` from its own log, without asking its followers. `Surveyed` names neither a term nor the question that it answers.
-And the first answer strikes the shard off for that leader's term (`crates/coordinator/src/roll_call.rs`), so a higher one is ignored.
+**Fix.** It has a question of its own, with a nonce that every answer must bear. A shard's leader answers only once a majority has confirmed it since the question came (`crates/replica/src/callers.rs`).
+It reports the furthest commit that it has heard of, logged or not.
 
-**The fix left to try.** Put a nonce in `Survey` and its answers, and have a shard's leader answer only once a majority has confirmed it since the question came.
-That costs a round trip, and changes the peer protocol.
+**Tests.** `losses::a_deposed_shard_leader_does_not_end_a_roll_call` and the three after it.
 
-Until then, restore a group only while every shard's replicas are running and can reach each other.
+**Cost.** A roll call takes one more round trip, within the shard. Only the first leader after a start waits for it. The peer protocol has two more messages.
 
-Expected to fail: `losses::a_deposed_shard_leader_does_not_end_a_roll_call` and `losses::a_delayed_answer_does_not_end_a_roll_call`.
+**Checked.** No independent check has tried it yet.

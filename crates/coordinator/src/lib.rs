@@ -37,8 +37,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Every, Inquiry, Leader, Message, Outbox, Request, RequestId, Response, ToCoordinator,
-    Tuning, work,
+    Clock, Every, Inquiry, Leader, Message, Nonce, Outbox, Request, RequestId, Response,
+    ToCoordinator, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -69,6 +69,8 @@ pub struct Coordinator {
 struct Shared {
     topology: Arc<Topology>,
     tuning: Tuning,
+    /// Drawn at random when the node started.
+    life: u64,
     clock: Clock,
     budget: Budget,
     dates: Dates,
@@ -90,6 +92,10 @@ impl Shared {
 
     fn respond(&mut self, Caller(node, id): Caller, response: Response) {
         self.send(node, Message::Response(id, response));
+    }
+
+    fn nonce(&self, term: Term) -> Nonce {
+        Nonce { life: self.life, term, unix_ms: self.clock.unix_ms }
     }
 
     fn announce(&mut self, group: GroupId, term: Term) {
@@ -120,6 +126,7 @@ impl Coordinator {
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
                 tokens: Tokens::default(),
+                life: first_number,
                 clock: Clock::default(),
                 out: Outbox::new(),
                 topology,
@@ -228,9 +235,14 @@ impl Coordinator {
                     decider.handle_surveyed(shard, logged, &mut self.shared);
                 }
             }
-            (ToCoordinator::SurveyedAlone { group, logged }, Some(_)) => {
+            (ToCoordinator::SurveyedByLeader { group, nonce, reached }, Some(shard)) => {
                 if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed_alone(from, logged);
+                    decider.handle_surveyed_by_leader(shard, nonce, reached);
+                }
+            }
+            (ToCoordinator::SurveyedAlone { group, nonce, logged }, Some(_)) => {
+                if let Some(decider) = find(&mut self.deciders, group) {
+                    decider.handle_surveyed_alone(from, nonce, logged);
                 }
             }
             (ToCoordinator::Serves { group, newest }, None) => {

@@ -344,7 +344,7 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         ToShard::Finish(finish) => is_decider(finish.attempt.group) || is_peer(),
         ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
         ToShard::Read(_) | ToShard::Superseded(_) => topology.is_coordinator(from),
-        ToShard::Survey(group) => is_decider(*group),
+        ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decider(*group),
         ToShard::Probe(attempt) => is_decider(attempt.group),
         ToShard::Page(page) => {
             topology.is_coordinator(from) && is_member(topology, from, page.group) || is_peer()

@@ -41,6 +41,16 @@ pub struct Leader {
     pub term: Term,
 }
 
+/// Ties an answer to its question. A term alone would not do: a group on old disks has its terms again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce {
+    /// What the asker drew at random when it started.
+    pub life: u64,
+    pub term: Term,
+    /// When its reign began. A machine that is resumed from a snapshot has the same life again.
+    pub unix_ms: u64,
+}
+
 /// One try at a transaction, by one leader of its decision group. Shards track attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
@@ -59,9 +69,11 @@ pub enum ToShard {
     Inquire(Inquiry),
     /// Likewise. They pass the [`Page`] on.
     Fence(Fence),
-    /// Asks how much of the group's feed is in the shard's log. Answered with
-    /// [`ToCoordinator::Surveyed`], or [`ToCoordinator::SurveyedAlone`].
+    /// Asks how much of the group's feed is in the shard's log. Answered with [`ToCoordinator::Surveyed`].
     Survey(GroupId),
+    /// Asks how far the group's feed is known to have gone, as of some instant after the question.
+    /// Answered with [`ToCoordinator::SurveyedByLeader`], or [`ToCoordinator::SurveyedAlone`].
+    RollCall(GroupId, Nonce),
     /// The answer to a [`Fence`].
     Page(Page),
     /// The answer to a [`Fence`] of an earlier term than this one, which is in force. Its leader has
@@ -125,9 +137,16 @@ pub enum ToCoordinator {
         group: GroupId,
         logged: Place,
     },
+    /// From a leader that a majority has confirmed since the question came, of all that it has heard.
+    SurveyedByLeader {
+        group: GroupId,
+        nonce: Nonce,
+        reached: Place,
+    },
     /// The same from a replica that has no leader, of all that its own log holds.
     SurveyedAlone {
         group: GroupId,
+        nonce: Nonce,
         logged: Place,
     },
     /// From a decision leader that has held its log against the shards, to the catalog's replicas.

@@ -55,6 +55,9 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             ]
         }
         Shard(ToShard::Survey(_)) => vec![ToShard::Survey(GroupId(u16::MAX)).into()],
+        Shard(ToShard::RollCall(_, nonce)) => {
+            vec![ToShard::RollCall(GroupId(u16::MAX), *nonce).into()]
+        }
         Shard(ToShard::Stage(Stage { attempt, .. })) => vec![
             finish(*attempt, Decision::Commit { at: Timestamp(1), place: Place(1) }),
             finish(*attempt, Decision::Abort),
@@ -106,7 +109,8 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
         Coordinator(
             ToCoordinator::Reply(..)
             | ToCoordinator::Readings { .. }
-            | ToCoordinator::Surveyed { .. },
+            | ToCoordinator::Surveyed { .. }
+            | ToCoordinator::SurveyedByLeader { .. },
         ) => return Vec::new(),
         _ => Vec::new(),
     };

@@ -194,6 +194,10 @@ impl Rig {
                 let logged = if self.is_logging { *end } else { Place(0) };
                 self.tell(shard, from, ToCoordinator::Surveyed { group, logged });
             }
+            ToShard::RollCall(group, nonce) => {
+                let reached = *end;
+                self.tell(shard, from, ToCoordinator::SurveyedByLeader { group, nonce, reached });
+            }
             _ => {}
         }
     }

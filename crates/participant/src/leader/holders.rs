@@ -99,6 +99,10 @@ impl Holders {
         early.len() == 1
     }
 
+    pub fn last_early(&self, group: GroupId) -> Option<Place> {
+        self.early.get(&group)?.last_key_value().map(|((place, _), _)| *place)
+    }
+
     /// The table can take the group's commit at `next`. If that came early, it is decided next.
     pub fn release_early(&mut self, group: GroupId, next: Place) {
         let first = self.early.get_mut(&group).and_then(BTreeMap::first_entry);

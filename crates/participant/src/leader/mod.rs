@@ -26,7 +26,8 @@ use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
-    AttemptId, BranchBody, Every, Inquiry, Moment, Outbox, Page, Reply, ToCoordinator, ToShard,
+    AttemptId, BranchBody, Every, Inquiry, Moment, Outbox, Page, Place, Reply, ToCoordinator,
+    ToShard,
 };
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
@@ -149,9 +150,20 @@ impl Leader {
             ToShard::Inquire(_)
             | ToShard::Fence(_)
             | ToShard::Survey(_)
+            | ToShard::RollCall(..)
             | ToShard::Superseded(_) => {}
         }
         Ok(())
+    }
+
+    /// The furthest commit of the group's feed that it has heard of, logged or not.
+    pub fn reached(&self, group: GroupId) -> Place {
+        let read = match &self.phase {
+            Phase::TakingOver(takeover) => takeover.last_read(group),
+            Phase::Serving { .. } => None,
+        };
+        let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
+        waiting.fold(self.batches.progress.place(group), Place::max)
     }
 
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.

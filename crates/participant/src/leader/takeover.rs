@@ -153,6 +153,11 @@ impl Takeover {
         self.feeds.iter().filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)
     }
 
+    /// The last of the group's commits that it has yet to run again.
+    pub fn last_read(&self, group: GroupId) -> Option<Place> {
+        self.feeds.get(&group)?.commits.back().map(|commit| commit.place)
+    }
+
     /// Returns whether the page was one that it could use.
     pub fn handle_page(
         &mut self,

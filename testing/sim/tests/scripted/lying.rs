@@ -5,8 +5,8 @@ use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, status::Halt};
 use ledgerline_node::Message;
-use ledgerline_protocol::Message::Coordinator;
-use ledgerline_protocol::{Admin, Place, Response, ToCoordinator, codec};
+use ledgerline_protocol::Message::{Coordinator, Shard};
+use ledgerline_protocol::{Admin, Place, Response, ToCoordinator, ToShard, codec};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{clients::ops, ms};
 
@@ -116,13 +116,21 @@ fn a_store_that_claims_commits_which_never_were_halts_no_other() {
     let mut script = Script::with_a_sale().unwrap();
     // Otherwise the simulator itself objects to the halt.
     script.cluster.has_lost_data = true;
-    script.hold(|(from, _), message| ORDERS.contains(&from) && message.contains("Surveyed"));
+    script.hold(|(_, to), message| ORDERS.contains(&to) && message.contains("RollCall"));
     let leader = script.await_leader(GROUP).unwrap();
     script.cluster.admin(leader, Admin::Drain);
-    let claim = ToCoordinator::Surveyed { group: GROUP, logged: Place(5) };
-    let bytes = codec::encode(&Message::Protocol(Coordinator(claim)));
     for _ in 0..300 {
-        COORDINATORS.iter().for_each(|&to| script.cluster.release((ORDERS[0], to), bytes.clone()));
+        for ((from, to), bytes) in std::mem::take(&mut script.cluster.held) {
+            let Ok(Message::Protocol(Shard(ToShard::RollCall(group, nonce)))) =
+                codec::decode(&bytes)
+            else {
+                panic!("{LOST_TRACK}")
+            };
+            let claim = ToCoordinator::SurveyedByLeader { group, nonce, reached: Place(5) };
+            script
+                .cluster
+                .release((to, from), codec::encode(&Message::Protocol(Coordinator(claim))));
+        }
         script.run_for(ms(10));
     }
     script.commit(C0, vec![ops::put("block", "2", "bob")]).unwrap();
