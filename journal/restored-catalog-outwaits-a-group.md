@@ -1,17 +1,24 @@
-# A restored catalog does not wait for a silent decision group
+# A restored catalog did not wait for a silent decision group
 
-Open. No fix has been tried. It needs a whole catalog that is restored from a backup, and more than one decision group. An independent check found it by reading, and it has been seen only in the simulator.
+**How it showed.** An independent check found it by reading, and the simulator confirmed it. The second decision group acknowledges a sale, and the coordinators lose power at once. The catalog is restored from a backup that is three elections old.
+The first decision group comes back, and the second cannot elect a leader. Timestamps were then issued below the sale's, and a read found the seat free.
 
-**How it shows.** The second decision group acknowledges a sale, and the coordinators lose power at once. The catalog is restored from a backup that is three elections old. The first decision group comes back,
-and the second cannot elect a leader. Timestamps are then issued below the sale's, and a read finds the seat free. With the catalog's own disks, or with the second group serving, no read misses the sale.
+A restored catalog had also forgotten the shards' fences, so a leader that had slept through its successor's election answered a read from its old table.
 
-**Cause.** A catalog whose machines have all rebooted [waits for the decision groups](restored-group-answers-too-soon.md) to name their newest commits. But a second after the first has, it goes on without
-the rest (`PATIENCE` in `crates/coordinator/src/confirmation.rs`). One group's newest commit is no bound on another's. Coordinators also remind the catalog of the newest commit that their replicas have *applied*,
-which narrows the gap to the last commits before the power failed. A replica without a leader does not apply the end of its log.
+**Cause.** A catalog whose machines have all rebooted [waits for the decision groups](restored-group-answers-too-soon.md) to name their newest commits. But a second after the first had, it went on without
+the rest, and one group's newest commit is no bound on another's. Their word was also unasked for, so it could be late, or a deposed leader's.
 
-**The fix left to try.** Wait for every decision group, until an operator says otherwise. After a power cut, one group that is down would then stop the others.
-Or ask the shards, which know the newest timestamp that they have logged, and have a silent group's replicas name the newest in their logs, applied or not.
+**Fix.** The catalog's leader asks, with a nonce, and waits for every group (`crates/coordinator/src/confirmation.rs`). A decision leader answers once a majority has confirmed it. It names the highest timestamp that it has used or still holds,
+drops any that are on their way to it, and adds the fences in its log. The catalog logs those that it lacks before it opens.
 
-Until then, after restoring the catalog, keep clients away until `status` shows every decision group serving.
+Meanwhile `status` shows the catalog as waiting, and names the group. `vouch --rebooted --yes`, or `vouch --name LEADER`, excuses the groups that are down. The catalog then goes on as it used to: after a second, if one group has answered and none has halted.
 
-Expected to fail: `losses::a_restored_catalog_serves_no_stale_read_while_a_decision_group_is_silent`.
+**Tests.** `losses::a_restored_catalog_serves_no_stale_read_while_a_decision_group_is_silent` and the two after it.
+
+**Cost.** After all of the catalog's machines have rebooted, one decision group that is down stops every read and commit until it is back or an operator vouches. Outcomes can still be had. After a power cut of the whole cluster that is
+nothing new, since [each shard needs every group](shard-waits-for-unrelated-group.md) then. The peer protocol has one more message, and the catalog's log entries one more field.
+
+**Considered.** A silent group's replicas could name the newest commit in their logs. That helps only while a majority of them are up and wait for a `vouch` anyway, and they may have been restored with the catalog.
+The shards do not know of a commit that they had yet to log, and a store that lied could use up the catalog's terms.
+
+**Checked.** No independent check has tried it yet.

@@ -10,12 +10,11 @@ A shard without a leader answers through a majority of its replicas, so one stor
 `status` says `its roll call needs` and names the shards. `vouch --rebooted --yes` or `vouch --name LEADER` ends the wait. The leader goes on asking, and halts if the shard later knows better.
 
 The catalog had the same gap. The recorder restored it together with every decision group, and it issued timestamps a second time, so reads missed commits though the groups had halted.
-After all its machines have rebooted, it now issues none until every decision group serves and has named its newest commit. One that is down is waited for only briefly, provided
-that another serves and none has halted. To wait for it without end was tried, and stopped the healthy groups too.
+After all its machines have rebooted, it now issues none until every decision group serves and has named its newest commit. One that is down was at first waited for only briefly, which [was not safe](restored-catalog-outwaits-a-group.md).
 
 **Tests.** `losses::a_catalog_that_is_restored_with_its_decision_group_serves_no_stale_read`, `losses::a_roll_call_after_a_reboot_waits_for_every_shard` and the three after it, and `status_says_whom_a_roll_call_waits_for_and_one_command_ends_every_wait`.
 
-**Cost.** After a whole decision group has rebooted, a shard with no majority holds up all of that group's outcomes. After the whole catalog has, a halted decision group holds up everything.
+**Cost.** After a whole decision group has rebooted, a shard with no majority holds up all of that group's outcomes. After the whole catalog has, a decision group that is down or halted holds up everything.
 
 An independent check found that, in a first version, ending the wait by hand switched the roll call off for good. See also [the rule](old-disks.md).
 

@@ -139,18 +139,25 @@ impl View<'_> {
             let name = &self.topology.group(awaited).name;
             return Some(format!("its new leader needs {name}, to fence the leaders before it."));
         }
-        if let Some((leader, shards)) = self.members(group).roll_call() {
-            let shards = Vec::from_iter(shards.iter().map(|&it| &*self.topology.group(it).name));
-            let (shards, leader) = (shards.join(" and "), self.name(leader));
-            if self.members(group).any(ReplicaStatus::is_contradicted).is_some() {
+        if let Some((leader, silent)) = self.members(group).roll_call() {
+            let silent = Vec::from_iter(silent.iter().map(|&it| &*self.topology.group(it).name));
+            let (silent, leader) = (silent.join(" and "), self.name(leader));
+            if group.id == Topology::CATALOG {
                 return Some(format!(
-                    "it has forgotten outcomes: a replica of {shards} has commits that it knows nothing \
+                    "it needs {silent}, to confirm that its disks are not old. Repair {silent}. Or, if \
+                     another decision group serves and none has halted, risk stale reads with \
+                     `ledgerline vouch --name {leader} --group {}`.",
+                    group.name
+                ));
+            } else if self.members(group).any(ReplicaStatus::is_contradicted).is_some() {
+                return Some(format!(
+                    "it has forgotten outcomes: a replica of {silent} has commits that it knows nothing \
                      of. Put back newer disks, or accept the loss with `ledgerline vouch --name {leader}`."
                 ));
             }
             return Some(format!(
-                "its roll call needs {shards}, to confirm that its disks are not old. Bring back \
-                 {shards}, or risk wrong outcomes with `ledgerline vouch --name {leader}`."
+                "its roll call needs {silent}, to confirm that its disks are not old. Bring back \
+                 {silent}, or risk wrong outcomes with `ledgerline vouch --name {leader}`."
             ));
         }
         Some(self.why_no_election(group))

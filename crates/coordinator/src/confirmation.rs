@@ -1,49 +1,91 @@
 //! When a catalog whose machines have all rebooted may issue timestamps again.
 //!
-//! Its disks may be from a backup, and then its timestamps would be below commits, which reads would miss.
-//! A decision group that serves has held its own log against the shards, so its newest commit is a bound.
-//! The catalog waits for one from every group. But a group that is down must not stop the others, so after
-//! a moment one bound will do, unless some group has found that it is from a backup itself.
+//! Its disks may be from a backup. Its timestamps would then be below commits, which reads would miss,
+//! and it would have forgotten fences. A decision group that serves has held its own log against the
+//! shards, so its newest timestamp is a bound. But it is none on another group's, so the catalog's
+//! leader asks every group, and waits for them all. As in a [roll call](crate::roll_call), an answer
+//! bears the question's nonce, and comes from a leader that a majority has confirmed since.
+//!
+//! An operator may excuse the groups that are down. A moment later one answer will then do, unless some
+//! group has found that it is from a backup itself.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_model::{GroupId, Timestamp, Topology};
-use ledgerline_protocol::Moment;
+use ledgerline_model::{GroupId, Term, Timestamp};
+use ledgerline_protocol::{Every, Moment, Nonce, ToCoordinator};
 
+use crate::Shared;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
+/// The groups that the same operator has just vouched for need no longer to elect their leaders.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub struct Confirmation {
+    nonce: Nonce,
+    asking: Every,
     unheard: BTreeSet<GroupId>,
     halted: BTreeSet<GroupId>,
     newest: Timestamp,
-    first_heard: Option<Moment>,
-    has_waited: bool,
+    /// Indexed by group. Empty until some group has answered.
+    fences: Vec<Term>,
+    excused_from: Option<Moment>,
 }
 
 impl Confirmation {
-    pub fn new(topology: &Topology) -> Self {
-        let unheard = topology.decision_groups().iter().map(|group| group.id).collect();
-        Self { unheard, ..Self::default() }
+    pub fn new(nonce: Nonce, groups: BTreeSet<GroupId>) -> Self {
+        let (halted, newest, fences, excused_from) = Default::default();
+        let asking = Every::new(ASK_AGAIN_AFTER);
+        Self { nonce, asking, unheard: groups, halted, newest, fences, excused_from }
     }
 
-    /// A leader says so again and again.
-    pub fn note_serving(&mut self, group: GroupId, newest: Timestamp, now: Moment) {
-        self.unheard.remove(&group);
-        self.halted.remove(&group);
-        self.newest = self.newest.max(newest);
-        self.has_waited = now >= *self.first_heard.get_or_insert(now) + PATIENCE;
+    pub fn ask(&mut self, shared: &mut Shared) {
+        if self.asking.is_due(shared.clock.now) {
+            for &group in self.unheard.union(&self.halted) {
+                for member in shared.topology.group(group).members {
+                    shared.send(member, ToCoordinator::WhoServes { group, nonce: self.nonce });
+                }
+            }
+        }
+    }
+
+    pub fn note_serving(
+        &mut self,
+        group: GroupId,
+        nonce: Nonce,
+        newest: Timestamp,
+        fences: &[Term],
+    ) {
+        if nonce == self.nonce {
+            self.unheard.remove(&group);
+            self.halted.remove(&group);
+            self.newest = self.newest.max(newest);
+            self.fences.resize(fences.len(), Term::default());
+            raise(&mut self.fences, fences);
+        }
     }
 
     pub fn note_halted(&mut self, group: GroupId) {
         self.halted.insert(group);
     }
 
-    /// What its timestamps must be above, once that is known.
-    pub fn newest(&self) -> Option<Timestamp> {
-        let is_known = self.halted.is_empty() && (self.unheard.is_empty() || self.has_waited);
-        is_known.then_some(self.newest)
+    pub fn excuse_the_silent(&mut self, now: Moment) {
+        self.excused_from.get_or_insert(now + PATIENCE);
     }
+
+    pub fn awaited(&self) -> Vec<GroupId> {
+        self.unheard.union(&self.halted).copied().collect()
+    }
+
+    /// What its timestamps must be above, and the fences that it must have, once those are known.
+    pub fn findings(&self, now: Moment) -> Option<(Timestamp, &[Term])> {
+        let is_excused = self.excused_from.is_some_and(|it| now >= it) && !self.fences.is_empty();
+        let is_known = self.halted.is_empty() && (self.unheard.is_empty() || is_excused);
+        is_known.then_some((self.newest, &self.fences))
+    }
+}
+
+pub fn raise(fences: &mut [Term], to: &[Term]) {
+    fences.iter_mut().zip(to).for_each(|(fence, &term)| *fence = term.max(*fence));
 }
 
 #[cfg(test)]
@@ -51,16 +93,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_silent_group_is_waited_for_briefly_and_a_halted_one_until_it_serves() {
+    fn a_silent_group_is_waited_for_until_it_is_excused_and_a_halted_one_until_it_serves() {
         let (first, second, start) = (GroupId(1), GroupId(2), Moment::default());
-        let mut it = Confirmation { unheard: [first, second].into(), ..Default::default() };
-        it.note_serving(first, Timestamp(7), start);
-        assert_eq!(it.newest(), None);
-        it.note_serving(first, Timestamp(7), start + PATIENCE);
-        assert_eq!(it.newest(), Some(Timestamp(7)));
+        let [nonce, other] = [1, 2].map(|life| Nonce { life, term: Term(1), unix_ms: 0 });
+        let mut it = Confirmation::new(nonce, [first, second].into());
+        let newest = |it: &Confirmation, n| it.findings(start + n * PATIENCE).map(|it| it.0);
+        it.note_serving(first, nonce, Timestamp(7), &[Term(3)]);
+        it.note_serving(second, other, Timestamp(8), &[Term(3)]);
+        assert_eq!(newest(&it, 100), None);
+        it.excuse_the_silent(start + 100 * PATIENCE);
+        assert_eq!([newest(&it, 100), newest(&it, 101)], [None, Some(Timestamp(7))]);
         it.note_halted(second);
-        assert_eq!(it.newest(), None);
-        it.note_serving(second, Timestamp(9), start + PATIENCE);
-        assert_eq!(it.newest(), Some(Timestamp(9)));
+        assert_eq!(newest(&it, 101), None);
+        it.note_serving(second, nonce, Timestamp(9), &[Term(2)]);
+        assert_eq!(it.findings(start), Some((Timestamp(9), &[Term(3)][..])));
     }
 }

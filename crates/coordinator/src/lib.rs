@@ -245,9 +245,15 @@ impl Coordinator {
                     decider.handle_surveyed_alone(from, nonce, logged);
                 }
             }
-            (ToCoordinator::Serves { group, newest }, None) => {
-                let now = self.shared.clock.now;
-                self.catalog.iter_mut().for_each(|it| it.handle_serves(group, newest, now));
+            (ToCoordinator::WhoServes { group, nonce }, None) => {
+                if let Some(decider) = find(&mut self.deciders, group) {
+                    decider.handle_who_serves(from, nonce);
+                }
+            }
+            (ToCoordinator::Serves { group, nonce, newest, fences }, None) => {
+                if let Some(catalog) = &mut self.catalog {
+                    catalog.handle_serves(group, nonce, newest, &fences);
+                }
             }
             (ToCoordinator::Readings { read, result }, Some(shard)) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
@@ -344,9 +350,12 @@ impl Coordinator {
     }
 
     /// An operator's word that the group's disks are not old, so that its leader need not wait for
-    /// silent shards to say so. Returns whether it was waiting for just that.
-    pub fn excuse_silent_shards(&mut self, group: GroupId) -> bool {
-        find(&mut self.deciders, group).is_some_and(Decider::excuse_silent_shards)
+    /// silent groups to say so. Returns whether it was waiting for just that.
+    pub fn excuse_silent_groups(&mut self, group: GroupId) -> bool {
+        match (group, &mut self.catalog) {
+            (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(self.shared.clock.now),
+            _ => find(&mut self.deciders, group).is_some_and(Decider::excuse_silent_shards),
+        }
     }
 
     pub fn knows_every_leader(&self) -> bool {

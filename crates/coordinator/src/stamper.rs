@@ -128,6 +128,14 @@ impl Stamper {
         self.batches.iter_mut().for_each(|batch| batch.resend_at = now);
     }
 
+    /// The catalog may have gone back, so no answer that is already on its way may count.
+    pub fn ask_afresh(&mut self) {
+        for batch in &mut self.batches {
+            self.last_batch += 1;
+            (batch.number, batch.answers) = (self.last_batch, Default::default());
+        }
+    }
+
     pub fn issued(&self) -> Timestamp {
         self.issued
     }

@@ -90,7 +90,7 @@ impl ReplicaStatus {
         }
         let mut groups = match &self.work {
             Work::Shard(stats) => stats.awaited.clone(),
-            _ => self.awaited_shards().to_vec(),
+            _ => self.awaited_groups().to_vec(),
         };
         match self.halt() {
             Some(Halt::LogBehind { group, .. } | Halt::FeedBehind { group, .. }) => {
@@ -103,9 +103,13 @@ impl ReplicaStatus {
             && groups.iter().all(|group| usize::from(group.0) < topology.groups().len())
     }
 
-    /// Those that a decision group's new leader waits to hear from.
-    pub fn awaited_shards(&self) -> &[GroupId] {
-        if let Work::Decision(stats) = &self.work { &stats.awaited } else { &[] }
+    /// Those that the leader of a group of coordinators waits to hear from, in case its disks are old.
+    pub fn awaited_groups(&self) -> &[GroupId] {
+        match &self.work {
+            Work::Catalog { awaited, .. } => awaited,
+            Work::Decision(stats) => &stats.awaited,
+            Work::Shard(_) => &[],
+        }
     }
 
     pub fn is_contradicted(&self) -> bool {
@@ -194,7 +198,12 @@ pub struct StorageStats {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Work {
-    Catalog { timestamps: u64 },
+    Catalog {
+        timestamps: u64,
+        /// The decision groups that its leader has yet to hear from before it may issue any.
+        #[serde(default)]
+        awaited: Vec<GroupId>,
+    },
     Decision(Box<DecisionStats>),
     Shard(Box<ShardStats>),
 }

@@ -149,10 +149,19 @@ pub enum ToCoordinator {
         nonce: Nonce,
         logged: Place,
     },
-    /// From a decision leader that has held its log against the shards, to the catalog's replicas.
+    /// From the leader of a catalog that may be on old disks, to a decision group's replicas.
+    WhoServes {
+        group: GroupId,
+        nonce: Nonce,
+    },
+    /// The answer of a leader that has held its log against the shards, and has been confirmed since.
     Serves {
         group: GroupId,
+        nonce: Nonce,
+        /// No commit that it has made, or could still make without the catalog, is above this.
         newest: Timestamp,
+        /// Indexed by group.
+        fences: Vec<Term>,
     },
     Readings {
         read: u64,

@@ -217,7 +217,7 @@ impl Overview {
         for (now, before) in replicas.into_iter().flatten() {
             sync.add(&now.storage.log_syncs, &before.storage.log_syncs);
             work += match (&now.work, &before.work) {
-                (Work::Catalog { timestamps }, Work::Catalog { timestamps: before }) => {
+                (Work::Catalog { timestamps, .. }, Work::Catalog { timestamps: before, .. }) => {
                     timestamps.saturating_sub(*before)
                 }
                 (Work::Decision(now), Work::Decision(before)) => self.add_decisions(now, before),

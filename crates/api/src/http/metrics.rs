@@ -104,7 +104,7 @@ impl Labelled<'_> {
         self.counter("snapshots_installed", "Snapshots received", storage.snapshots_installed);
         self.disk(storage);
         match &replica.work {
-            Work::Catalog { timestamps } => {
+            Work::Catalog { timestamps, .. } => {
                 self.counter("timestamps", "Timestamps issued", *timestamps);
             }
             Work::Decision(stats) => self.decision(stats),
