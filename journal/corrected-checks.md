@@ -707,3 +707,13 @@ Three more changes came of reading every test for such races. None of those test
 |---|---|---|
 | The liar in `a_store_that_claims_commits_which_never_were_halts_no_other` answers each question, where it repeated one claim | [A claim without the question's nonce is now ignored](stale-answer-ends-roll-call.md), so the test would have passed with the bug still there. | The same claim and demand. It still fails, as expected. |
 | `traitor.rs` and the `tangle` story's grudges know the new messages | They were surveys before. | The same. |
+## Clocks that give a suspended machine away
+
+A node now [steps down when its wall clock jumps ahead](brief-snapshot-forgets-a-vote.md). The simulator's suspended machines woke with just such a jump, so tests of a leader that does not know it is deposed no longer had one.
+
+| change | as strict? |
+|---|---|
+| Those scripts, the older ones in `gone_back.rs`, `tangle` and replaced machines use `resume_unaware`, by which the wall clock misses the pause too. | Their demands and timing are the same, and the node has no hint, as before. Random pauses still give one. |
+| `a_snapshot_that_nobody_present_saw_go_further…` moved to `resumed.rs`, where receipts are modelled. | It is still expected to fail. The same history with a store that has heard from the machine is a new test, which passes. |
+| The check for idle throttling forgets which branches were answered when a coordinator's machine is exchanged. | It blamed a machine that came back for a reply that had gone to its successor (`cold`, 5990413389239). It holds again from the next reply. |
+| The hand-made peer in `taken_over.rs` sends a receipt, and skips notes. | Otherwise it would be told nothing, and pass for that reason. |

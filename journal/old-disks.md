@@ -24,7 +24,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | 6 | A replica that lacks anybody's marked entry neither stands nor leads. | `candidate-ignores-marks` | loses |
 | 7 | **Generations.** A replica that rejoins takes its seat's next generation, which those that answer log first. Whoever holds an earlier one has lost data. | `generation-never-claimed`, `copy-takes-no-generation`, `generation-not-logged` | loses |
 | 8 | Entries are named by checksum too, and a replica has lost data if it is echoed a tick which it has not reached, or leads without an entry of its own term. | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `resumed-leader-ignores-its-followers-logs`, `old-majority-outruns-the-marks` | not modelled |
-| 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps` | not modelled |
+| 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. And [any node that has heard from a process](brief-snapshot-forgets-a-vote.md) since its snapshot exposes it. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps`, `clock-jump-ignored`, `gone-back-keeps-its-witness` | not modelled |
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
 | 11 | Until a group has served since all its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
 | 12 | A log that ends in a broken frame is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | not modelled |
@@ -66,7 +66,6 @@ and for power cuts on both, at a low rate. It found [one more wrong answer](rest
 
 ## What remains, with a fix left to try
 
-- [A shard's leader that goes back by a moment forgets a vote](brief-snapshot-forgets-a-vote.md).
 - [A stale answer ends a restored group's roll call](stale-answer-ends-roll-call.md).
 - [A restored catalog does not wait for a silent decision group](restored-catalog-outwaits-a-group.md).
 

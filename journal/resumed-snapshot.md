@@ -11,10 +11,9 @@
 | As a shard's leader, vote for a seat that has been sold since | Its connections cannot have survived. After any new connection it defers votes and reads until a majority has answered it. |
 | As the catalog's leader, repeat timestamps | Each answer about a batch says how far its giver has seen the others go. One that is contradicted does not count. |
 
-**Tests.** `testing/sim/tests/scripted/gone_back.rs`. Runs are deterministic, so a second run that stops earlier is a true snapshot. Random seeds cannot copy a
-process. They pause one, start a successor on a copy of its disk, and later resume the original.
+**Tests.** `testing/sim/tests/scripted/gone_back.rs`. Runs are deterministic, so a second run that stops earlier is a true snapshot. Random seeds also
+pause a process, start a successor on a copy of its disk, and later resume the original.
 
 **Cost.** See [the rule](old-disks.md), which also has what an independent check found.
 
-**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. Nor, so far, is [a shard's leader that goes back by less than half a second](brief-snapshot-forgets-a-vote.md),
-in which it logged nothing, and then hears no follower for as long.
+**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. One that is too brief for any of this to show is [exposed by receipts](brief-snapshot-forgets-a-vote.md).

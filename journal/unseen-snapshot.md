@@ -1,13 +1,24 @@
 # A snapshot that nobody present saw go further
 
-Open, and no fix is possible. One machine that is resumed from a snapshot, or restarted on one that includes its runtime directory, can still lose commits if every member that saw it go further is away.
+Open. One machine that is resumed from a snapshot, or restarted on one that includes its runtime directory, can still lose commits if the nodes that it then talks to have heard nothing from it since the snapshot.
 
-C is down. B's snapshot is taken. A and B commit a sale. A dies, B goes back to the snapshot, and C returns. B and C now hold exactly what they would if A had died at the moment of the snapshot,
-with no disk harmed and no machine rebooted. Then they must serve. So they serve here too, without the sale. Only the hypervisor can tell the two apart.
+**No fix is possible for a log.** C is down. B's snapshot is taken. A and B commit a sale, and no other node hears from B. A dies, B goes back to the snapshot, and C returns. Every running node now holds exactly what
+it would if A had died at the moment of the snapshot, and B had been suspended, with no disk harmed and no machine rebooted. Then B and C must serve. So they serve here too, without the sale.
+Only the hypervisor can tell the two apart. A node that is merely slow to speak is the same as one that is dead.
 
-[Marks](old-disks.md) narrow this to snapshots from after C left, or from its last 150 ms or so. A witness that is copied back as a file is recognised, and then the group waits for A.
+**What narrows it.**
+
+- A resumed process is [exposed by any node](brief-snapshot-forgets-a-vote.md) of the cluster that has heard from it since the snapshot, and has not restarted.
+- If its wall clock shows the time that it has lost, it gives up all that it promised as leader, and waits 250 ms for those nodes.
+- [Marks](old-disks.md) in its own group's logs expose it after restarts too, its own included. They trail by 150 ms or so.
+- A witness that is copied back as a file is recognised, and then the group waits for A.
+
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.
+
+**Promises from memory** have the same gap, but only if the wall clock goes back too. A shard's leader votes for a sale in one decision group, and is resumed. Before any node that heard from it since the snapshot
+reaches it, it votes for the same seat in another group, whose leader has heard nothing. After their votes the two sales have no node in common but that leader. So only another round trip, from every commit to a
+common witness such as the catalog, could stop the second. That is not built: a resumed decision leader and a follower that has heard nothing would still lose the sale, as above.
 
 Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
-Expected to fail: `gone_back::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`.
+Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.

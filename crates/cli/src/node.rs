@@ -85,6 +85,10 @@ pub fn run(args: Args) -> Result<()> {
             tracing::error!(%fault, "restarting, to rebuild the replica from the others");
             restart()
         }
+        Some(fault @ Fault::GoneBack) => {
+            tracing::error!(%fault, "restarting, to catch up with the others");
+            restart()
+        }
         _ => result,
     }
 }

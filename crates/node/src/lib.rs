@@ -7,6 +7,7 @@
 mod admin;
 mod digests;
 mod placement;
+mod resumption;
 mod role;
 mod turns;
 
@@ -24,7 +25,7 @@ use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
 use self::digests::{Asker, Digests};
-use self::{placement::Placement, role::Role, turns::TurnLog};
+use self::{placement::Placement, resumption::ClockWatch, role::Role, turns::TurnLog};
 
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +44,8 @@ pub struct Output {
     pub responses: Vec<(RequestId, Response)>,
     /// Each result goes to [`Node::handle_done`].
     pub jobs: Vec<(GroupId, Job<Done>)>,
+    /// The driver is to close its connections, before it sends these messages.
+    pub wants_new_connections: bool,
 }
 
 pub struct Node {
@@ -55,6 +58,8 @@ pub struct Node {
     placement: Placement,
     turns: TurnLog,
     digests: Digests,
+    clock_watch: ClockWatch,
+    wants_new_connections: bool,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -94,8 +99,20 @@ impl Node {
         }
         let (turns, digests, outbox, responses) = Default::default();
         let (now, placement) = (clock.now, Placement::new(topology.clone(), me, clock));
-        let mut node =
-            Self { topology, me, now, role, shards, placement, turns, digests, outbox, responses };
+        let mut node = Self {
+            topology,
+            me,
+            now,
+            role,
+            shards,
+            placement,
+            turns,
+            digests,
+            clock_watch: ClockWatch::new(clock),
+            wants_new_connections: false,
+            outbox,
+            responses,
+        };
         node.set_clock(clock);
         Ok(node)
     }
@@ -108,6 +125,7 @@ impl Node {
             Role::Coordinator(coordinator) => coordinator.set_clock(clock),
             Role::Store(shard) => shard.set_clock(clock),
         }
+        self.watch_clock(clock);
     }
 
     /// `from` is who the transport knows the sender to be. A message that this sender has no
@@ -187,6 +205,7 @@ impl Node {
         self.placement.turn(&mut self.role, &mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
+        output.wants_new_connections = mem::take(&mut self.wants_new_connections);
         let has_more = match &self.role {
             Role::Coordinator(coordinator) => coordinator.has_more(),
             Role::Store(shard) => shard.has_more(),

@@ -378,7 +378,7 @@ impl Replica {
         self.leadership.merging.tick(self.table.is_merging(), self.stats.merges);
         if self.is_raft_leader() {
             self.tick_as_leader(is_late);
-        } else if !self.standing.is_suspect() {
+        } else if !self.is_aloof() {
             self.tick_as_follower();
         }
     }

@@ -56,6 +56,7 @@ impl CoreThread {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
                 Arrival::Connected => node.handle_connection(),
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
+                Arrival::GoneBack => return Err(node.handle_gone_back().into()),
             }
         }
         let mut taken = 0;
@@ -69,6 +70,9 @@ impl CoreThread {
         // The disk is the slowest, so it starts first.
         for (group, job) in output.jobs.drain(..) {
             lanes.submit(group, job)?;
+        }
+        if output.wants_new_connections {
+            network.reconnect();
         }
         for (to, message) in output.messages.drain(..) {
             let send = if is_bulk(&message) { Network::send_bulk } else { Network::send };

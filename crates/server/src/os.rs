@@ -46,8 +46,16 @@ impl Scheduler {
 
 /// The time now, with the CPU times of `metered`.
 pub fn clock(metered: Clock) -> Clock {
-    let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Clock { now: monotonic(), unix_ms: unix.as_millis() as u64, ..metered }
+    // If the thread were stopped between the two clocks, the wall clock would seem to have jumped.
+    let mut tries = 0..4;
+    loop {
+        let before = monotonic();
+        let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = monotonic();
+        if now - before < Duration::from_millis(2) || tries.next().is_none() {
+            return Clock { now, unix_ms: unix.as_millis() as u64, ..metered };
+        }
+    }
 }
 
 fn read(clock: ClockId) -> Duration {

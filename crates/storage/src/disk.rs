@@ -92,6 +92,9 @@ pub enum Fault {
     /// The directory belongs to another cluster, node, group or build. It is left untouched.
     #[error("wrong data directory: {0}")]
     Foreign(String),
+    /// The machine was resumed from a snapshot. On its next start each replica catches up first.
+    #[error("this machine has gone back to an earlier state")]
+    GoneBack,
 }
 
 impl From<io::Error> for Fault {

@@ -17,6 +17,9 @@ use rustls::{ClientConnection, StreamOwned};
 use crate::harness::*;
 use crate::wire::connect;
 
+/// It comes before a frame that is about the connection, and holds no message.
+const NOTE: [u8; 4] = [0xff; 4];
+
 struct Link(StreamOwned<ClientConnection, TcpStream>);
 
 fn keys_of(cluster: &Cluster, node: NodeId) -> NodeTls {
@@ -37,6 +40,9 @@ impl Link {
         let ours = (version, &topology.file().id, topology.fingerprint());
         let address = &topology.node(claimed).peer;
         link.send(&codec::encode(&(ours, cluster.name(claimed), None::<()>, address, 0_u8)));
+        // An empty receipt, without which it would be told nothing.
+        let _ = link.0.write_all(&NOTE);
+        link.send(&[0, 0]);
         link
     }
 
@@ -50,9 +56,13 @@ impl Link {
     }
 
     fn receive(&mut self) -> io::Result<Vec<u8>> {
-        let mut header = [0; 8];
-        self.0.read_exact(&mut header)?;
-        let mut payload = vec![0; u32::from_le_bytes(*header.first_chunk().unwrap()) as usize];
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length)?;
+        if length == NOTE {
+            return self.receive().and_then(|_| self.receive());
+        }
+        self.0.read_exact(&mut [0; 4])?;
+        let mut payload = vec![0; u32::from_le_bytes(length) as usize];
         self.0.read_exact(&mut payload).map(|()| payload)
     }
 

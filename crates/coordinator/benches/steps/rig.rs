@@ -150,7 +150,7 @@ impl Rig {
         if is_paused || host.inputs.is_empty() && host.due > now {
             return false;
         }
-        let Output { messages, responses, jobs } = host.turn(now);
+        let Output { messages, responses, jobs, .. } = host.turn(now);
         host.inputs.extend(jobs.into_iter().map(|(group, job)| Input::Done(group, job.run())));
         self.responses.extend(responses.into_iter().map(|(_, response)| response));
         for (to, message) in messages {

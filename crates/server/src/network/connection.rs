@@ -7,7 +7,7 @@ use ledgerline_protocol::Moment;
 use mio::event::Event;
 
 use super::frame::{self, BadFrame};
-use super::{hello::HELLO_BYTES, intake::Intake, stream::Stream};
+use super::{hello::HELLO_BYTES, intake::Intake, receipts::Chain, stream::Stream};
 
 /// How often one connection is read at a go. TLS can take in bytes and give out none.
 const READS_AT_ONCE: usize = 8;
@@ -21,6 +21,7 @@ pub struct Connection {
     pub peer: Option<NodeId>,
     pub state: State,
     pub since: Moment,
+    pub chain: Chain,
     /// The largest frame that is taken. It is raised once the other end has said who it is.
     frame_bytes: usize,
     readable: bool,
@@ -39,6 +40,14 @@ pub enum State {
     Dialling,
     AwaitingHello,
     Greeted,
+}
+
+/// What a frame holds.
+#[derive(Clone, Copy)]
+pub enum Content {
+    Hello,
+    Note,
+    Message,
 }
 
 /// Why a connection is closed.
@@ -81,6 +90,7 @@ impl Connection {
             peer: dialled,
             state: if dialled.is_some() { State::Dialling } else { State::AwaitingHello },
             since: now,
+            chain: Chain::default(),
             frame_bytes: HELLO_BYTES,
             readable: false,
             ending: false,
@@ -113,14 +123,14 @@ impl Connection {
         self.readable || self.is_cut_short
     }
 
-    /// Passes on each whole frame, with the state in which it was found. The first is the hello.
+    /// Passes on each whole frame. The first is the hello.
     /// `handle` returns the size of the largest frame that may follow.
     /// Frames are handled where they lie in `scratch`, so most bytes are never copied.
     pub fn read(
         &mut self,
         scratch: &mut [u8],
         intake: &mut Intake,
-        mut handle: impl FnMut(State, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
+        mut handle: impl FnMut(Content, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
     ) -> Result<(), Closed> {
         // These come first, so that a peer that has left is heard out before its end is seen.
         if self.is_cut_short {
@@ -143,7 +153,7 @@ impl Connection {
         &mut self,
         arrived: &[u8],
         intake: &mut Intake,
-        handle: &mut impl FnMut(State, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
+        handle: &mut impl FnMut(Content, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
     ) -> Result<(), Closed> {
         let mut partial = mem::take(&mut self.partial);
         if partial.is_empty() {
@@ -162,12 +172,19 @@ impl Connection {
         &mut self,
         mut bytes: &'a [u8],
         intake: &mut Intake,
-        handle: &mut impl FnMut(State, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
+        handle: &mut impl FnMut(Content, &Stream, &[u8], &mut Intake) -> Result<usize, Closed>,
     ) -> Result<&'a [u8], Closed> {
         while intake.has_room_for_a_message() {
-            let Some(payload) = frame::take(&mut bytes, self.frame_bytes)? else { break };
+            let (content, payload) = match self.state {
+                State::Greeted if frame::is_note(bytes) => {
+                    (Content::Note, frame::take_note(&mut bytes)?)
+                }
+                State::Greeted => (Content::Message, frame::take(&mut bytes, self.frame_bytes)?),
+                _ => (Content::Hello, frame::take(&mut bytes, self.frame_bytes)?),
+            };
+            let Some(payload) = payload else { break };
             intake.count_message();
-            self.frame_bytes = handle(self.state, &self.stream, payload, intake)?;
+            self.frame_bytes = handle(content, &self.stream, payload, intake)?;
             self.state = State::Greeted;
         }
         Ok(bytes)

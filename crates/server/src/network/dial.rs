@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tracing::info;
 
 use super::connection::{Closed, State};
-use super::{Arrival, Network, hello::Hello, outsider::are_colleagues, stream::Stream};
+use super::{Arrival, Network, frame, hello::Hello, outsider::are_colleagues, stream::Stream};
 
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,6 +37,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         if was_dialled {
             return;
         }
+        self.connections[key].queue(&mut frame::note(&peer.receipts.receipt()));
         // A node dials only when it has no connection, so any that we have had for long is dead.
         let is_old = |key: &mut usize| self.now - self.connections[*key].since > DIAL_TIMEOUT;
         for dead in [peer.dialled.take_if(is_old), peer.accepted.replace(key)].into_iter().flatten()
@@ -44,6 +45,14 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             self.connections.remove(dead);
         }
         self.to_flush.push(node);
+    }
+
+    /// Each peer that can be reached then gives a receipt at once. A connection that has lost its
+    /// place in the stream would take seconds to time out.
+    pub fn reconnect(&mut self) {
+        for key in Vec::from_iter(self.connections.iter().map(|(key, _)| key)) {
+            self.close(key, &io::Error::from(io::ErrorKind::ConnectionAborted).into());
+        }
     }
 
     pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {
@@ -96,8 +105,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         for (key, connection) in &self.connections {
             let deadline = match connection.state {
                 State::Dialling => connection.since + DIAL_TIMEOUT,
-                // A paused process says no hello, but will read what we sent when it wakes.
-                // With TLS nothing has been sent, and whatever listens there may be an impostor.
+                // A paused process says no hello, but will when it wakes. With TLS, whatever listens
+                // there may be an impostor.
                 State::AwaitingHello if connection.peer.is_none() || self.tls.is_some() => {
                     connection.since + HELLO_TIMEOUT
                 }

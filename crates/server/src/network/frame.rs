@@ -4,6 +4,9 @@ use ledgerline_protocol::codec;
 use serde::Serialize;
 
 const HEADER_BYTES: usize = 8;
+/// No frame is this long. It comes before one that holds a note about the connection, and no message.
+const NOTE: [u8; 4] = [0xff; 4];
+const NOTE_BYTES: usize = 256;
 /// Well above the largest message that the limits on a request allow.
 pub const PAYLOAD_BYTES: usize = 64 << 20;
 
@@ -29,6 +32,23 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), BadFram
     header[..4].copy_from_slice(&(length as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc_fast::crc32_iscsi(payload).to_le_bytes());
     Ok(())
+}
+
+pub fn note(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(NOTE_BYTES);
+    bytes.extend(NOTE);
+    append(value, &mut bytes).expect("a note is small");
+    bytes
+}
+
+pub fn is_note(bytes: &[u8]) -> bool {
+    bytes.starts_with(&NOTE)
+}
+
+/// Like [`take`], for bytes that begin with a note.
+pub fn take_note<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>, BadFrame> {
+    let mut rest = &bytes[NOTE.len()..];
+    Ok(take(&mut rest, NOTE_BYTES)?.inspect(|_| *bytes = rest))
 }
 
 /// Takes the first frame off `bytes` and returns its payload, unless it has not all arrived.

@@ -3,7 +3,8 @@
 //! In a turn, each ready socket is read up to its share of the `intake`. Each peer's messages are
 //! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn or in
 //! one of the `waves`. Either end may `dial`, and both then use that connection. Delivery is best
-//! effort: what cannot be sent soon is dropped, and the protocol sends it again.
+//! effort: what cannot be sent soon is dropped, and the protocol sends it again. The `receipts`
+//! of its peers tell a process that has gone back to a snapshot so.
 
 mod accept;
 mod address;
@@ -15,6 +16,7 @@ mod hello;
 mod intake;
 mod outsider;
 mod peer;
+mod receipts;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -30,7 +32,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
 use tracing::{info, warn};
 
-use self::connection::{Closed, Connection, State};
+use self::connection::{Closed, Connection, Content, State};
+use self::receipts::GoneBack;
 use self::{bulk::PIECE_BYTES, intake::Intake};
 pub use self::{bulk::is_bulk, waves::Urgency};
 use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
@@ -51,6 +54,8 @@ pub enum Arrival<M> {
     Message(NodeId, M),
     /// The peer's last connection was closed from its end, or a dial was refused.
     Gone(NodeId),
+    /// A peer has heard something from this process that it has forgotten saying.
+    GoneBack,
 }
 
 pub struct Network<M> {
@@ -234,12 +239,22 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Writes the peer's queue, and then its bulk for as long as the socket takes it.
     fn write_to(&mut self, node: NodeId, key: usize) -> io::Result<()> {
         let (peer, connection) = (&mut self.peers[usize::from(node.0)], &mut self.connections[key]);
+        if !connection.chain.is_cleared {
+            return connection.write();
+        }
         let (mut has_room, mut bulk_bytes) = (connection.unwritten_bytes() < PIECE_BYTES, 0);
-        connection.queue(&mut peer.queue);
+        let mut queue = |connection: &mut Connection, frames: &mut Vec<u8>| {
+            if !frames.is_empty() {
+                let note = peer.receipts.announce(frames, &mut connection.chain, self.now);
+                frames.splice(..0, frame::note(&note));
+                connection.queue(frames);
+            }
+        };
+        queue(connection, &mut peer.queue);
         loop {
             if has_room && let Some(mut piece) = peer.bulk.pop() {
                 bulk_bytes += piece.len();
-                connection.queue(&mut piece);
+                queue(connection, &mut piece);
             }
             connection.write()?;
             has_room = connection.unwritten_bytes() == 0;
@@ -268,7 +283,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Returns whether there is more to read.
     fn serve(&mut self, key: usize, intake: &mut Intake) -> Result<bool, Closed> {
         let Self { connections, arrivals, topology, peers, .. } = self;
-        let is_outsider = |node: NodeId| peers[usize::from(node.0)].is_outsider;
         let connection = &mut connections[key];
         if connection.finish_dial()? {
             self.to_flush.extend(connection.peer);
@@ -277,30 +291,45 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             // Our hello goes first, so that a peer that we refuse can say why too.
             connection.write()?;
         }
-        let (mut peer, mut greeting) = (connection.peer, None);
+        let (mut peer, mut chain, mut greeting) = (connection.peer, connection.chain, None);
         let result =
-            connection.read(&mut self.scratch, intake, |state, stream, payload, intake| {
-                if let (State::Greeted, Some(from)) = (state, peer) {
-                    let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
-                    let message = match is_outsider(from) {
-                        true => outsider::decode(payload, intake),
-                        false => codec::decode(payload),
-                    };
-                    arrivals.push(Arrival::Message(from, message.map_err(malformed)?));
-                } else {
-                    let ours = Hello::new(topology, self.fingerprint, self.me, peer);
-                    let (node, theirs) =
-                        recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
-                    peer = Some(node);
-                    greeting = Some(theirs);
-                    arrivals.push(Arrival::Connected);
+            connection.read(&mut self.scratch, intake, |content, stream, payload, intake| {
+                let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
+                match (content, peer) {
+                    (Content::Message, Some(from)) => {
+                        let message = match peers[usize::from(from.0)].is_outsider {
+                            true => outsider::decode(payload, intake),
+                            false => codec::decode(payload),
+                        };
+                        arrivals.push(Arrival::Message(from, message.map_err(malformed)?));
+                    }
+                    (Content::Note, Some(from)) => {
+                        let note = codec::decode(payload).map_err(malformed)?;
+                        let checked = peers[usize::from(from.0)].receipts.check(note, &mut chain);
+                        if checked == Err(GoneBack::Me) {
+                            arrivals.push(Arrival::GoneBack);
+                        }
+                        checked.map_err(|who| Closed::Refused(who.to_string()))?;
+                    }
+                    _ => {
+                        let ours = Hello::new(topology, self.fingerprint, self.me, peer);
+                        let (node, theirs) =
+                            recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
+                        peer = Some(node);
+                        greeting = Some(theirs);
+                        arrivals.push(Arrival::Connected);
+                    }
                 }
-                Ok(if peer.is_some_and(is_outsider) {
+                Ok(if peer.is_some_and(|node| peers[usize::from(node.0)].is_outsider) {
                     outsider::FRAME_BYTES
                 } else {
                     frame::PAYLOAD_BYTES
                 })
             });
+        if chain.is_cleared && !connection.chain.is_cleared {
+            self.to_flush.extend(peer);
+        }
+        connection.chain = chain;
         if let Some((node, hello)) = peer.zip(greeting) {
             self.learn_addresses(node, &hello);
             self.handle_hello(key, node);
@@ -334,6 +363,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         stream.register(&self.registry, Token(self.connections.vacant_key()))?;
         let mut hello = Vec::new();
         frame::append(&self.hello(to), &mut hello).expect("a hello is small");
+        if let Some(to) = to {
+            hello.extend(frame::note(&self.peers[usize::from(to.0)].receipts.receipt()));
+        }
         self.timers_due = self.timers_due.min(self.now + DIAL_TIMEOUT);
         Ok(self.connections.insert(Connection::new(stream, remote, to, hello, self.now)))
     }

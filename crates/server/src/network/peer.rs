@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::Moment;
 
-use super::{address::Address, bulk::BulkQueue};
+use super::{address::Address, bulk::BulkQueue, receipts::Receipts};
 
 const BACKOFF_FIRST: Duration = Duration::from_millis(10);
 const BACKOFF_LONGEST: Duration = Duration::from_millis(250);
@@ -31,6 +31,7 @@ pub struct Peer {
     pub bulk: BulkQueue,
     /// Some of `bulk` was due to be written and was not, so it waits for no further wave.
     pub is_bulk_held_up: bool,
+    pub receipts: Receipts,
     backoff: Duration,
     not_before: Moment,
 }
@@ -49,6 +50,7 @@ impl Peer {
             queue: Vec::new(),
             bulk: BulkQueue::default(),
             is_bulk_held_up: false,
+            receipts: Receipts::default(),
             backoff: Duration::ZERO,
             not_before: Moment::default(),
         }

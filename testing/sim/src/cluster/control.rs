@@ -61,6 +61,7 @@ impl Cluster {
         (drive.fuse, drive.blown, drive.has_failed) = (None, false, false);
         drop(drive);
 
+        self.forget_receipts(node);
         let Some(owed) = owed else { return };
         self.replies.extend(owed.into_keys().map(|id| (id, None)));
         if self.dice.bool() {
@@ -143,6 +144,16 @@ impl Cluster {
         self.move_lanes(node);
     }
 
+    /// Nor does the wall clock count it, until that is set right by the [healing](Self::heal).
+    pub fn resume_unaware(&mut self, node: NodeId, unnoticed: Duration) {
+        let now = self.now;
+        let host = self.host(node);
+        let Some(process) = host.process.as_ref().filter(|_| host.paused) else { return };
+        let idle = now.saturating_sub(process.busy_until);
+        host.clocks.jump_ms -= unnoticed.min(idle).as_millis() as i64;
+        self.resume(node, unnoticed);
+    }
+
     /// From now on, exactly these lanes make no progress.
     pub fn stall(&mut self, node: NodeId, lanes: &[Lane]) {
         trace!(self.now, "{node} has stalled lanes {lanes:?}");
@@ -156,6 +167,7 @@ impl Cluster {
         self.network.heal();
         (self.restart_within, self.ambush_percent) = (PROMPT_RESTART, 0);
         for node in self.topology.nodes() {
+            self.expose(node);
             let host = self.host(node);
             (host.disk_delay, host.rivals, host.clocks.jump_ms) = (Duration::ZERO, 0, 0);
             let mut drive = host.drive.state();
@@ -187,6 +199,7 @@ impl Cluster {
                 let led = &self.hosts[usize::from(node.0)].led;
                 self.beheaded.extend(led.iter().map(|&group| (group, self.now)));
             }
+            Some(Fault::GoneBack) => assert!(self.note_exposed(node), "{node} has not gone back"),
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
         }
         self.bounce(node, cuts_power);

@@ -58,8 +58,7 @@ impl Idleness {
         (now, arrives): (Time, Option<Time>),
     ) {
         if arrives.is_none_or(|at| at > now + PROMPT) {
-            let troubled = self.troubled.entry(link).or_default();
-            *troubled = arrives.unwrap_or(now).max(*troubled);
+            self.note_trouble(link, arrives.unwrap_or(now));
         }
         if let Message::Protocol(protocol::Message::Shard(ToShard::Stage(stage))) = message {
             let (key, sent) = ((stage.attempt.group, shard_of(topology, link.1)), stage.attempt);
@@ -67,6 +66,18 @@ impl Idleness {
                 self.newest.insert(key, (sent, false));
             }
         }
+    }
+
+    pub fn note_trouble(&mut self, link: Link, until: Time) {
+        let troubled = self.troubled.entry(link).or_default();
+        *troubled = until.max(*troubled);
+    }
+
+    /// Another machine, or another past, takes the node's place. It has not had the replies so far.
+    pub fn note_exchanged(&mut self, topology: &Topology, node: NodeId) {
+        let its_own =
+            self.newest.iter_mut().filter(|it| topology.group(it.0.0).members.contains(&node));
+        its_own.for_each(|(_, (_, is_answered))| *is_answered = false);
     }
 
     pub fn note_arrived(&mut self, topology: &Topology, from: NodeId, message: &Message) {

@@ -26,6 +26,7 @@ pub enum Input {
     Request(RequestId, Request, Duration),
     Done(GroupId, Done),
     PeerGone(NodeId),
+    GoneBack,
 }
 
 pub struct Inbox {
@@ -96,9 +97,10 @@ impl Inbox {
     fn source_of(&self, input: &Input) -> Source {
         match input {
             Input::Message(peer, _) => Source::Peer(*peer),
-            Input::Request(_, Request::Admin(..), _) | Input::Done(..) | Input::PeerGone(_) => {
-                Source::Host
-            }
+            Input::Request(_, Request::Admin(..), _)
+            | Input::Done(..)
+            | Input::PeerGone(_)
+            | Input::GoneBack => Source::Host,
             Input::Request(_, Request::Resolve(_), _)
                 if self.is_below(Source::UrgentResolves, URGENT_RESOLVES) =>
             {

@@ -13,6 +13,7 @@ mod inspect;
 pub mod network;
 pub mod page_cache;
 pub mod platter;
+pub mod resumption;
 pub mod spares;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,7 +30,7 @@ use self::host::Process;
 pub use self::host::{Doubt, Host};
 use self::inbox::Input;
 use self::network::{Link, Network};
-use crate::{Agenda, Dice, Pace, Setup, Time, growth, trace, us};
+use crate::{Agenda, Dice, Pace, Setup, Story, Time, growth, trace, us};
 
 pub struct Cluster {
     pub topology: Arc<Topology>,
@@ -52,6 +53,8 @@ pub struct Cluster {
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,
     pub held: Vec<(Link, Vec<u8>)>,
+    /// The story and seed, by which a [second run](resumption) can be made.
+    pub run: Option<(Story, u64)>,
     now: Time,
     pace: Pace,
     dice: Dice,
@@ -60,6 +63,7 @@ pub struct Cluster {
     replies: VecDeque<Reply>,
     inspector: inspect::Inspector,
     idleness: idleness::Idleness,
+    resumptions: resumption::Resumptions,
     output: Output,
     fingerprint: u64,
 }
@@ -70,7 +74,8 @@ pub type Sieve = Box<dyn FnMut(Link, &Message) -> bool>;
 pub type Reply = (RequestId, Option<Response>);
 
 enum Event {
-    Message(Link, Vec<u8>),
+    /// With the time at which it was sent.
+    Message(Link, Vec<u8>, Time),
     Request(NodeId, RequestId, Box<Request>, Duration),
     PeerGone(Link),
     Inspect,
@@ -81,6 +86,8 @@ enum Event {
 enum Local {
     Start,
     Wake,
+    /// A witness has answered a new connection.
+    Receipt,
     Job(GroupId, Lane),
 }
 
@@ -102,6 +109,7 @@ impl Cluster {
             checks_turns: false,
             hold: None,
             held: Vec::new(),
+            run: None,
             now: Time::ZERO,
             pace: setup.pace,
             dice,
@@ -110,6 +118,7 @@ impl Cluster {
             replies: VecDeque::new(),
             inspector: inspect::Inspector::default(),
             idleness: idleness::Idleness::default(),
+            resumptions: resumption::Resumptions::default(),
             output: Output::default(),
             fingerprint: 0,
             topology,
@@ -156,7 +165,7 @@ impl Cluster {
 
     /// Puts a message that was held back on its way.
     pub fn release(&mut self, link: Link, bytes: Vec<u8>) {
-        self.agenda.add(self.now, Event::Message(link, bytes));
+        self.agenda.add(self.now, Event::Message(link, bytes, self.now));
     }
 
     /// Runs until a client gets a reply, or else until the time given.
@@ -174,7 +183,10 @@ impl Cluster {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Message((from, to), bytes) => {
+            Event::Message(link, _, sent) if !self.passes(link, sent) => {
+                self.idleness.note_trouble(link, self.now);
+            }
+            Event::Message((from, to), bytes, _) => {
                 let message = codec::decode(&bytes).expect("a message decodes as it was encoded");
                 trace!(self.now, "{from} -> {to} {message:?}");
                 self.idleness.note_arrived(&self.topology, from, &message);
@@ -196,6 +208,7 @@ impl Cluster {
             Event::Inspect => self.inspect(),
             Event::Local(node, life, _) if life != self.host(node).life => {}
             Event::Local(node, _, Local::Start) => self.start(node),
+            Event::Local(node, _, Local::Receipt) => self.expose(node),
             Event::Local(node, _, Local::Wake) => {
                 let now = self.now;
                 if let Some(process) = self.process(node).filter(|it| it.wake_at == now) {
@@ -279,12 +292,17 @@ impl Cluster {
     }
 
     fn carry_out(&mut self, node: NodeId, output: &mut Output, done_at: Time) {
+        if output.wants_new_connections {
+            self.ask_for_receipts(node);
+        }
         for (to, message) in output.messages.drain(..) {
             assert_ne!(to, node, "a node sends nothing to itself");
             self.send((node, to), &message, done_at);
         }
         for (id, response) in output.responses.drain(..) {
-            if let Some(response) = self.inspector.intercept(id, response.decoded()) {
+            if self.process(node).is_some_and(|it| it.abandoned.remove(&id)) {
+                continue;
+            } else if let Some(response) = self.inspector.intercept(id, response.decoded()) {
                 let owed = self.process(node).and_then(|process| process.owed.remove(&id));
                 assert!(owed.is_some(), "node {node} owed no response to {id:?}: {response:?}");
                 self.replies.push_back((id, Some(response)));
@@ -310,10 +328,10 @@ impl Cluster {
         let [first, second] = self.network.arrivals(link, at, &mut self.dice);
         self.idleness.note_sent(&self.topology, link, message, (self.now, first));
         if let Some(at) = second {
-            self.agenda.add(at, Event::Message(link, bytes.clone()));
+            self.agenda.add(at, Event::Message(link, bytes.clone(), self.now));
         }
         if let Some(at) = first {
-            self.agenda.add(at, Event::Message(link, std::mem::take(&mut bytes)));
+            self.agenda.add(at, Event::Message(link, std::mem::take(&mut bytes), self.now));
         }
     }
 

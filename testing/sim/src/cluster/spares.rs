@@ -36,6 +36,11 @@ impl Cluster {
             < members.minority()
     }
 
+    /// The same, of a disk that is beyond doubt so far.
+    pub fn can_lose(&mut self, node: NodeId, group: GroupId) -> bool {
+        self.doubt(node, group).is_none() && self.can_spare(node, group)
+    }
+
     pub fn take_snapshot(&mut self, node: NodeId, group: GroupId) -> Option<Snapshot> {
         let replica = self.replica(node, group)?;
         let (last_index, generation) = (replica.last_index, replica.storage.generation);
@@ -60,9 +65,9 @@ impl Cluster {
     /// Starts another machine in the node's place: on empty disks, or on copies of the original's.
     pub fn replace(&mut self, node: NodeId, is_empty: bool) -> Option<Original> {
         let replicas = self.status(node)?.replicas;
-        let can_go =
-            |it: &mut Self, group| it.doubt(node, group).is_none() && it.can_spare(node, group);
-        if !replicas.iter().all(|replica| can_go(self, replica.group)) || !self.host(node).is_up() {
+        if !replicas.iter().all(|replica| self.can_lose(node, replica.group))
+            || !self.host(node).is_up()
+        {
             return None;
         }
         trace!(self.now, "{node} is replaced; by an empty machine: {is_empty}");
@@ -104,7 +109,7 @@ impl Cluster {
             self.host(node).gone_back.insert(group, generation);
         }
         self.reconnect(node);
-        self.resume(node, unnoticed);
+        self.resume_unaware(node, unnoticed);
         None
     }
 
@@ -121,7 +126,8 @@ impl Cluster {
     }
 
     /// The new machine inherits the faults that are still to be repaired.
-    fn exchange(&mut self, node: NodeId, new: Host) -> Host {
+    pub(super) fn exchange(&mut self, node: NodeId, new: Host) -> Host {
+        self.idleness.note_exchanged(&self.topology, node);
         let host = self.host(node);
         let old = mem::replace(host, new);
         host.life = host.life.max(old.life) + 1;

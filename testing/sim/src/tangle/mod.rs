@@ -160,7 +160,7 @@ impl Tangle {
             }
             Step::Unstall(node) => cluster.stall(node, &[]),
             Step::Mend(links) => cluster.network.mend(&links),
-            Step::Resume(node) => cluster.resume(node, ms(60_000)),
+            Step::Resume(node) => cluster.resume_unaware(node, ms(60_000)),
             Step::Start(node) => cluster.start(node),
         }
     }

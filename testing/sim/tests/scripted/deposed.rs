@@ -22,7 +22,7 @@ fn behind_its_back<T>(
     script.cluster.pause(leader);
     script.await_leader(group)?;
     let result = meanwhile(script);
-    script.cluster.resume(leader, ms(60_000));
+    script.cluster.resume_unaware(leader, ms(60_000));
     result
 }
 
@@ -103,7 +103,7 @@ fn a_shard_leader_has_no_successor_until_the_catalog_knows() -> Result<()> {
     depose_but_for_the_catalog(&mut script);
     let sale = script.led_by(C2, vec![ops::take("block", "1", "ann")]);
     script.call(C2, sale, ms(500));
-    script.cluster.resume(SEATS[0], ms(60_000));
+    script.cluster.resume_unaware(SEATS[0], ms(60_000));
     script.call(C1, read(vec![ops::get("block", "1")]), ms(100));
     // The history is judged first: a leader that never asks the catalog leaves nothing held.
     script.cluster.hold = None;
@@ -121,7 +121,7 @@ fn a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followe
     script.release();
     script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
     ensure!(script.cluster.leader(Topology::CATALOG) == Some(C0), "{LOST_TRACK}");
-    script.cluster.resume(SEATS[0], ms(60_000));
+    script.cluster.resume_unaware(SEATS[0], ms(60_000));
     script.call(C1, read(vec![ops::get("block", "1")]), ms(100));
     script.finish()
 }

@@ -98,7 +98,7 @@ fn a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election() ->
     }
     for node in COORDINATORS {
         script.cluster.reconnect(node);
-        script.cluster.resume(node, gone_back);
+        script.cluster.resume_unaware(node, gone_back);
     }
     script.run_for(ms(1_000));
     let leader = script.await_leader(GROUP)?;

@@ -195,7 +195,7 @@ fn a_fenced_leader_is_not_told_what_became_of_its_votes() -> Result<()> {
     script.cluster.pause(old);
     script.await_leader(seats)?;
     script.until(script.now() + ms(1_000), "it is logged", |script| script.kept() == Some(0))?;
-    script.cluster.resume(old, ms(60_000));
+    script.cluster.resume_unaware(old, ms(60_000));
     let inquiry = script.lose_held().into_iter().find(|(link, _)| *link == (old, C2));
     let (link, bytes) = inquiry.filter(|_| script.response(read).is_none()).context(LOST_TRACK)?;
     script.cluster.release(link, bytes);
@@ -226,7 +226,7 @@ fn of_two_leaders_that_take_over_only_the_later_is_given_pages() -> Result<()> {
         let ask = script.led_by(via, vec![op]);
         script.decide(via, ask)?;
     }
-    script.cluster.resume(earlier, ms(60_000));
+    script.cluster.resume_unaware(earlier, ms(60_000));
     script.run_for(ms(200));
     let replica = script.cluster.replica(earlier, seats).context("it is down")?;
     ensure!(!replica.serving && replica.leader.is_none(), "it thinks that it leads");
@@ -327,7 +327,7 @@ fn a_new_leader_stays_when_a_deposed_decision_leader_wakes() -> Result<()> {
     script.cluster.crash(SEATS[0]);
     let heir = script.await_leader(seats)?;
 
-    script.cluster.resume(C2, ms(60_000));
+    script.cluster.resume_unaware(C2, ms(60_000));
     let staged = |script: &mut Script| script.shard_stats(heir).map(|stats| stats.messages);
     let before = staged(&mut script);
     script.begin(C2, vec![ops::take("block", "2", "bob")]);

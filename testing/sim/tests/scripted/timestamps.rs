@@ -198,7 +198,7 @@ fn a_commit_follows_a_read_that_a_deposed_leader_answered() -> Result<()> {
     let ask = script.led_by(C2, vec![ops::put("block", "1", "ann")]);
     let sale = script.send(C2, ask, ms(5_000));
     script.run_for(ms(15));
-    script.cluster.resume(SEATS[0], ms(60_000));
+    script.cluster.resume_unaware(SEATS[0], ms(60_000));
     read(&mut script, ops::get("block", "1"))?;
     end_sale(script, sale)
 }

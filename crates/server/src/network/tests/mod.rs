@@ -135,6 +135,29 @@ fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_ne
 }
 
 #[test]
+fn a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more() {
+    for is_connection_new in [false, true] {
+        let (file, [a, b, _]) = cluster();
+        let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+        let snapshot = a.network.peers[1].receipts.snapshot();
+        a.network.send(B, &"ann has it".into(), Urgency::Now);
+        run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
+
+        a.network.peers[1].receipts = snapshot;
+        if is_connection_new {
+            [&mut a, &mut b].into_iter().for_each(|end| end.network.reconnect());
+            a.network.send(B, &"eve has it".into(), Urgency::Now);
+        }
+        b.network.send(A, &"eve wants it".into(), Urgency::Now);
+        let has_news =
+            |a: &End| a.arrivals.contains(&Arrival::GoneBack) || a.heard_from(B) != [""; 0];
+        run_until([&mut a, &mut b], |[a, _]| has_news(a));
+        b.turn();
+        assert_eq!((a.heard_from(B), b.heard_from(A)), (vec![], vec!["ann has it"]));
+    }
+}
+
+#[test]
 fn two_nodes_that_moved_find_each_other_through_a_third() {
     let (file, [a, old @ ..]) = cluster();
     drop(old);

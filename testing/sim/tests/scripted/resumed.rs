@@ -1,0 +1,152 @@
+//! Promises that were only in a machine's memory, when that goes back by a moment. No log or mark has
+//! moved, so the proof is in the receipts of those who heard them, and a hint in the machine's clocks.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{NodeId, Outcome, Query, ReadRequest, ledger};
+use ledgerline_protocol::Response;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::network::both_ways;
+use ledgerline_sim::cluster::resumption::WallClock::{self, Behind, Right};
+use ledgerline_sim::{Time, ms, us};
+
+use crate::{C0, C1, C2, LOST_TRACK, PAYMENTS, SEATS, Script};
+
+/// `C2` leads the first decision group, and `C0` the second and the catalog.
+fn settled() -> Script {
+    let mut script = Script::with_two_decision_groups();
+    script.commit(C2, vec![ops::take("block", "0", "zoe")]).expect("nothing is wrong yet");
+    script.run_for(ms(1_000));
+    script
+}
+
+impl Script {
+    fn buy(&mut self, via: NodeId, buyer: &str) -> bool {
+        let sale = self.led_by(via, vec![ops::take("block", "1", buyer)]);
+        matches!(self.call(via, sale, ms(3_000)), Some(Response::Decided(Outcome::Committed(_))))
+    }
+
+    /// The shard's leader votes for a sale, and goes back to before that. It has yet to hear the outcome,
+    /// and hears no follower for a while.
+    fn forget_a_vote(after: Time, clock: WallClock) -> Result<Self> {
+        let (mut script, leader) = (settled(), SEATS[0]);
+        let is_outcome = |text: &str| text.contains("Finish(") || text.contains("Page(");
+        script.hold(move |(_, to), text| to == leader && is_outcome(text));
+        ensure!(script.buy(C2, "ann"), "{LOST_TRACK}");
+        script.run_for(after);
+        script.lose_held();
+        let until = script.now() + ms(150);
+        script.cluster.network.clog(&both_ways(&SEATS[..1], &SEATS[1..]), until);
+        script.cluster.thaw(settled().cluster.freeze(leader), clock);
+        Ok(script)
+    }
+}
+
+#[test]
+fn a_shards_leader_whose_vote_was_heard_sells_no_seat_again_however_little_it_goes_back()
+-> Result<()> {
+    for after in [us(1), ms(20), ms(100), ms(400)] {
+        let mut script = Script::forget_a_vote(after, Behind)?;
+        ensure!(!script.buy(C2, "eve"), "it is sold again, {after:?} later");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// That coordinator has heard nothing from it since the snapshot, and the one that has is slow.
+fn sells_no_seat_again_through_another_group(clock: WallClock) -> Result<()> {
+    let mut script = Script::forget_a_vote(ms(5), clock)?;
+    let until = script.now() + ms(150);
+    script.cluster.network.clog(&both_ways(&SEATS[..1], &[C1, C2]), until);
+    ensure!(!script.buy(C0, "eve"), "it is sold again");
+    script.finish()
+}
+
+#[test]
+fn a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_another_group()
+-> Result<()> {
+    sells_no_seat_again_through_another_group(Right)
+}
+
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "it is sold again")]
+fn a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group() {
+    sells_no_seat_again_through_another_group(Behind).unwrap();
+}
+
+#[test]
+fn a_shards_leader_that_is_resumed_just_after_a_vote_answers_no_read_without_it() -> Result<()> {
+    for (via, clock) in [(C2, Behind), (C1, Right)] {
+        let mut script = Script::forget_a_vote(ms(5), clock)?;
+        let read = ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] };
+        script.call(via, Ask::Read(read), ms(3_000));
+        script.finish().with_context(|| format!("{clock:?}"))?;
+    }
+    Ok(())
+}
+
+/// It would give the number of the forgotten attempt to the next, and take the shard's vote for one on that.
+#[test]
+fn a_decision_leader_that_is_resumed_mistakes_no_vote_for_another() -> Result<()> {
+    let mut script = settled();
+    let stuck = script.led_by(C2, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
+    script.hold(|(_, to), text| to == PAYMENTS[0] && text.contains("Stage("));
+    script.send(C2, stuck, ms(1_000));
+    script.run_for(ms(2));
+    script.lose_held();
+    script.cluster.thaw(settled().cluster.freeze(C2), Behind);
+    script.buy(C2, "eve");
+    script.finish()
+}
+
+/// Its count is the only record of the timestamps that it has issued.
+#[test]
+fn a_catalog_leader_whose_clock_shows_a_resumption_repeats_no_timestamp() -> Result<()> {
+    let mut script = settled();
+    script.cut(&[C0], &[C1]);
+    let read = || Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+    for _ in 0..4 {
+        script.call(C2, read(), ms(100));
+    }
+    ensure!(script.buy(C2, "ann"), "{LOST_TRACK}");
+    script.cluster.network.mend(&both_ways(&[C0], &[C1]));
+    let until = script.now() + ms(150);
+    script.cluster.network.clog(&both_ways(&[C0], &[C2]), until);
+    script.cluster.thaw(settled().cluster.freeze(C0), Right);
+    script.call(C1, read(), ms(3_000));
+    script.finish()
+}
+
+/// `C0` is down. `C1` goes back to before a sale, which only it and the dead `C2` had.
+fn helps_nobody_to_forget_a_sale(is_heard_by_a_store: bool) -> Result<()> {
+    let without_c0 = || {
+        let mut script = Script::new();
+        script.cluster.crash(C0);
+        script.run_for(ms(1_500));
+        script
+    };
+    let mut script = without_c0();
+    if is_heard_by_a_store {
+        let reads =
+            vec![ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() }))];
+        script.call(C1, Ask::Read(ReadRequest { snapshot: None, reads }), ms(100));
+    }
+    let id = script.sell_and_die()?;
+    script.cluster.thaw(without_c0().cluster.freeze(C1), Right);
+    script.cluster.start(C0);
+    script.does_not_deny(C0, id)?;
+    script.finish()
+}
+
+#[test]
+fn a_snapshot_that_only_other_groups_saw_go_further_helps_nobody_to_forget_a_sale() -> Result<()> {
+    helps_nobody_to_forget_a_sale(true)
+}
+
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "the sale was acknowledged")]
+fn a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale() {
+    helps_nobody_to_forget_a_sale(false).unwrap();
+}
