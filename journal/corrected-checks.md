@@ -717,3 +717,11 @@ A node now [steps down when its wall clock jumps ahead](brief-snapshot-forgets-a
 | `a_snapshot_that_nobody_present_saw_go_further…` moved to `resumed.rs`, where receipts are modelled. | It is still expected to fail. The same history with a store that has heard from the machine is a new test, which passes. |
 | The check for idle throttling forgets which branches were answered when a coordinator's machine is exchanged. | It blamed a machine that came back for a reply that had gone to its successor (`cold`, 5990413389239). It holds again from the next reply. |
 | The hand-made peer in `taken_over.rs` sends a receipt, and skips notes. | Otherwise it would be told nothing, and pass for that reason. |
+
+## Groups of up to twelve
+
+| change | why | as strict? |
+|---|---|---|
+| The test of a group's sizes expects three, or five to twelve | [Those are now allowed](coordinator-majority-is-not-enough.md). | It checks the majority and the minority of each, and that no other size is accepted. |
+| The tests of layouts name the shape `groups=4,...` where they named `brambleway`, and one expects "5" for "five" in a message | `brambleway` now has the groups that `init` gives. | The layouts and the demands are the same. |
+| The expected failure for a majority of the coordinators has "with groups of five" in its name | It passes with groups of twelve, in a test of its own. | Its body is the same. |

@@ -5,7 +5,7 @@ use std::{fs, fs::File, io, io::Write, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials};
-use ledgerline_model::{NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
+use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
 use ledgerline_security::{Keys, ROOT_APP};
 
 #[derive(clap::Args)]
@@ -33,14 +33,15 @@ pub struct IdentityArg {
 
 #[derive(clap::Args)]
 pub struct ReplicasArg {
-    /// Replicas of the catalog and of each decision group, in a new cluster. With five, any two
-    /// coordinators may fail, and there are at least five. Shards always have three
-    #[arg(long, default_value_t = 3, value_name = "3|5", value_parser = three_or_five)]
-    pub coordinator_replicas: usize,
+    /// Replicas of the catalog and of each decision group, in a new cluster, which gets at least that
+    /// many coordinators. Any minority of them may fail. Shards always have three [default: as `init`
+    /// chooses for a named shape, else 3]
+    #[arg(long, value_name = "3|5..12", value_parser = group_size)]
+    pub coordinator_replicas: Option<usize>,
 }
 
-pub fn three_or_five(text: &str) -> Result<usize> {
-    text.parse().ok().filter(|count| matches!(count, 3 | 5)).context("it must be 3 or 5")
+pub fn group_size(text: &str) -> Result<usize> {
+    text.parse().ok().filter(|&it| Membership::is_size(it)).context("it must be 3, or 5 to 12")
 }
 
 impl ClusterArg {

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use ledgerline_local::{Host, Layout, StoreLayout, say};
 use ledgerline_model::TxnId;
 
-use crate::{cluster::three_or_five, rekey::AuthorityArg};
+use crate::{cluster::group_size, rekey::AuthorityArg};
 
 /// Write a cluster file and keys, spreading replicas and leaders evenly over hosts and zones
 #[derive(clap::Args)]
@@ -20,16 +20,17 @@ pub struct Args {
     /// A store; repeat for each. The types are kv, ledger and documents
     #[arg(long = "store", required = true, value_name = "NAME:TYPE:SHARDS")]
     stores: Vec<StoreLayout>,
-    /// Coordinator nodes: a multiple of three, or with five replicas any number from five
+    /// Coordinator nodes: a multiple of three, or with five replicas or more any number from that
     /// [default: as many as one group has replicas]
     #[arg(long)]
     coordinators: Option<usize>,
     /// Replicas of the catalog and of each decision group. With five, any two coordinators may fail.
-    /// Shards always have three [default: 5 if there are five coordinators on five hosts, else 3]
-    #[arg(long, value_name = "3|5", value_parser = three_or_five)]
+    /// With as many as there are coordinators, any majority is enough. Shards always have three
+    /// [default: 5 if there are five coordinators on five hosts, else 3]
+    #[arg(long, value_name = "3|5..12", value_parser = group_size)]
     coordinator_replicas: Option<usize>,
     /// Groups that decide transactions [default: enough that each of the coordinators' hosts leads
-    /// one, or the catalog]
+    /// one, or the catalog. With over five replicas, one for every three coordinators]
     #[arg(long)]
     decision_groups: Option<usize>,
     /// Each node takes its host's next two ports from here
@@ -49,13 +50,9 @@ pub fn run(args: Args) -> Result<()> {
     let Args { hosts, coordinator_hosts, stores, out, authority, insecure, .. } = args;
     let coordinators = args.coordinators.or(args.coordinator_replicas).unwrap_or(3);
     let machines = if coordinator_hosts.is_empty() { hosts.len() } else { coordinator_hosts.len() };
-    let leaders = coordinators.min(machines);
-    let coordinator_replicas =
-        args.coordinator_replicas.unwrap_or(if leaders >= 5 { 5 } else { 3 });
-    // See `journal/decision-groups.md`. With fewer, some coordinators would be in no group.
-    let usual_groups = leaders.saturating_sub(1).max(coordinators / 3);
-    let decision_groups = args.decision_groups.unwrap_or(usual_groups);
-    let layout = Layout { coordinators, coordinator_replicas, decision_groups, stores };
+    let usual = Layout::usual(coordinators, machines, args.coordinator_replicas, stores);
+    let decision_groups = args.decision_groups.unwrap_or(usual.decision_groups);
+    let layout = Layout { decision_groups, ..usual };
     let (id, mut ports) = (TxnId::generate().to_string(), BTreeMap::new());
     let mut file = layout.cluster_file(id, &hosts, &coordinator_hosts, |host| {
         let next = ports.entry(host.name.clone()).or_insert(u32::from(args.base_port));

@@ -9,7 +9,7 @@ use ledgerline_local::Shape;
 fn every_promise_holds_with_groups_of_five() -> anyhow::Result<()> {
     ledgerline_chaos::run(&Plan {
         binary: env!("CARGO_BIN_EXE_ledgerline").into(),
-        shape: Shape::Small.with_coordinator_replicas(5),
+        shape: Shape::Small.with_coordinator_replicas(Some(5)),
         seed: 5,
         duration: Duration::from_secs(30),
     })

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use ledgerline_model::cluster::{ClusterFile, Members, NodeEntry, Retention, StoreEntry};
-use ledgerline_model::{StoreKind, Topology};
+use ledgerline_model::{Membership, StoreKind, Topology};
 
 /// A decision leader drives every commit of its group, and its thread is the first to fill. It counts
 /// as this many followers: enough, at twelve coordinators and four groups, to follow no decision group.
@@ -16,9 +16,9 @@ const MOST_OF_A_KIND: usize = 1 << 14;
 /// How many of everything a cluster has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    /// A multiple of three for groups of three, and at least five for groups of five.
+    /// A multiple of three for groups of three, and otherwise at least as many as a group has.
     pub coordinators: usize,
-    /// Of the catalog and of each decision group: three or five.
+    /// Of the catalog and of each decision group: three, or five to twelve.
     pub coordinator_replicas: usize,
     pub decision_groups: usize,
     pub stores: Vec<StoreLayout>,
@@ -40,6 +40,23 @@ pub struct Host {
 }
 
 impl Layout {
+    /// What is chosen for this many coordinators on this many hosts. See `journal/decision-groups.md`.
+    pub fn usual(
+        coordinators: usize,
+        hosts: usize,
+        replicas: Option<usize>,
+        stores: Vec<StoreLayout>,
+    ) -> Self {
+        let leaders = coordinators.min(hosts);
+        let coordinator_replicas = replicas.unwrap_or(if leaders >= 5 { 5 } else { 3 });
+        // With fewer, some coordinators would be in no group of three.
+        let fewest = coordinators / 3;
+        // Each further wide group would give most coordinators another log to sync.
+        let is_wide = coordinator_replicas > 5;
+        let decision_groups = if is_wide { fewest } else { leaders.saturating_sub(1).max(fewest) };
+        Self { coordinators, coordinator_replicas, decision_groups, stores }
+    }
+
     pub fn nodes(&self) -> usize {
         self.coordinators + 3 * self.stores.iter().map(|store| store.shards).sum::<usize>()
     }
@@ -61,7 +78,8 @@ impl Layout {
         let homes = self.homes(hosts, coordinator_hosts)?;
         let mut coordinator_groups = match self.coordinator_replicas {
             3 => self.groups_of_three(),
-            _ => self.groups_of_five(&homes[..self.coordinators])?,
+            all if all == self.coordinators && all > 5 => self.groups_of_all(),
+            _ => self.overlapping_groups(&homes[..self.coordinators])?,
         }
         .into_iter()
         .map(|members| members.into_iter().map(coordinator_name).collect());
@@ -97,7 +115,7 @@ impl Layout {
 
     /// Each node's host: the coordinators', and then those of each shard's three replicas.
     fn homes<'a>(&self, hosts: &'a [Host], own: &'a [Host]) -> Result<Vec<&'a Host>> {
-        // Groups of three are placed like shards. Groups of five overlap, so their nodes are dealt
+        // Groups of three are placed like shards. Larger groups overlap, so their nodes are dealt
         // out singly, and the groups are then chosen from among them.
         let (singles, triples) = match self.coordinator_replicas {
             3 => (0, self.coordinators / 3),
@@ -121,25 +139,39 @@ impl Layout {
         (0..=self.decision_groups).map(group).collect()
     }
 
-    /// The same for groups of five, given each coordinator's host. A group's replicas are on
+    /// The same for groups that have every coordinator, wherever those are. Followers stand for election
+    /// in their order, so those that lead nothing come first, and a different one first in each group.
+    fn groups_of_all(&self) -> Vec<Vec<usize>> {
+        let leaders = self.coordinators.min(self.decision_groups + 1);
+        let idle = self.coordinators - leaders;
+        let group = |index: usize| {
+            let mut members = Vec::from_iter((0..leaders).map(|step| (index + step) % leaders));
+            members.splice(1..1, (0..idle).map(|step| leaders + (index + step) % idle));
+            members
+        };
+        (0..=self.decision_groups).map(group).collect()
+    }
+
+    /// The same for groups of five or more, given each coordinator's host. A group's replicas are on
     /// different hosts and in as many zones as there are. Within that rule the coordinators are
     /// loaded evenly, and none leads twice until all lead once.
-    fn groups_of_five(&self, homes: &[&Host]) -> Result<Vec<Vec<usize>>> {
-        let count = homes.len();
+    fn overlapping_groups(&self, homes: &[&Host]) -> Result<Vec<Vec<usize>>> {
+        let (count, size) = (homes.len(), self.coordinator_replicas);
         let mut groups = Vec::from_iter((0..=self.decision_groups).map(|it| vec![it % count]));
         let mut load = vec![0; count];
         for (index, group) in groups.iter().enumerate() {
             load[group[0]] += if index < self.decision_groups { DECISION_LEADER_LOAD } else { 1 };
         }
         for group in &mut groups {
-            while group.len() < 5 {
+            while group.len() < size {
                 let is_apart = |&node: &usize| group.iter().all(|&it| homes[it] != homes[node]);
                 let in_zone = |node: usize| {
                     group.iter().filter(|&&it| homes[it].zone == homes[node].zone).count()
                 };
                 let free = (0..count).map(|step| (group[0] + step) % count).filter(is_apart);
                 let best = free.min_by_key(|&node| (in_zone(node), load[node]));
-                let best = best.context("five replicas need at least five hosts")?;
+                let best =
+                    best.with_context(|| format!("{size} replicas need at least {size} hosts"))?;
                 load[best] += 1;
                 group.push(best);
             }
@@ -159,8 +191,11 @@ impl Layout {
                 self.coordinators > 0 && self.coordinators.is_multiple_of(3),
                 "the number of coordinators must be a multiple of three"
             ),
-            5 => ensure!(self.coordinators >= 5, "groups of five need at least five coordinators"),
-            _ => bail!("a group of coordinators has three replicas or five"),
+            size if Membership::is_size(size) => ensure!(
+                self.coordinators >= size,
+                "groups of {size} need at least {size} coordinators"
+            ),
+            _ => bail!("a group of coordinators has three replicas, or five to twelve"),
         }
         ensure!(
             self.coordinators <= self.coordinator_replicas * (self.decision_groups + 1),
@@ -258,9 +293,13 @@ mod tests {
         counts.iter().max().unwrap() - counts.iter().min().unwrap()
     }
 
+    fn four_groups() -> Shape {
+        "groups=4,seats=17,payments=17,orders=16".parse().unwrap()
+    }
+
     fn full_size(hosts: &[Host], coordinator_hosts: &[Host]) -> Result<ClusterFile> {
         let address = |host: &Host| host.name.clone();
-        Shape::Brambleway.layout().cluster_file("id".into(), hosts, coordinator_hosts, address)
+        four_groups().layout().cluster_file("id".into(), hosts, coordinator_hosts, address)
     }
 
     /// Each node's host, coordinators first.
@@ -298,7 +337,7 @@ mod tests {
     }
 
     fn with_fives(hosts: &[Host], coordinator_hosts: &[Host]) -> Result<ClusterFile> {
-        let layout = Shape::Brambleway.with_coordinator_replicas(5).layout();
+        let layout = four_groups().with_coordinator_replicas(Some(5)).layout();
         layout.cluster_file("id".into(), hosts, coordinator_hosts, |host| host.name.clone())
     }
 
@@ -321,7 +360,7 @@ mod tests {
             }
         }
         let few = with_fives(&hosts(4, 1), &[]).unwrap_err();
-        assert_eq!(few.to_string(), "five replicas need at least five hosts");
+        assert_eq!(few.to_string(), "5 replicas need at least 5 hosts");
     }
 
     #[test]
@@ -331,6 +370,20 @@ mod tests {
             let replicas = file.decision_groups.iter().flatten().counts();
             assert!(file.decision_groups.iter().all(|members| replicas[&members[0]] == 1));
             assert!(replicas.values().all(|&count| count <= 3), "{replicas:?}");
+        }
+    }
+
+    #[test]
+    fn groups_of_twelve_have_every_coordinator_and_each_its_own_leader_and_successor() {
+        for count in [3, 12, 54] {
+            let layout = Shape::Brambleway.with_coordinator_replicas(Some(12)).layout();
+            let file =
+                layout.cluster_file("id".into(), &hosts(count, 3), &[], |it| it.name.clone());
+            let topology = Topology::new(file.unwrap()).unwrap();
+            let groups = topology.coordinator_groups();
+            assert_eq!((topology.coordinators().len(), groups.len()), (12, 5));
+            assert!(groups.iter().all(|group| group.members.len() == 12));
+            assert!(groups.iter().flat_map(|group| &group.members[..2]).all_unique());
         }
     }
 

@@ -15,7 +15,7 @@ pub enum Shape {
     /// 3 coordinators and 9 store nodes.
     #[default]
     Small,
-    /// 12 and 18.
+    /// 12 and 18. Twelve coordinators get the groups that `init` gives them on twelve hosts.
     Medium,
     /// 12 and 150.
     Brambleway,
@@ -28,29 +28,37 @@ impl Shape {
     pub fn layout(&self) -> Layout {
         match self {
             Self::Small => layout(3, 2, [1, 1, 1]),
-            Self::Medium => layout(12, 4, [2, 2, 2]),
-            Self::Brambleway => layout(12, 4, [17, 17, 16]),
+            Self::Medium => Layout::usual(12, 12, None, stores([2, 2, 2])),
+            Self::Brambleway => Layout::usual(12, 12, None, stores([17, 17, 16])),
             Self::Custom(layout) => layout.clone(),
         }
     }
 
-    /// The same shape with groups of coordinators of this size. One that has too few coordinators
-    /// for such a group, as `small` has for five, gets as many as it takes.
-    pub fn with_coordinator_replicas(self, coordinator_replicas: usize) -> Self {
+    /// The same shape with groups of coordinators of this size, if one is given. One that has too few
+    /// coordinators for such a group, as `small` has for five, gets as many as it takes.
+    pub fn with_coordinator_replicas(self, replicas: Option<usize>) -> Self {
         let layout = self.layout();
-        if layout.coordinator_replicas == coordinator_replicas {
+        let Some(size) = replicas.filter(|&it| it != layout.coordinator_replicas) else {
             return self;
-        }
-        let coordinators = layout.coordinators.max(coordinator_replicas);
-        Self::Custom(Layout { coordinators, coordinator_replicas, ..layout })
+        };
+        let coordinators = layout.coordinators.max(size);
+        Self::Custom(match self {
+            Self::Medium | Self::Brambleway => {
+                Layout::usual(coordinators, 12, replicas, layout.stores)
+            }
+            _ => Layout { coordinators, coordinator_replicas: size, ..layout },
+        })
     }
 }
 
 fn layout(coordinators: usize, decision_groups: usize, shards: [usize; 3]) -> Layout {
+    Layout { coordinators, coordinator_replicas: 3, decision_groups, stores: stores(shards) }
+}
+
+fn stores(shards: [usize; 3]) -> Vec<StoreLayout> {
     let store =
         |((name, kind), shards): ((&str, _), _)| StoreLayout { name: name.into(), kind, shards };
-    let stores = STORES.into_iter().zip(shards).map(store).collect();
-    Layout { coordinators, coordinator_replicas: 3, decision_groups, stores }
+    STORES.into_iter().zip(shards).map(store).collect()
 }
 
 impl FromStr for Shape {
@@ -109,7 +117,18 @@ mod tests {
 
     #[test]
     fn groups_of_five_add_coordinators_only_to_a_shape_that_has_too_few() {
-        let coordinators = |shape: Shape| shape.with_coordinator_replicas(5).layout().coordinators;
+        let coordinators =
+            |shape: Shape| shape.with_coordinator_replicas(Some(5)).layout().coordinators;
         assert_eq!([Shape::Small, Shape::Medium, Shape::Brambleway].map(coordinators), [5, 12, 12]);
+    }
+
+    #[test]
+    fn twelve_coordinators_get_the_groups_that_init_gives_them() {
+        for shape in [Shape::Medium, Shape::Brambleway] {
+            for replicas in [None, Some(3), Some(5), Some(12)] {
+                let layout = shape.clone().with_coordinator_replicas(replicas).layout();
+                assert_eq!(layout, Layout::usual(12, 12, replicas, layout.stores.clone()));
+            }
+        }
     }
 }

@@ -39,7 +39,7 @@ pub struct Security {
     pub passes: BTreeMap<String, String>,
 }
 
-/// Names of a group's replicas: three for a shard, and three or five for a group of coordinators.
+/// Names of a group's replicas: three for a shard, and three or five to twelve for coordinators.
 /// The first leads whenever it is well.
 pub type Members = Vec<String>;
 

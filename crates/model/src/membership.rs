@@ -5,7 +5,7 @@ use std::{array, fmt, iter};
 
 use crate::NodeId;
 
-/// Three or five nodes, in the order of the cluster file. It is used as a slice, and is `Copy`
+/// Three nodes, or five to twelve, in the order of the cluster file. It is used as a slice, and is `Copy`
 /// so that a caller can send to each member without holding on to the topology.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Membership {
@@ -15,12 +15,17 @@ pub struct Membership {
 
 impl Membership {
     /// The size of the largest group.
-    pub const MOST: usize = 5;
+    pub const MOST: usize = 12;
 
-    /// `None` unless there are three or five.
+    /// Four would outlast no more failures than three.
+    pub fn is_size(count: usize) -> bool {
+        matches!(count, 3 | 5..=Self::MOST)
+    }
+
+    /// `None` unless a group may have that many.
     pub fn new(members: &[NodeId]) -> Option<Self> {
         let nodes = array::from_fn(|at| members.get(at).copied().unwrap_or(NodeId(0)));
-        matches!(members.len(), 3 | 5).then_some(Self { nodes, len: members.len() })
+        Self::is_size(members.len()).then_some(Self { nodes, len: members.len() })
     }
 
     /// Any two sets of this many members have one in common.
@@ -28,7 +33,7 @@ impl Membership {
         self.len / 2 + 1
     }
 
-    /// How many members the group can do without.
+    /// How many members the group can do without. Any more have one in common with every majority.
     pub fn minority(&self) -> usize {
         self.len - self.majority()
     }
@@ -78,10 +83,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_group_has_three_or_five_members() {
-        let nodes = [7, 0, 3, 9, 1, 4].map(NodeId);
-        let sizes = (0..=6).filter_map(|len| Membership::new(&nodes[..len]));
-        let found = sizes.map(|it| (it.map(|node| node.0), it.majority(), it.minority()));
-        assert_eq!(Vec::from_iter(found), [(vec![7, 0, 3], 2, 1), (vec![7, 0, 3, 9, 1], 3, 2)]);
+    fn a_group_has_three_members_or_five_to_twelve() {
+        let nodes = Vec::from_iter((0..14).rev().map(NodeId));
+        let groups = Vec::from_iter((0..=14).filter_map(|len| Membership::new(&nodes[..len])));
+        assert!(groups.iter().all(|it| nodes.starts_with(it)));
+        let found = Vec::from_iter(groups.iter().map(|it| (it.majority(), it.minority())));
+        assert_eq!(found, [(2, 1), (3, 2), (4, 2), (4, 3), (5, 3), (5, 4), (6, 4), (6, 5), (7, 5)]);
     }
 }

@@ -212,7 +212,7 @@ impl<'a> Builder<'a> {
             }
             members.push(node);
         }
-        let sizes = if is_shard { "three" } else { "three or five" };
+        let sizes = if is_shard { "three" } else { "three, or five to twelve" };
         let members = Membership::new(&members).filter(|it| !is_shard || it.len() == 3);
         let members = members.ok_or_else(|| invalid(format!("must have {sizes} members")))?;
         let id = u16::try_from(self.groups.len()).map_err(|_| invalid("is one too many".into()))?;

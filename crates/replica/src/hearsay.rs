@@ -12,6 +12,8 @@
 //!   replica numbers the rejoining lives that it answers, and puts that number on all that it sends.
 //!   X then forgets what every other member has told it, and asks them again (see `link`).
 //!
+//! In a larger group several go unasked, but still too few to make a majority with R alone.
+//!
 //! The number is not logged. A replica that has restarted may have answered anybody in its last life,
 //! so its first message is taken as news too.
 //!

@@ -29,6 +29,7 @@ pub struct Holding {
     pub applied_index: u64,
     secured_index: u64,
     /// See [`Archiving`](crate::archiving::Archiving).
+    #[serde(with = "crate::by_seat")]
     checkpointed: [u64; Membership::MOST],
     /// See [`SetAside`](crate::set_aside::SetAside).
     last_loss: u64,

@@ -23,9 +23,9 @@ struct Args {
     /// small, medium, brambleway, or like groups=6,seats=4,orders=2
     #[arg(long, default_value_t)]
     shape: Shape,
-    /// Of the catalog and of each decision group: 3 or 5
-    #[arg(long, default_value_t = 3)]
-    coordinator_replicas: usize,
+    /// Of the catalog and of each decision group: 3, or 5 to 12 [default: the shape's]
+    #[arg(long)]
+    coordinator_replicas: Option<usize>,
     /// The `ledgerline` command to test [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use ledgerline_sim::{Story, TRACING, runner, seeds_of_both_sizes};
+use ledgerline_sim::{Story, TRACING, runner, seeds_of_all_sizes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,7 +29,7 @@ struct Args {
     /// Print every message, job and fault of that seed.
     #[arg(long, requires = "seed")]
     trace: bool,
-    /// How many seeds to run. A third as many again are run with groups of five coordinators.
+    /// How many seeds to run. A third as many again are run with groups of five coordinators, and a few with more.
     #[arg(long, value_name = "COUNT", default_value_t = 1_000)]
     seeds: u64,
     /// The first of them [default: a fresh one].
@@ -64,7 +64,7 @@ fn run_many(args: &Args) -> Result<()> {
     println!("{} seeds from {first}, on {threads} threads", args.seeds);
     let started = Instant::now();
     let report = runner::run_seeds(
-        &seeds_of_both_sizes(first..first + args.seeds),
+        &seeds_of_all_sizes(first..first + args.seeds),
         &args.story,
         threads,
         args.failures,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use clap::ValueEnum;
-use ledgerline_sim::{Story, runner, seeds_of_both_sizes};
+use ledgerline_sim::{Story, runner, seeds_of_all_sizes};
 
 /// A run on slow machines costs several times as much as these.
 const QUICK: [Story; 2] = [Story::Storm, Story::Limits];
@@ -36,15 +36,15 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn ordinary_seeds_pass() {
-    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_200), &QUICK);
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_200), &QUICK);
 }
 
 #[test]
 fn ordinary_seeds_pass_on_slow_machines() {
-    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_030), &[Story::Rush, Story::Slog]);
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Rush, Story::Slog]);
 }
 
 #[test]
 fn ordinary_seeds_pass_on_cold_caches() {
-    assert_all_pass(&seeds_of_both_sizes(1_000_000..1_000_060), &[Story::Cold]);
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Cold]);
 }

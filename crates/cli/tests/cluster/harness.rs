@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use ledgerline_client::{Client, Credentials, Documents, Kv, Ledger, Verdict};
-use ledgerline_local::LocalCluster;
+use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::status::{ReplicaStatus, ShardStats, Standing, Work};
 use ledgerline_model::{Answer, Group, NodeId, Op, Read, Reason, Timestamp, kv};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -39,17 +39,24 @@ impl Cluster {
     }
 
     pub async fn start(shape: &str) -> Self {
+        Self::of_shape(shape.parse().unwrap()).await
+    }
+
+    pub async fn of_shape(shape: Shape) -> Self {
         Self::launch(shape, Ok).await
     }
 
     /// With TLS and tokens. Its client has the root token.
     pub async fn secure() -> Self {
-        Self::launch("small", LocalCluster::secure).await
+        Self::launch(Shape::Small, LocalCluster::secure).await
     }
 
-    async fn launch(shape: &str, adjust: fn(LocalCluster) -> anyhow::Result<LocalCluster>) -> Self {
+    async fn launch(
+        shape: Shape,
+        adjust: fn(LocalCluster) -> anyhow::Result<LocalCluster>,
+    ) -> Self {
         let turn = CLUSTERS.acquire().await.unwrap();
-        let nodes = LocalCluster::prepare(BINARY.as_ref(), None, &shape.parse().unwrap());
+        let nodes = LocalCluster::prepare(BINARY.as_ref(), None, &shape);
         Self::of(nodes.and_then(adjust).and_then(LocalCluster::launch).unwrap(), turn)
     }
 

@@ -23,4 +23,5 @@ mod sales;
 mod stuck;
 mod taken_over;
 mod told;
+mod twelve;
 mod wire;

@@ -16,7 +16,7 @@ use self::grudge::{Grudge, Kind};
 use crate::clients::{Clients, Everyday, Tiny};
 use crate::cluster::network::{Link, Weather, both_ways};
 use crate::cluster::page_cache::PageCache;
-use crate::{Agenda, Dice, FIRST_SEED_OF_FIVE, Setup, Shape, Sim, Time, ms, trace, us};
+use crate::{Agenda, Dice, Setup, Shape, Sim, Time, group_size, ms, trace, us};
 
 struct Tangle {
     sim: Sim,
@@ -47,7 +47,7 @@ enum Step {
 
 pub fn tell(seed: u64) -> Result<Sim> {
     let mut dice = Dice::new(seed ^ 0x7a6e_6731);
-    let setup = setup(if seed < FIRST_SEED_OF_FIVE { 3 } else { 5 }, &mut dice);
+    let setup = setup(group_size(seed), &mut dice);
     trace!(Time::ZERO, "{setup:?}");
     let sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
     let mut tangle = Tangle::new(sim, dice);

@@ -142,7 +142,7 @@ fn a_shard_serves_through_a_healthy_decision_group_after_losing_one_node() {
 // Known issue: coordinator-majority-is-not-enough
 #[test]
 #[should_panic(expected = "the answer is still Some(Unavailable")]
-fn any_majority_of_the_coordinators_gives_outcomes() {
+fn any_majority_of_the_coordinators_gives_outcomes_with_groups_of_five() {
     each(2, &[3], |lost| {
         let shape =
             Shape { coordinators: 12, replicas: 5, decision_groups: 11, ..Shape::default() };

@@ -1,0 +1,112 @@
+//! Groups that have all twelve coordinators: any seven are enough, and five disks may be bad.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Dice, Setup, Shape, ms};
+
+use crate::Script;
+
+const DECISION: GroupId = GroupId(1);
+
+fn coordinators() -> Vec<NodeId> {
+    (0..12).map(NodeId).collect()
+}
+
+impl Script {
+    fn of_twelve(decision_groups: usize) -> Self {
+        let shape = Shape { coordinators: 12, replicas: 12, decision_groups, ..Shape::default() };
+        Self::with(Setup::steady(shape))
+    }
+
+    fn sell_via(&mut self, via: NodeId, seat: &str) -> Result<()> {
+        self.commit(via, vec![ops::take("block", seat, "ann")])
+    }
+
+    fn doubts_its_disk(&mut self, node: NodeId) -> bool {
+        let standing = self.cluster.replica(node, DECISION).map(|it| it.standing);
+        matches!(standing, Some(Standing::Suspect { .. }))
+    }
+}
+
+/// The first five to go are the leaders and their next in line. The others are drawn.
+#[test]
+fn any_majority_of_the_coordinators_gives_outcomes() -> Result<()> {
+    let (mut nodes, mut dice) = (coordinators(), Dice::new(0));
+    for round in 0..6 {
+        let mut script = Script::of_twelve(3);
+        let (lost, left) = nodes.split_at(5);
+        let ask = script.transaction(vec![ops::take("block", "1", "ann")]);
+        script.send(lost[0], ask, ms(5_000));
+        script.run_for(ms(round));
+        match round % 3 {
+            0 => lost.iter().for_each(|&node| script.cluster.cut_power(node)),
+            1 => lost.iter().for_each(|&node| script.cluster.pause(node)),
+            _ => script.cut(lost, left),
+        }
+        let (began, id) = (script.now(), script.new_id(0));
+        script.must_resolve_in_time(id, left).with_context(|| format!("without {lost:?}"))?;
+        script.sell_via(left[0], "2").with_context(|| format!("without {lost:?}"))?;
+        ensure!(script.now() - began < ms(5_000), "without {lost:?} it was late");
+        script.finish()?;
+        dice.shuffle(&mut nodes);
+    }
+    Ok(())
+}
+
+#[test]
+fn neither_half_commits() -> Result<()> {
+    let (mut script, nodes) = (Script::of_twelve(1), coordinators());
+    script.cut(&nodes[..6], &nodes[6..]);
+    for via in [nodes[2], nodes[11]] {
+        let ops = vec![ops::take("block", "1", "ann")];
+        ensure!(script.commit_unlogged(via, ops).is_err(), "six have committed");
+    }
+    script.finish()
+}
+
+/// Six answers meet every quorum of seven. Five do not: the two and the absent five may be all that have a commit.
+#[test]
+fn seven_go_on_if_one_of_them_has_rebooted_and_wait_if_two_have() -> Result<()> {
+    let (mut script, nodes) = (Script::of_twelve(1), coordinators());
+    nodes[..5].iter().for_each(|&node| script.cluster.crash(node));
+    script.sell_via(nodes[11], "1")?;
+    script.cluster.cut_power(nodes[5]);
+    script.cluster.start(nodes[5]);
+    script.sell_via(nodes[11], "2")?;
+    nodes[5..7].iter().for_each(|&node| script.cluster.cut_power(node));
+    nodes[5..7].iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    ensure!(nodes[5..7].iter().all(|&it| script.doubts_its_disk(it)), "they have rejoined");
+    script.cluster.start(nodes[0]);
+    script.sell_via(nodes[11], "3")?;
+    script.finish()
+}
+
+/// Seven have the sale. Five of them forget it, and are left with the five that never had it.
+#[test]
+fn a_sale_outlasts_five_old_or_empty_disks() -> Result<()> {
+    for is_empty in [false, true] {
+        let (mut script, nodes) = (Script::of_twelve(1), coordinators());
+        let (forgetters, keepers, absent) = (&nodes[..5], &nodes[5..7], &nodes[7..]);
+        let copy = |&node| script.cluster.host(node).drive.state().directory(DECISION).copy();
+        let backups = Vec::from_iter(forgetters.iter().map(copy));
+        absent.iter().for_each(|&node| script.cluster.crash(node));
+        script.sell_via(keepers[0], "1")?;
+        keepers.iter().for_each(|&node| script.cluster.crash(node));
+        for (&node, backup) in forgetters.iter().zip(backups) {
+            script.cluster.cut_power(node);
+            let files = if is_empty { Directory::default() } else { backup };
+            script.cluster.swap_files(node, DECISION, files);
+        }
+        forgetters.iter().chain(absent).for_each(|&node| script.cluster.start(node));
+        script.run_for(ms(3_000));
+        ensure!(forgetters.iter().all(|&it| script.doubts_its_disk(it)), "they have rejoined");
+        script.cluster.start(keepers[0]);
+        script.sell_via(keepers[0], "2")?;
+        script.finish()?;
+    }
+    Ok(())
+}
