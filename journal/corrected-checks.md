@@ -725,3 +725,8 @@ A node now [steps down when its wall clock jumps ahead](brief-snapshot-forgets-a
 | The test of a group's sizes expects three, or five to twelve | [Those are now allowed](coordinator-majority-is-not-enough.md). | It checks the majority and the minority of each, and that no other size is accepted. |
 | The tests of layouts name the shape `groups=4,...` where they named `brambleway`, and one expects "5" for "five" in a message | `brambleway` now has the groups that `init` gives. | The layouts and the demands are the same. |
 | The expected failure for a majority of the coordinators has "with groups of five" in its name | It passes with groups of twelve, in a test of its own. | Its body is the same. |
+
+## Distant followers
+
+The two tests of a sick leader among distant followers, one of them an expected failure, are now one in `sick.rs`. It has the same story, delays and limit, and four seeds
+where they had one. The test that no distance brings elections goes on to round trips of 500 ms.

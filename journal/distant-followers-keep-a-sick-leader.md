@@ -1,11 +1,24 @@
-# Followers that are far apart keep a sick leader
+# Followers that were far apart kept a sick leader
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** Followers with a round trip of 350 ms between them did not replace a leader that was seconds late. With 275 ms it was a matter of luck.
 
-**How it shows.** Followers with a round trip of 350 ms between them do not replace a leader that is seconds late.
+**Cause.** There were four, each hidden behind the last.
 
-**Cause.** A follower stands against a late leader only if its own pre-votes are answered within 200 ms. See [a late leader](a-late-leader.md).
+1. A follower stood against [a late leader](a-late-leader.md) only if its own pre-votes were answered within 200 ms, however late that leader was.
+2. The first election is given 250 to 500 ms, and a vote that came later was dropped.
+3. A new leader must hear from a majority within 500 ms, which its first round trip could outlast.
+4. Two candidates give way to each other only if their requests cross within 50 ms. Far apart they split the vote, six times running in one trace.
 
-**Tried.** Nothing yet.
+**Fix.** Each now goes by the round trip that the messages already measure.
 
-**Expected to fail:** `known_issues::a_sick_leader_is_replaced_though_its_followers_are_very_far_apart`, in the simulator.
+1. A follower also stands if it is twice as quick as its leader. Members that are all equally far apart still hold no elections.
+2. A distant voter's late vote reopens the election, as a slow disk's already did.
+3. Distant members count as heard at a new leader's first check.
+4. Any better candidate's request during the round trip counts as having crossed.
+
+**Test.** `sick::a_sick_leader_is_replaced_though_its_followers_are_far_apart`, with round trips of up to 600 ms. Of 120 runs, 25 were late with the first change alone,
+and 8 with the first three. With all four none of 360 was. `no_distance_between_the_members_brings_elections` guards the other side.
+
+**Cost.** A new leader that is cut off at once may take 1 s to step down, not 0.5. Its followers do not wait for that. No format has changed.
+
+No independent check has tried to break it yet.

@@ -22,7 +22,7 @@
 | S16 | A flood of `resolve` calls | Fixed in part, and [still open](resolve-flood.md). |
 | S17 | Nobody relays | [Fixed](nobody-relays.md) for outcomes. [Open](reads-take-no-detour.md) for reads. |
 | S18, S21 | Overload, and recovery from it | Open: [surges](retries-outlast-the-surge.md), [pauses](short-pause-jams-commits.md) and [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
-| S19 | Distant followers | [Open](distant-followers-keep-a-sick-leader.md), not yet tried. |
+| S19 | Distant followers | [Fixed](distant-followers-keep-a-sick-leader.md). |
 | S20 | A lookup may say "unknown" for ever | By design: only `resolve` can make final an id that never arrived. |
 | S22 | Writes wait for a copy or for merges | Not yet tried, and it has no test. |
 | S23 | A leader that is short of CPU is deposed | Not yet tried, and it has no test. |

@@ -43,6 +43,12 @@ const MOST_EXTENSIONS: usize = 3;
 /// After a power cut the preferred leader has this much of a start.
 const HEAD_START_TICKS: usize = 8;
 
+/// Whether a follower whose pre-vote was answered this late would do better than its late leader: it would
+/// be timely, or else twice as quick.
+pub fn would_be_quicker(lateness: u64, of_leader: u64) -> bool {
+    lateness <= PROMPT_TICKS || 2 * (lateness + HEARTBEAT_TICKS as u64) <= of_leader
+}
+
 pub struct ElectionTimer {
     is_preferred: bool,
     term: u64,

@@ -10,7 +10,9 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::election::{ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS};
+use crate::election::{
+    ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
+};
 use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
 
 /// A leader that hears from no majority for this long steps down, and a handover is given this long.
@@ -36,13 +38,12 @@ pub struct Leadership {
     flushing: Wait,
     merging: Wait,
     draining: bool,
-    /// The last tick at which a leader's message came late.
-    heard_late: Option<u64>,
+    /// The last tick at which a leader's message came late, and how late.
+    heard_late: Option<(u64, u64)>,
     /// The term that the owner wants to see ended.
     unwanted_term: Option<u64>,
-    /// The tick at which it last stood, and the better candidate that stood at the same moment.
+    /// The tick at which it last stood.
     stood: u64,
-    rival: Option<Seat>,
     /// This replica's latest request for a vote.
     vote_request: Option<eraftpb::Message>,
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
@@ -64,7 +65,6 @@ impl Leadership {
             heard_late: None,
             unwanted_term: None,
             stood: 0,
-            rival: None,
             vote_request: None,
             wanted,
             sent,
@@ -270,36 +270,45 @@ impl Replica {
         }
         match message.msg_type {
             MessageType::MsgRequestPreVote => self.note_rival(from, &message),
-            MessageType::MsgRequestVoteResponse => self.reopen_election(&message),
+            MessageType::MsgRequestPreVoteResponse => {
+                self.links[from.0].is_distant = self.links[from.0].lateness > PROMPT_TICKS;
+            }
+            MessageType::MsgRequestVoteResponse => self.reopen_election(from, &message),
             _ => {}
         }
         if message.msg_type == MessageType::MsgTimeoutNow && self.lacks_a_marked_entry() {
             return;
         }
         let lateness = self.links[from.0].lateness;
-        let Leadership { heard_late, rival, .. } = &mut self.leadership;
+        let is_rival = self.is_rival(from);
+        let heard_late = &mut self.leadership.heard_late;
         let raft = &mut self.raft.raft;
         let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);
         let is_late_leader = lateness > TIMELY_TICKS && follows && message.term == raft.term;
         match message.msg_type {
             MessageType::MsgAppend if is_late_leader => {
-                *heard_late = Some(self.ticks);
+                *heard_late = Some((self.ticks, lateness));
                 raft.handle_append_entries(&message);
             }
             MessageType::MsgHeartbeat if is_late_leader => {
-                *heard_late = Some(self.ticks);
+                *heard_late = Some((self.ticks, lateness));
                 raft.handle_heartbeat(message);
             }
             MessageType::MsgRequestPreVoteResponse
-                if lateness > PROMPT_TICKS
-                    && heard_late.is_some_and(|at| self.ticks < at + LEASE_TICKS as u64) =>
+                if heard_late.is_some_and(|(at, of_leader)| {
+                    self.ticks < at + LEASE_TICKS as u64 && !would_be_quicker(lateness, of_leader)
+                }) =>
             {
                 probe!("a follower would lead as late as its leader does");
             }
-            MessageType::MsgRequestPreVoteResponse if *rival == Some(from) && !message.reject => {
+            MessageType::MsgRequestPreVoteResponse if is_rival && !message.reject => {
                 probe!("a follower gives way to one that stood at the same moment");
             }
             MessageType::MsgTimeoutNow if raft.raft_log.last_index() < message.index => {}
+            MessageType::MsgRequestVoteResponse if raft.state == StateRole::Candidate => {
+                drop(self.raft.step(message));
+                self.excuse_distant_voters();
+            }
             // An error means only that Raft had no use for the message.
             _ => drop(self.raft.step(message)),
         }
@@ -311,20 +320,28 @@ impl Replica {
         let raft = &self.raft.raft;
         let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me.0));
         if request.term == raft.term + 1
-            && self.ticks < self.leadership.stood + CROSSING_TICKS
             && (request.log_term, request.index, Reverse(from.0)) > mine
         {
-            self.leadership.rival = Some(from);
+            self.links[from.0].outbid_at = Some(self.ticks);
         }
     }
 
+    /// Whether its request has crossed this replica's. Far apart, any during the round trip has.
+    fn is_rival(&self, peer: Seat) -> bool {
+        let (link, stood) = (&self.links[peer.0], self.leadership.stood);
+        link.outbid_at.is_some_and(|at| {
+            (stood..stood + CROSSING_TICKS).contains(&at) || self.ticks - at < link.lateness
+        })
+    }
+
     /// Raft drops a vote that comes after its candidate has begun the next pre-vote. If the voters' syncs
-    /// outlast the longest election, then so does every vote. It is still good, since the term is the same.
-    fn reopen_election(&mut self, vote: &eraftpb::Message) {
+    /// outlast the longest election, then so does every vote, and a distant voter's may outlast the first.
+    /// It is still good, since the term is the same.
+    fn reopen_election(&mut self, from: Seat, vote: &eraftpb::Message) {
         let (raft, Leadership { timer, vote_request, .. }) =
             (&mut self.raft.raft, &self.leadership);
         if raft.state == StateRole::PreCandidate
-            && timer.is_at_its_limit()
+            && (timer.is_at_its_limit() || self.links[from.0].is_distant)
             && !vote.reject
             && vote.term == raft.term
             && vote_request.as_ref().is_some_and(|it| it.term == raft.term)
@@ -332,6 +349,17 @@ impl Replica {
             raft.state = StateRole::Candidate;
             raft.mut_prs().reset_votes();
             raft.mut_prs().record_vote(self.me.raft_id(), true);
+        }
+    }
+
+    /// A new leader's first check for a majority may come before their first answers can.
+    fn excuse_distant_voters(&mut self) {
+        if !self.is_raft_leader() {
+            return;
+        }
+        for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {
+            let progress = self.raft.raft.mut_prs().get_mut(peer.raft_id());
+            progress.expect("membership is fixed").recent_active = true;
         }
     }
 
@@ -399,7 +427,7 @@ impl Replica {
             // No vote leaves before it is synced, so the election has yet to begin.
         } else if timer.tick(raft.term) && self.standing.is_sound() && !self.lacks_a_marked_entry()
         {
-            (self.leadership.stood, self.leadership.rival) = (self.ticks, None);
+            self.leadership.stood = self.ticks;
             self.raft.campaign().expect("a member may stand");
         } else if self.may_go_unasked() {
             self.ask_again_for_votes();

@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{NodeId, Outcome, TxnId};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::cluster::{network::Limp, platter::Directory};
+use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -32,22 +32,6 @@ impl Script {
             self.run_for(ms(100));
         }
         bail!("nobody was asked")
-    }
-
-    fn must_commit_in_time(&mut self) -> Result<()> {
-        let began = self.now();
-        for number in 0.. {
-            let ask = self.transaction(vec![ops::put("block", &number.to_string(), "")]);
-            let response = self.call([C0, C1][number % 2], ask, PROMISE);
-            let took = self.now() - began;
-            if let Some(Response::Decided(Outcome::Committed(_))) = response {
-                ensure!(took <= PROMISE, "the first commit took {took:.1?}");
-                break;
-            }
-            ensure!(took < PATIENCE, "after {took:.0?} the answer is still {response:?}");
-            self.run_for(ms(100));
-        }
-        Ok(())
     }
 }
 
@@ -82,37 +66,6 @@ fn a_majority_gives_outcomes_though_one_of_it_has_rebooted() {
         let id = script.new_id(0);
         script.must_resolve_in_time(id, &[C0, C1]).map(drop)
     })
-}
-
-/// Both followers have a table and reach everybody, but the leader's messages are late.
-fn a_sick_leader_is_replaced(delays_ms: &[u64]) {
-    each(10, delays_ms, |delay_ms| {
-        let mut script = Script::new();
-        let limp = |delay| Limp { delay, loss_per_thousand: 0 };
-        for step in 1..=4 {
-            let far = limp(ms(delay_ms) * step / 4);
-            [C0, C1].into_iter().for_each(|it| script.cluster.network.limp(it, far));
-            script.run_for(ms(500));
-        }
-        for step in 1..=30 {
-            script.cluster.network.limp(C2, limp(ms(100) * step));
-            script.run_for(ms(200));
-        }
-        script.must_commit_in_time().context("the sick leader is kept")
-    })
-}
-
-/// This much already holds.
-#[test]
-fn a_sick_leader_is_replaced_though_its_followers_are_far_apart() {
-    a_sick_leader_is_replaced(&[110, 130, 150]);
-}
-
-// Known issue: distant-followers-keep-a-sick-leader
-#[test]
-#[should_panic(expected = "the sick leader is kept")]
-fn a_sick_leader_is_replaced_though_its_followers_are_very_far_apart() {
-    a_sick_leader_is_replaced(&[175, 200]);
 }
 
 /// The stores and a majority of all the coordinators are connected, and the id's own group is whole.

@@ -13,6 +13,8 @@ use crate::{C0, C1, C2, ORDERS, SEATS, Script};
 
 const DECISION: GroupId = GroupId(1);
 const BOUND: Duration = ms(3_000);
+const PROMISE: Duration = ms(5_000);
+const PATIENCE: Duration = ms(60_000);
 
 /// Text that does not compress.
 fn noise(bytes: usize, seed: u64) -> String {
@@ -21,6 +23,22 @@ fn noise(bytes: usize, seed: u64) -> String {
 }
 
 impl Script {
+    fn must_commit_in_time(&mut self) -> Result<()> {
+        let began = self.now();
+        for number in 0.. {
+            let ask = self.transaction(vec![ops::put("block", &number.to_string(), "")]);
+            let response = self.call([C0, C1][number % 2], ask, PROMISE);
+            let took = self.now() - began;
+            if let Some(Response::Decided(Outcome::Committed(_))) = response {
+                ensure!(took <= PROMISE, "the first commit took {took:.1?}");
+                break;
+            }
+            ensure!(took < PATIENCE, "after {took:.0?} the answer is still {response:?}");
+            self.run_for(ms(100));
+        }
+        Ok(())
+    }
+
     fn term(&mut self, node: NodeId, group: GroupId) -> Option<Term> {
         self.cluster.replica(node, group).map(|it| it.term)
     }
@@ -119,11 +137,11 @@ fn a_late_leader_stays_if_its_followers_are_as_late_to_each_other() -> Result<()
     script.finish()
 }
 
-/// Round trips of 250 to 375 ms. At some of these a heartbeat is late and a pre-vote is quicker, but only
+/// Round trips of 250 to 500 ms. At some of these a heartbeat is late and a pre-vote is quicker, but only
 /// because its echo did not wait for the next heartbeat.
 #[test]
 fn no_distance_between_the_members_brings_elections() -> Result<()> {
-    for delay_ms in (100..=150).step_by(10) {
+    for delay_ms in (100..=200).step_by(10) {
         let mut script = Script::new();
         let before = script.term(C1, DECISION);
         for step in 1..=4 {
@@ -134,6 +152,34 @@ fn no_distance_between_the_members_brings_elections() -> Result<()> {
         script.run_for(ms(20_000));
         ensure!(script.term(C1, DECISION) == before, "{delay_ms} ms a node brought elections");
         script.finish()?;
+    }
+    Ok(())
+}
+
+/// Both followers have a table and reach everybody, but the leader's messages are late.
+fn replaces_a_sick_leader(delay_ms: u64, seed: u64) -> Result<()> {
+    let mut script = Script::seeded(Setup::steady(Shape::default()), seed);
+    let limp = |delay| Limp { delay, loss_per_thousand: 0 };
+    for step in 1..=4 {
+        let far = limp(ms(delay_ms) * step / 4);
+        [C0, C1].into_iter().for_each(|it| script.cluster.network.limp(it, far));
+        script.run_for(ms(500));
+    }
+    for step in 1..=30 {
+        script.cluster.network.limp(C2, limp(ms(100) * step));
+        script.run_for(ms(200));
+    }
+    script.must_commit_in_time().context("the sick leader is kept")
+}
+
+/// Their round trip is two to three times the delay.
+#[test]
+fn a_sick_leader_is_replaced_though_its_followers_are_far_apart() -> Result<()> {
+    for delay_ms in [10, 110, 130, 150, 175, 200] {
+        for seed in 0..4 {
+            replaces_a_sick_leader(delay_ms, seed)
+                .with_context(|| format!("with {delay_ms} ms, and seed {seed}"))?;
+        }
     }
     Ok(())
 }
