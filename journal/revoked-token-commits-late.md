@@ -7,7 +7,7 @@
 **Fix.** A commit carries a tag of its token's entry in the registry. The leader checks that against its own copy, which must be under ten seconds old (`crates/coordinator/src/tokens.rs`).
 If the check fails on arrival, the commit is dropped, and a good one is sent again. If it fails when the commit is about to be logged, it is aborted as `unavailable`.
 
-**What it does not cover.** A commit that was logged in time may be replicated, and shown, later. It has its timestamp and its keys from before. A delayed `resolve`, or an operator's delayed order, is not checked again. Neither reads or writes a store.
+**What it does not cover.** A commit that was logged in time may be replicated, and shown, later. It has its timestamp and its keys from before. A delayed `resolve` or revocation has [a check of its own](revoked-token-cancels-late.md).
 
 **Tests.** `a_commit_that_a_link_has_delayed_does_not_outlive_its_token` and the next in `scripted/applications.rs`, and `a_commit_tells_its_leader_which_entry_of_the_registry_it_depends_on`.
 

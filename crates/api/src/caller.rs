@@ -8,7 +8,9 @@ use ledgerline_model::{
     Action, AppId, Invalid, Op, Read, ReadRequest, Rejection, Topology, Transaction, TxnId, doc,
     kv, ledger, limits,
 };
-use ledgerline_protocol::{CommitPlan, EntryTag, ReadPlan, Request, Response, TxnKey, Unavailable};
+use ledgerline_protocol::{
+    CommitPlan, Credential, ReadPlan, Request, Response, TxnKey, Unavailable,
+};
 use tokio::time::Instant;
 
 use crate::{costly::NoRoom, lease::Lease};
@@ -22,7 +24,7 @@ pub struct Caller {
     /// Of its token, if that is in the registry and so can be revoked.
     pub hash: Option<Arc<str>>,
     /// Of that entry in the registry, by which a decision group's leader checks it again.
-    pub tag: Option<EntryTag>,
+    pub credential: Option<Credential>,
     pub lease: Lease,
     /// An administrator has said whose ids the request means.
     pub names_its_app: bool,
@@ -60,7 +62,8 @@ impl Caller {
             self.may_apply(op).map_err(|lack| Rejection::Forbidden(lack.within("ops", index)))?;
         }
         self.may_read(txn.basis.as_ref().map_or(&[], |basis| &basis.reads))?;
-        self.is_verified().map(|()| Request::Commit(CommitPlan { token: self.tag, ..plan }))
+        let token = self.credential.map(|it| it.tag);
+        self.is_verified().map(|()| Request::Commit(CommitPlan { token, ..plan }))
     }
 
     pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Denial> {
@@ -88,7 +91,8 @@ impl Caller {
         // Without authentication there is only one application.
         let is_admin = self.app != AppId::default() && self.has(|it| *it == Permission::Admin);
         let txn = TxnKey { id, app: self.app };
-        Ok(if is_admin { Request::ResolveAsAdmin(txn) } else { Request::Resolve(txn) })
+        let request = if is_admin { Request::ResolveAsAdmin } else { Request::Resolve };
+        Ok(request(txn, self.credential))
     }
 
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.

@@ -10,7 +10,9 @@ use std::time::Duration;
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use ledgerline_model::access::{Grant, Permission};
 use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Topology};
-use ledgerline_protocol::{EntryTag, Registry, Request, Response, timing::TOKEN_LEASE};
+use ledgerline_protocol::{
+    Credential, EntryTag, Registry, Request, Response, removals, timing::TOKEN_LEASE,
+};
 use ledgerline_security::{APP_HEADER, ROOT_APP, Token, app_id};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -141,8 +143,10 @@ impl Keyring {
                     let known = copy.borrow().callers.get(hash).map(|it| it.lease.clone());
                     let lease = known.inspect(|it| it.renew(end)).unwrap_or(Lease::until(end));
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
-                    let tag = Some(EntryTag::of(&format!("{REGISTRY_PREFIX}{hash}")));
-                    let caller = Caller { app, permissions, tag, lease, ..Caller::default() };
+                    let tag = EntryTag::of(&format!("{REGISTRY_PREFIX}{hash}"));
+                    let credential = Some(Credential { tag, removals: removals(&registry) });
+                    let caller =
+                        Caller { app, permissions, credential, lease, ..Caller::default() };
                     callers.insert(hash.into(), Caller { hash: Some(hash.into()), ..caller });
                 }
                 let present = callers.values().map(|caller| caller.app);

@@ -88,7 +88,7 @@ enum Work {
 pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
     match request {
         Request::Commit(plan) => Some(topology.decision_group_of(plan.key.id)),
-        Request::Lookup(txn) | Request::Resolve(txn) | Request::ResolveAsAdmin(txn) => {
+        Request::Lookup(txn) | Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _) => {
             Some(topology.decision_group_of(txn.id))
         }
         Request::Registry | Request::Register { .. } => Some(Topology::CATALOG),
@@ -426,7 +426,7 @@ impl Work {
         let (txn, kind) = match self {
             Self::Forward(Request::Commit(plan)) | Self::Vet(plan) => (plan.key, Kind::Other),
             Self::Forward(Request::Lookup(txn)) => (*txn, Kind::Other),
-            Self::Forward(Request::Resolve(txn) | Request::ResolveAsAdmin(txn)) => {
+            Self::Forward(Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _)) => {
                 (*txn, Kind::Resolve)
             }
             Self::Forward(_) | Self::Stamp(_) | Self::Read { .. } => return None,
@@ -452,7 +452,9 @@ impl Call {
             (None, _) => {}
             (
                 _,
-                Work::Forward(Request::Registry | Request::Resolve(_) | Request::ResolveAsAdmin(_)),
+                Work::Forward(
+                    Request::Registry | Request::Resolve(..) | Request::ResolveAsAdmin(..),
+                ),
             ) => late.push_front(number),
             _ => late.push_back(number),
         }

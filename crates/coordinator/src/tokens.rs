@@ -7,21 +7,27 @@
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::timing::TOKEN_LEASE;
-use ledgerline_protocol::{CommitPlan, EntryTag, Moment, Registry};
+use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Moment, Registry, removals};
 
 #[derive(Default)]
 pub struct Tokens {
     /// The copy has every change that was made before this.
     asked: Moment,
     entries: BTreeSet<EntryTag>,
+    removals: u64,
 }
 
 impl Tokens {
     pub fn learn(&mut self, registry: &Registry, asked: Moment) {
         if asked >= self.asked {
             let entries = registry.keys().map(|name| EntryTag::of(name)).collect();
-            *self = Self { asked, entries };
+            *self = Self { asked, entries, removals: removals(registry) };
         }
+    }
+
+    /// Outcomes must be had without the catalog, so a `resolve` is refused only on this evidence.
+    pub fn is_revoked(&self, token: Credential) -> bool {
+        self.removals > token.removals && !self.entries.contains(&token.tag)
     }
 
     pub fn allow(&self, plan: &CommitPlan, now: Moment) -> bool {

@@ -30,7 +30,8 @@ pub use message::{
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
 pub use request::{
-    Admin, EntryTag, REMOVALS, Registry, Request, RequestId, Response, Unavailable, removals,
+    Admin, Credential, EntryTag, REMOVALS, Registry, Request, RequestId, Response, Unavailable,
+    removals,
 };
 pub use seen::Seen;
 pub use time::{Clock, Every, Moment};

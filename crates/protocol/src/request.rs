@@ -22,10 +22,11 @@ pub enum Request {
     /// Changes nothing. Answered with [`Response::Decided`] or [`Response::Undecided`].
     Lookup(TxnKey),
     /// Cancels the id if it has no outcome. Answered with [`Response::Decided`].
-    Resolve(TxnKey),
+    /// It cancels nothing if its leader knows that the token has been revoked.
+    Resolve(TxnKey, Option<Credential>),
     /// The same for an administrator, who may have named the wrong application, or none. It is
     /// rejected if it would be told "cancelled" of an id that another application has committed.
-    ResolveAsAdmin(TxnKey),
+    ResolveAsAdmin(TxnKey, Option<Credential>),
     /// Answered with [`Response::Gathered`].
     Read(ReadPlan),
     /// Answered with [`Response::Registry`], as of some instant after the request.
@@ -33,7 +34,8 @@ pub enum Request {
     /// Sets or removes one entry. Answered with [`Response::Done`] once that is replicated.
     /// It sets nothing unless the registry has had exactly so many [`removals`]. So a copy that
     /// comes late undoes none, and neither does a request from someone who was removed meanwhile.
-    Register { name: String, value: Option<Bytes>, removals: u64 },
+    /// It removes nothing unless the entry that it is `by`, if it names one, is still there.
+    Register { name: String, value: Option<Bytes>, removals: u64, by: Option<String> },
     /// Answered with [`Response::Leaders`], from what this coordinator has heard. A decision group
     /// whose leader has been silent for most of a second is said to have none.
     Leaders,
@@ -46,7 +48,7 @@ impl Request {
     pub fn txn(&self) -> Option<TxnKey> {
         match self {
             Self::Commit(plan) => Some(plan.key),
-            Self::Lookup(txn) | Self::Resolve(txn) | Self::ResolveAsAdmin(txn) => Some(*txn),
+            Self::Lookup(txn) | Self::Resolve(txn, _) | Self::ResolveAsAdmin(txn, _) => Some(*txn),
             _ => None,
         }
     }
@@ -63,6 +65,14 @@ impl EntryTag {
     pub fn of(name: &str) -> Self {
         Self(partition_hash(name).to_le_bytes())
     }
+}
+
+/// A token that was in the registry after so many [`removals`]. A copy with more removals is a later one,
+/// so if that lacks the token, it has been revoked and is not merely new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    pub tag: EntryTag,
+    pub removals: u64,
 }
 
 /// The catalog's own entry in the registry.

@@ -94,7 +94,7 @@ impl Sim {
                 plan.map(Request::Commit)
             }
             Ask::Lookup(id) => Ok(Request::Lookup(TxnKey { id: *id, app })),
-            Ask::Resolve(id) => Ok(Request::Resolve(TxnKey { id: *id, app })),
+            Ask::Resolve(id) => Ok(Request::Resolve(TxnKey { id: *id, app }, None)),
             Ask::Read(read) => ReadPlan::new(topology, read).map(Request::Read),
         };
         let id = self.history.sent(ask, Some(node), self.now());

@@ -518,7 +518,7 @@ mod tests {
         handle.submit(&leaver, letters(1, work()));
         let read = inbox.drain().map(|(id, ..)| id).collect();
         let txn = TxnKey { id: TxnId::generate(), app: Default::default() };
-        handle.submit(&leaver, letters(1, Request::Resolve(txn)));
+        handle.submit(&leaver, letters(1, Request::Resolve(txn, None)));
         handle.submit(&stayer, letters(1, work()));
         assert_eq!(inbox.drain().count(), 2);
         handle.submit(&leaver, letters(1, work()));

@@ -125,7 +125,7 @@ impl Queue {
 fn urgent_places(request: &Request) -> usize {
     match request {
         Request::Leaders | Request::Admin(..) | Request::Registry => URGENT_REQUESTS,
-        Request::Resolve(_) | Request::ResolveAsAdmin(_) => URGENT_REQUESTS / 2,
+        Request::Resolve(..) | Request::ResolveAsAdmin(..) => URGENT_REQUESTS / 2,
         _ => 0,
     }
 }

@@ -33,7 +33,9 @@ impl Warrant {
     pub fn of(request: &Request) -> Self {
         let (needs_verified_token, is_work) = match request {
             Request::Commit(_) | Request::Read(_) | Request::Register { .. } => (true, true),
-            Request::Lookup(_) | Request::Resolve(_) | Request::ResolveAsAdmin(_) => (false, true),
+            Request::Lookup(_) | Request::Resolve(..) | Request::ResolveAsAdmin(..) => {
+                (false, true)
+            }
             Request::Leaders | Request::Admin(_, Admin::Status | Admin::Locks { .. }) => {
                 (false, false)
             }

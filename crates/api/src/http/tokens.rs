@@ -55,7 +55,7 @@ pub async fn create(
         }
         let token = Token::generate();
         let hash = token.hash();
-        let response = register(&api, &hash, Some(&grant), &seen).await;
+        let response = register(&api, &caller, &hash, Some(&grant), &seen).await;
         if matches!(response, Response::Rejected(Rejection::Invalid(_))) {
             let before = removals(&seen);
             seen = registry(&api).await?;
@@ -91,13 +91,17 @@ pub async fn list(api: Api) -> Result<Json<Vec<TokenEntry>>, Problem> {
 #[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn revoke(api: Api, Segment(id): Segment) -> Result<Json<Done>, Problem> {
+pub async fn revoke(
+    api: Api,
+    Extension(caller): Extension<Caller>,
+    Segment(id): Segment,
+) -> Result<Json<Done>, Problem> {
     let registry = registry(&api).await?;
     let found = grants(&registry).find(|(hash, _)| hash[..ID_DIGITS] == id);
     let (hash, grant) =
         found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
     remember(&api, &registry, grant.app).await;
-    let done = done(register(&api, hash, None, &registry).await)?;
+    let done = done(register(&api, &caller, hash, None, &registry).await)?;
     sleep(SETTLING).await;
     Ok(done)
 }
@@ -107,7 +111,7 @@ pub async fn revoke(api: Api, Segment(id): Segment) -> Result<Json<Done>, Proble
 async fn remember(api: &Api, registry: &Registry, app: String) {
     if former_apps(registry).all(|it| it != app) && former_apps(registry).count() < FORMER_APPS {
         let (name, value) = (format!("{APP_PREFIX}{app}"), Some(Default::default()));
-        let request = Request::Register { name, value, removals: removals(registry) };
+        let request = Request::Register { name, value, removals: removals(registry), by: None };
         api.node.call(request, limits::TIMEOUT_DEFAULT).await;
     }
 }
@@ -136,8 +140,15 @@ async fn registry(api: &Api) -> Result<Registry, Problem> {
     }
 }
 
-async fn register(api: &Api, hash: &str, grant: Option<&Grant>, seen: &Registry) -> Response {
+async fn register(
+    api: &Api,
+    caller: &Caller,
+    hash: &str,
+    grant: Option<&Grant>,
+    seen: &Registry,
+) -> Response {
     let value = grant.map(|grant| serde_json::to_vec(grant).expect("plain data").into());
     let (name, removals) = (format!("{REGISTRY_PREFIX}{hash}"), removals(seen));
-    api.node.call(Request::Register { name, value, removals }, limits::TIMEOUT_DEFAULT).await
+    let by = caller.hash.as_ref().map(|own| format!("{REGISTRY_PREFIX}{own}"));
+    api.node.call(Request::Register { name, value, removals, by }, limits::TIMEOUT_DEFAULT).await
 }

@@ -178,6 +178,24 @@ async fn a_commit_tells_its_leader_which_entry_of_the_registry_it_depends_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_resolve_and_a_change_to_the_registry_name_their_token_too() {
+    let kinds = ["Resolve", "/v1/tokens"];
+    for (path, body) in requests().into_iter().filter(|(path, _)| kinds.contains(path)) {
+        let scene = Scene::new().await;
+        let _status = scene.send(path, &body).await;
+        let node = scene.node();
+        let entry = node.registry.iter().flat_map(Registry::keys).next().unwrap();
+        match &node.taken[0].1 {
+            Request::Register { by, .. } => assert_eq!(by.as_ref(), Some(entry)),
+            Request::Resolve(_, token) | Request::ResolveAsAdmin(_, token) => {
+                assert_eq!(token.map(|it| it.tag), Some(EntryTag::of(entry)));
+            }
+            other => panic!("{path} is {other:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_revoked_tokens_streams_and_half_sent_requests_end_at_once() {
     for (path, body) in requests() {
         let scene = Scene::new().await;

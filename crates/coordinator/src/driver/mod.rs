@@ -179,7 +179,7 @@ impl Driver {
         // an outcome that is still pending, and a search of all its layers would put the leader further behind.
         let is_pending = self.pending.contains_key(&txn)
             && !cx.state.has_expired(txn)
-            && !matches!(request, Request::ResolveAsAdmin(_));
+            && !matches!(request, Request::ResolveAsAdmin(..));
         let known = match if is_pending { Ok(None) } else { known(txn, &request, cx) } {
             Err(Fault::Miss(miss)) => {
                 probe!("a request waits for an outcome from the disk");
@@ -193,20 +193,25 @@ impl Driver {
             known => known?,
         };
         let response = match (known, request) {
+            (None, Request::Resolve(_, Some(token)) | Request::ResolveAsAdmin(_, Some(token)))
+                if cx.shared.tokens.is_revoked(token) =>
+            {
+                None
+            }
             // Nobody can say yet whether that one will commit. The gateway asks again.
-            (None | Some(Response::Decided(CANCELLED)), Request::ResolveAsAdmin(_))
+            (None | Some(Response::Decided(CANCELLED)), Request::ResolveAsAdmin(..))
                 if self.is_anothers(txn) =>
             {
                 None
             }
-            (Some(Response::Decided(CANCELLED)), request @ Request::ResolveAsAdmin(_)) => {
+            (Some(Response::Decided(CANCELLED)), request @ Request::ResolveAsAdmin(..)) => {
                 self.look_up(caller, request, cx)
             }
             (Some(response), _) => Some(response),
             // Its token is revoked, or else this node will soon know better, and the gateway asks again.
             (None, Request::Commit(plan)) if !cx.shared.tokens.allow(&plan, cx.now) => None,
             (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
-            (None, Request::Resolve(_) | Request::ResolveAsAdmin(_)) => {
+            (None, Request::Resolve(..) | Request::ResolveAsAdmin(..)) => {
                 self.cancel(caller, txn, cx).err()
             }
             (None, request) => self.look_up(caller, request, cx),
@@ -483,7 +488,7 @@ fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response
         return Ok(Some(response(None, digest)));
     }
     let own = outcomes::find(cx.replica.table(), txn)?;
-    if matches!(request, Request::ResolveAsAdmin(_))
+    if matches!(request, Request::ResolveAsAdmin(..))
         && own.is_none_or(|it| it.digest.is_none())
         && outcomes::is_committed_by_any(cx.replica.table(), txn.id)?
     {

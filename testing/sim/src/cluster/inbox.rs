@@ -101,7 +101,7 @@ impl Inbox {
             | Input::Done(..)
             | Input::PeerGone(_)
             | Input::GoneBack => Source::Host,
-            Input::Request(_, Request::Resolve(_), _)
+            Input::Request(_, Request::Resolve(..), _)
                 if self.is_below(Source::UrgentResolves, URGENT_RESOLVES) =>
             {
                 Source::UrgentResolves

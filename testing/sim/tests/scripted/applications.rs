@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_model::{AppId, NodeId, Outcome, Reason, Rejection, Transaction};
-use ledgerline_protocol::{CommitPlan, EntryTag, Request, RequestId, Response, TxnKey};
+use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Request, RequestId, Response, TxnKey};
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -33,7 +33,7 @@ impl Script {
 
     fn set_token(&mut self, value: Option<&'static str>) -> Result<()> {
         let (name, value) = ("token".into(), value.map(Into::into));
-        let done = self.submit(C0, Request::Register { name, value, removals: 0 }, 1_000);
+        let done = self.submit(C0, Request::Register { name, value, removals: 0, by: None }, 1_000);
         ensure!(matches!(done, Some(Response::Done)), LOST_TRACK);
         Ok(())
     }
@@ -63,7 +63,7 @@ fn an_administrator_who_names_the_wrong_application_waits_for_a_sale_that_is_und
 -> Result<()> {
     let mut script = Script::new();
     let sale = script.sale_by_the_shop()?;
-    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key });
+    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key }, None);
     script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
     ensure!(script.submit(C0, Request::Commit(sale), 50).is_none(), LOST_TRACK);
     let early = script.submit(C1, mistaken, 100);
@@ -80,7 +80,7 @@ fn an_administrator_who_names_the_wrong_application_waits_for_a_sale_that_is_und
 fn an_administrator_cancels_an_id_for_no_other_application() -> Result<()> {
     let mut script = Script::new();
     let sale = script.sale_by_the_shop()?;
-    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key });
+    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key }, None);
     let cancelled = Outcome::Aborted { reason: Reason::Cancelled, op: None };
     for _ in 0..2 {
         let told = script.submit(C1, mistaken.clone(), 1_000);
@@ -126,5 +126,50 @@ fn a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted() -> Res
     script.release();
     let told = script.next_response(1_000);
     ensure!(matches!(told, Some(Response::Decided(Outcome::Aborted { .. }))), "{told:?}");
+    Ok(())
+}
+
+/// A leader that has not heard of the token cannot tell it from a new one, and must not wait to find out.
+#[test]
+fn a_resolve_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> {
+    for resolve in [Request::Resolve, Request::ResolveAsAdmin] {
+        for (is_revoked, is_leader_told) in [(false, false), (false, true), (true, true)] {
+            let mut script = Script::new();
+            script.tell_the_leader()?;
+            script.set_token(Some(""))?;
+            let sale = script.sale_by_the_shop()?;
+            let token = Credential { tag: EntryTag::of("token"), removals: 0 };
+            script.hold(|link, text| link == (C1, C2) && text.contains("Resolve"));
+            let told = script.submit(C1, resolve(sale.key, Some(token)), 6_000);
+            ensure!(matches!(told, Some(Response::Unavailable(_))), LOST_TRACK);
+            if is_revoked {
+                script.set_token(None)?;
+            }
+            if is_leader_told {
+                script.tell_the_leader()?;
+            }
+            script.release();
+            script.next_response(500);
+            let told = script.submit(C0, Request::Commit(sale), 1_000);
+            ensure!(is_committed(&told) == is_revoked, "revoked: {is_revoked}, and it is {told:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_that_a_link_has_delayed_does_not_outlive_its_makers_token() -> Result<()> {
+    let mut script = Script::new();
+    script.set_token(Some(""))?;
+    let shops = |value, by| Request::Register { name: "shop".into(), value, removals: 0, by };
+    script.submit(C0, shops(Some("".into()), None), 1_000);
+    script.hold(|link, text| link == (C1, C0) && text.contains("Register"));
+    let told = script.submit(C1, shops(None, Some("token".into())), 6_000);
+    ensure!(matches!(told, Some(Response::Unavailable(_))), LOST_TRACK);
+    script.set_token(None)?;
+    script.release();
+    script.next_response(500);
+    let copy = script.submit(C0, Request::Registry, 1_000);
+    ensure!(matches!(&copy, Some(Response::Registry(it)) if it.contains_key("shop")), "{copy:?}");
     Ok(())
 }

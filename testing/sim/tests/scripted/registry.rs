@@ -23,7 +23,8 @@ fn registry(script: &mut Script) -> Result<Registry> {
 
 fn register(script: &mut Script, name: &str, value: Option<&'static str>) -> Result<()> {
     let (name, removals) = (name.into(), removals(&registry(script)?));
-    let response = ask(script, Request::Register { name, value: value.map(Into::into), removals });
+    let response =
+        ask(script, Request::Register { name, value: value.map(Into::into), removals, by: None });
     ensure!(matches!(response, Some(Response::Done)), "{response:?}");
     Ok(())
 }
@@ -38,7 +39,8 @@ fn a_late_copy_of_a_tokens_creation_does_not_undo_its_revocation() -> Result<()>
         };
         link == (C1, C0) && matches!(request, Request::Register { .. })
     }));
-    let creation = Request::Register { name: "token".into(), value: Some("".into()), removals: 0 };
+    let creation =
+        Request::Register { name: "token".into(), value: Some("".into()), removals: 0, by: None };
     script.cluster.submit(C1, RequestId(1 << 40), creation, ms(5_000), ms(0));
     let until = script.now() + ms(100);
     ensure!(script.cluster.run_until(until).is_none(), LOST_TRACK);
