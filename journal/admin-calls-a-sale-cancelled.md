@@ -7,11 +7,11 @@
 **Fix.** The `resolve` of a token with `admin` is a request of its own kind. Before it says `cancelled`, the leader looks at the id's outcomes in all applications, which lie side by side. If one has committed, it answers 403 and changes nothing.
 If another application has the id under way, the answer waits for that. A token without `admin` is answered as before, and learns nothing of other applications.
 
-**What it cannot do.** A commit that has yet to reach the leader is unknown to it. The mistaken `resolve` is then told `cancelled`, and that commit can still succeed. To cancel the id for every application would show the id to all of them.
-A later lookup under the wrong name shows that `cancelled` too, though `resolve` is then refused. So name the right application: only that stops a commit on its way.
+**A commit that has yet to arrive.** At first the mistaken `resolve` was told `cancelled`, and that commit could still succeed. Now the leader also logs the id as cancelled under an application that is nobody's, and answers once it has.
+A commit of such an id is then cancelled, whoever sends it. Lookups ignore that record, so no application sees another's id: it finds out only by committing under the same one.
 
 **Tests.** `access::an_administrator_is_never_told_that_another_applications_sale_is_cancelled`, over gRPC and HTTP, and the first two of `scripted/applications.rs`.
 
-**Cost.** One seek in the table for each such `resolve`, and a round trip to the followers if it repeats `cancelled`. The root token's own `resolve` is refused if an application has committed the same id and root has not. The peer protocol has one more request.
+**Cost.** One seek in the table for each such `resolve`, and a second record if it cancels. On a secure cluster, one more lookup for each commit. The root token's own `resolve` is refused if an application has committed the same id and root has not. The peer protocol has one more request.
 
-**Checked.** An independent check had the root token resolve 100 finished sales, also after a restart, and 20 that were under way. Each got 403. By reading, it found only the lookup above.
+**Checked.** An independent check had the root token resolve 100 finished sales, also after a restart, and 20 that were under way. Each got 403. By reading, it found only the commit that has yet to arrive. No independent check has tried the fix for that.

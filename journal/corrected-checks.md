@@ -730,3 +730,9 @@ A node now [steps down when its wall clock jumps ahead](brief-snapshot-forgets-a
 
 The two tests of a sick leader among distant followers, one of them an expected failure, are now one in `sick.rs`. It has the same story, delays and limit, and four seeds
 where they had one. The test that no distance brings elections goes on to round trips of 500 ms.
+
+## An administrator's `cancelled` is final
+
+| change | why | as strict? |
+|---|---|---|
+| `an_administrator_cancels_an_id_for_no_other_application` is replaced by `an_administrator_who_names_the_wrong_application_stops_a_sale_that_has_yet_to_arrive` | It demanded that a sale commit after an administrator had been told `cancelled`, which is [the bug](admin-calls-a-sale-cancelled.md). | Its reason was that no other application may learn of the id. The new test demands that directly. The refusal after a commit is demanded by the test before it, which now catches `admin-sees-one-application`. |

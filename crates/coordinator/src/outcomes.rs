@@ -21,6 +21,10 @@ use crate::budget::cost;
 use crate::feeds::Feeds;
 use crate::horizon::{Horizon, Tick};
 
+/// An administrator may have named the wrong application, so its `resolve` also cancels the id under this
+/// one, which is nobody's. From then on a commit of that id is cancelled, whoever sends it. No lookup shows it.
+pub const ANY_APP: AppId = AppId(u64::MAX);
+
 /// An entry of a decision group's log is these, end to end.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
@@ -153,7 +157,7 @@ pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
     let decode = |row: &[u8]| ControlFlow::Break(codec::decode(row).expect("checksummed"));
     let anonymous = TxnKey { app: AppId::default(), ..txn };
     match table.values(&key(txn), decode)? {
-        None if txn != anonymous => table.values(&key(anonymous), decode),
+        None if txn != anonymous && txn.app != ANY_APP => table.values(&key(anonymous), decode),
         own => Ok(own),
     }
 }

@@ -26,6 +26,7 @@ pub enum Request {
     Resolve(TxnKey, Option<Credential>),
     /// The same for an administrator, who may have named the wrong application, or none. It is
     /// rejected if it would be told "cancelled" of an id that another application has committed.
+    /// Once it has been told so, no application can commit that id.
     ResolveAsAdmin(TxnKey, Option<Credential>),
     /// Answered with [`Response::Gathered`].
     Read(ReadPlan),

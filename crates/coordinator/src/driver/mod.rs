@@ -37,7 +37,7 @@ use self::cold::{ColdRequest, ColdRequests};
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
 use crate::budget::cost;
 use crate::feeds::{self, Room};
-use crate::outcomes::{self, Decided, Record, State};
+use crate::outcomes::{self, ANY_APP, Decided, Record, State};
 use crate::timers::{Timers, Walk};
 use crate::{Caller, Shared, dates};
 
@@ -67,8 +67,7 @@ pub struct Driver {
     fences: Vec<Term>,
     pub room: Room,
     proposals: Proposals,
-    /// "No outcome yet" is a read, which a deposed leader must not answer. So is "nobody else has
-    /// committed it".
+    /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
     cold: ColdRequests,
     /// The abort that is being timed, and since when.
@@ -180,7 +179,8 @@ impl Driver {
         let is_pending = self.pending.contains_key(&txn)
             && !cx.state.has_expired(txn)
             && !matches!(request, Request::ResolveAsAdmin(..));
-        let known = match if is_pending { Ok(None) } else { known(txn, &request, cx) } {
+        let look = || Ok((known(txn, &request, cx)?, is_barred(txn, &request, cx)?));
+        let (known, is_barred) = match if is_pending { Ok((None, false)) } else { look() } {
             Err(Fault::Miss(miss)) => {
                 probe!("a request waits for an outcome from the disk");
                 missed.join_new(miss);
@@ -193,26 +193,37 @@ impl Driver {
             known => known?,
         };
         let response = match (known, request) {
-            (None, Request::Resolve(_, Some(token)) | Request::ResolveAsAdmin(_, Some(token)))
-                if cx.shared.tokens.is_revoked(token) =>
-            {
-                None
-            }
+            (
+                None | Some(Response::Decided(CANCELLED)),
+                Request::Resolve(_, Some(token)) | Request::ResolveAsAdmin(_, Some(token)),
+            ) if cx.shared.tokens.is_revoked(token) => None,
             // Nobody can say yet whether that one will commit. The gateway asks again.
             (None | Some(Response::Decided(CANCELLED)), Request::ResolveAsAdmin(..))
                 if self.is_anothers(txn) =>
             {
                 None
             }
-            (Some(Response::Decided(CANCELLED)), request @ Request::ResolveAsAdmin(..)) => {
-                self.look_up(caller, request, cx)
+            (own @ (None | Some(Response::Decided(CANCELLED))), Request::ResolveAsAdmin(..))
+                if !is_barred
+                    && self.pending.get(&txn).is_none_or(|it| it.came_to_be_cancelled) =>
+            {
+                // The answer waits for the second record, and so for both.
+                let first = own.map_or_else(|| self.cancel(None, txn, cx), |_| Ok(()));
+                first
+                    .and_then(|()| self.cancel(Some(caller), TxnKey { app: ANY_APP, ..txn }, cx))
+                    .err()
             }
             (Some(response), _) => Some(response),
             // Its token is revoked, or else this node will soon know better, and the gateway asks again.
             (None, Request::Commit(plan)) if !cx.shared.tokens.allow(&plan, cx.now) => None,
+            (None, Request::Commit(_))
+                if is_barred || self.pending.contains_key(&TxnKey { app: ANY_APP, ..txn }) =>
+            {
+                self.cancel(Some(caller), txn, cx).err()
+            }
             (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
             (None, Request::Resolve(..) | Request::ResolveAsAdmin(..)) => {
-                self.cancel(caller, txn, cx).err()
+                self.cancel(Some(caller), txn, cx).err()
             }
             (None, request) => self.look_up(caller, request, cx),
         };
@@ -224,7 +235,7 @@ impl Driver {
 
     /// Whether another application has the same id under way.
     fn is_anothers(&self, txn: TxnKey) -> bool {
-        let mut others = self.apps.iter().filter(|&&app| app != txn.app);
+        let mut others = self.apps.iter().filter(|&&app| app != txn.app && app != ANY_APP);
         others.any(|&app| self.pending.contains_key(&TxnKey { app, ..txn }))
     }
 
@@ -261,6 +272,7 @@ impl Driver {
         }
         match outcome {
             Some(Outcome::Committed(_)) => cx.stats.committed += 1,
+            Some(Outcome::Aborted { .. }) if txn.app == ANY_APP => {}
             Some(Outcome::Aborted { reason, .. }) => {
                 *cx.stats.aborted.entry(reason).or_default() += 1
             }
@@ -371,7 +383,7 @@ impl Driver {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Response> {
-        let asker = Asker { caller, digest: Some(plan.digest) };
+        let asker = Some(Asker { caller, digest: Some(plan.digest) });
         if self.join(plan.key, asker) {
             return Ok(());
         }
@@ -403,8 +415,13 @@ impl Driver {
             && (!is_clearing_doubt || commits < room.div_ceil(128))
     }
 
-    fn cancel(&mut self, caller: Caller, txn: TxnKey, cx: &mut Context) -> Result<(), Response> {
-        let asker = Asker { caller, digest: None };
+    fn cancel(
+        &mut self,
+        caller: Option<Caller>,
+        txn: TxnKey,
+        cx: &mut Context,
+    ) -> Result<(), Response> {
+        let asker = caller.map(|caller| Asker { caller, digest: None });
         if !self.join(txn, asker) {
             if cx.shared.dates.is_from_the_future(txn.id) {
                 return Err(dates::from_the_future());
@@ -422,22 +439,22 @@ impl Driver {
     }
 
     /// Has the asker wait for the id's outcome, and returns true, if the id has been taken on.
-    fn join(&mut self, txn: TxnKey, asker: Asker) -> bool {
+    fn join(&mut self, txn: TxnKey, asker: Option<Asker>) -> bool {
         let Some(Pending { askers, .. }) = self.pending.get_mut(&txn) else { return false };
-        if !askers.contains(&asker) {
+        if let Some(asker) = asker.filter(|it| !askers.contains(it)) {
             askers.drain(..askers.len().saturating_sub(ASKERS - 1));
             askers.push(asker);
         }
         true
     }
 
-    fn take_on(&mut self, txn: TxnKey, asker: Asker, bytes: usize, now: Moment) {
-        let came_to_be_cancelled = asker.digest.is_none();
+    fn take_on(&mut self, txn: TxnKey, asker: Option<Asker>, bytes: usize, now: Moment) {
+        let came_to_be_cancelled = asker.is_none_or(|it| it.digest.is_none());
         self.cancelling += usize::from(came_to_be_cancelled);
         self.pending_bytes += bytes;
         self.apps.insert(txn.app);
         let pending = Pending {
-            askers: [asker].into(),
+            askers: asker.into_iter().collect(),
             bytes,
             arrived: now,
             first_sequence: 0,
@@ -497,6 +514,13 @@ fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response
         return Ok(Some(Response::Rejected(Rejection::Forbidden(Invalid::new("id", problem)))));
     }
     Ok(own.map(|decided| response(Some(decided), digest)))
+}
+
+/// Whether an administrator has cancelled the id for [`ANY_APP`], if that matters to this request.
+fn is_barred(txn: TxnKey, request: &Request, cx: &Context) -> Result<bool, Fault> {
+    let matters = txn.app != AppId::default()
+        && matches!(request, Request::Commit(_) | Request::ResolveAsAdmin(..));
+    Ok(matters && outcomes::find(cx.replica.table(), TxnKey { app: ANY_APP, ..txn })?.is_some())
 }
 
 fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Response {

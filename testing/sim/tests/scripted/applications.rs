@@ -75,20 +75,36 @@ fn an_administrator_who_names_the_wrong_application_waits_for_a_sale_that_is_und
     Ok(())
 }
 
-/// That would tell them of it.
+/// The commit arrives after the answer, or while that is on its way through the log. The application
+/// that was named may have cancelled the id before.
 #[test]
-fn an_administrator_cancels_an_id_for_no_other_application() -> Result<()> {
-    let mut script = Script::new();
-    let sale = script.sale_by_the_shop()?;
-    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key }, None);
+fn an_administrator_who_names_the_wrong_application_stops_a_sale_that_has_yet_to_arrive()
+-> Result<()> {
     let cancelled = Outcome::Aborted { reason: Reason::Cancelled, op: None };
-    for _ in 0..2 {
-        let told = script.submit(C1, mistaken.clone(), 1_000);
-        ensure!(matches!(told, Some(Response::Decided(it)) if it == cancelled), "{told:?}");
+    let is_cancelled = |told: &_| matches!(told, Some(Response::Decided(it)) if *it == cancelled);
+    for (was_cancelled, is_close) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut script = Script::new();
+        let sale = script.sale_by_the_shop()?;
+        let (shops, rivals) = (sale.key, TxnKey { app: RIVAL, ..sale.key });
+        if was_cancelled {
+            script.submit(C1, Request::Resolve(rivals, None), 1_000);
+        }
+        script.hold(|(_, to), text| to == C2 && text.starts_with("Replica(GroupId(1)"));
+        let mut told = vec![script.submit(C1, Request::ResolveAsAdmin(rivals, None), 50)];
+        if is_close {
+            told.push(script.submit(C0, Request::Commit(sale.clone()), 50));
+        }
+        ensure!(told.iter().all(Option::is_none), "before the log has it: {told:?}");
+        script.release();
+        told.fill_with(|| script.next_response(1_000));
+        told.push(script.submit(C0, Request::Commit(sale), 1_000));
+        told.extend([shops, rivals].map(|it| script.submit(C0, Request::Lookup(it), 1_000)));
+        told.push(script.submit(C1, Request::ResolveAsAdmin(rivals, None), 1_000));
+        ensure!(told.iter().all(is_cancelled), "they were told {told:?}");
+
+        let others = script.submit(C0, Request::Lookup(TxnKey { app: AppId(9), ..shops }), 1_000);
+        ensure!(matches!(others, Some(Response::Undecided)), "a stranger sees {others:?}");
     }
-    ensure!(is_committed(&script.submit(C0, Request::Commit(sale), 1_000)));
-    let told = script.submit(C1, mistaken, 1_000);
-    ensure!(is_refused(&told), "it was told {told:?}");
     Ok(())
 }
 
