@@ -632,6 +632,7 @@ An independent check read the change, and found that it only adds a test.
 | Four planted bugs follow renamed code | | They plant the same bugs. |
 
 An independent check read these, but not the planted bugs. It found the checkers stricter, and the replaced test stricter for a minority of clocks but **weaker where most clocks and all ids are wrong**. The script for that case was added in answer, and has had no review.
+The old test has since been put back, and [the code mended](outcomes-after-an-outage.md). It now also begins at every point of a period and after quiet spells, and lets nothing expire early.
 
 ## A script that needed a commit after the last checkpoint
 

@@ -23,7 +23,7 @@ A period may again make up any lag at once, but not a jump that its leader has s
 **Cost.** With twelve coordinators, each sends 48 small messages a second, where it sent 12 or 20. The reminder and the decision log's record of the time have new formats. A commit without an id
 waits for up to a quarter of a second after a coordinator's start.
 
-**What is left.** If *most* clocks are far ahead for three retention periods, or across a restart, and every id is then too for a whole period, that cannot be told from an outage, and the horizon follows.
+**What is left.** If *most* clocks are far ahead for three retention periods, or across a restart, and every id is then too for [over a period and a half](outcomes-after-an-outage.md), that cannot be told from an outage, and the horizon follows.
 While no majority of all the coordinators can be heard, an id from the far future is accepted. If a coordinator has never had the date, as after a restart of all with one away and one
 clock wrong, a commit without an id is not sent. It gets 504, under an id with that machine's date.
 

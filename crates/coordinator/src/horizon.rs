@@ -7,10 +7,11 @@
 //! long as no outcome has expired, because only one that is forgotten could be decided a second time.
 //!
 //! Time passes for it only while a leader counts, so an outage leaves it behind, as does a shorter retention.
-//! It makes that up once in each *period* of the retention's length, by moving to the date at which
-//! the period began. Each id that was decided in it gives an estimate of that, and the earliest counts.
+//! The ids that are decided show by how much: each one's date, plus the time since, is an *estimate* of the
+//! present. The horizon makes up a lag once the estimates of nearly two *periods* of the retention's length
+//! agree on it, and the earliest counts. A shorter spell of wrong clocks and ids therefore moves nothing.
 
-use std::ops::RangeInclusive;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
@@ -23,16 +24,23 @@ pub struct Horizon {
     highest_ms: u64,
     /// The date of the oldest id that ever got an outcome.
     oldest_outcome_ms: u64,
-    period: Period,
+    estimates: Estimates,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Period {
-    elapsed_ms: u64,
+struct Estimates {
     /// The date of the oldest id that has got an outcome since the last tick.
     oldest_outcome_ms: Option<u64>,
-    /// The earliest estimate of when it began: an id's date, less the time that had passed by then.
-    began_ms: Option<u64>,
+    /// Oldest first. Each sums up the ids of a quarter of a period.
+    quarters: VecDeque<Quarter>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Quarter {
+    /// Since its first id.
+    age_ms: u64,
+    /// The earliest of their estimates.
+    now_ms: u64,
 }
 
 /// A leader's word on the time.
@@ -47,12 +55,17 @@ pub struct Tick {
 
 impl Horizon {
     pub fn new() -> Self {
-        Self { before_ms: 0, highest_ms: 0, oldest_outcome_ms: u64::MAX, period: Period::default() }
+        Self {
+            before_ms: 0,
+            highest_ms: 0,
+            oldest_outcome_ms: u64::MAX,
+            estimates: Estimates::default(),
+        }
     }
 
     pub fn note_outcome(&mut self, id_ms: u64) {
         self.oldest_outcome_ms = self.oldest_outcome_ms.min(id_ms);
-        let oldest = self.period.oldest_outcome_ms.get_or_insert(id_ms);
+        let oldest = self.estimates.oldest_outcome_ms.get_or_insert(id_ms);
         *oldest = id_ms.min(*oldest);
     }
 
@@ -77,7 +90,7 @@ impl Horizon {
             // The clocks that took it back may have been the wrong ones. It may return at once, but
             // not so far that any outcome would be kept for less than its time.
             let regained = self.highest_ms.min(self.oldest_outcome_ms.saturating_sub(retention_ms));
-            let made_up = self.period.advance(elapsed_ms, retention_ms).unwrap_or(0);
+            let made_up = self.estimates.advance(elapsed_ms, retention_ms).unwrap_or(0);
             let (leap, step) = (regained.max(made_up), self.before_ms + elapsed_ms);
             self.before_ms = self.before_ms.max(leap.min(least)).max(step.min(most));
         }
@@ -85,13 +98,22 @@ impl Horizon {
     }
 }
 
-impl Period {
-    /// If that ends the period, returns when it began.
-    fn advance(&mut self, elapsed_ms: u64, length_ms: u64) -> Option<u64> {
-        self.elapsed_ms += elapsed_ms;
-        let estimate = self.oldest_outcome_ms.take().map(|ms| ms.saturating_sub(self.elapsed_ms));
-        self.began_ms = self.began_ms.into_iter().chain(estimate).min();
-        (self.elapsed_ms >= length_ms).then(|| std::mem::take(self))?.began_ms
+impl Estimates {
+    /// Returns the date of a period ago, if they go back far enough to say.
+    fn advance(&mut self, elapsed_ms: u64, period_ms: u64) -> Option<u64> {
+        for Quarter { age_ms, now_ms } in &mut self.quarters {
+            (*age_ms, *now_ms) = (*age_ms + elapsed_ms, *now_ms + elapsed_ms);
+        }
+        let eighths = |quarter: &Quarter| quarter.age_ms.saturating_mul(8) / period_ms.max(1);
+        match (self.oldest_outcome_ms.take(), self.quarters.back_mut()) {
+            (Some(id_ms), Some(last)) if eighths(last) < 2 => last.now_ms = last.now_ms.min(id_ms),
+            (Some(now_ms), _) => self.quarters.push_back(Quarter { age_ms: 0, now_ms }),
+            (None, _) => {}
+        }
+        // A leader ticks at least eight times in a period, so none counts for more than two.
+        while self.quarters.pop_front_if(|it| eighths(it) >= 15).is_some() {}
+        self.quarters.front().filter(|it| eighths(it) >= 13)?;
+        self.quarters.iter().map(|it| it.now_ms.saturating_sub(period_ms)).min()
     }
 }
 
@@ -159,6 +181,28 @@ mod tests {
             let date_ms = Some(now_ms..=clock_ms);
             horizon.apply(Tick { date_ms, elapsed_ms: 10, retention_ms: 1_000 });
             assert!(horizon.before_ms + 1_000 <= now_ms);
+        }
+    }
+
+    /// As after a restart, nobody has seen the clocks jump. That may be at any point of a period.
+    #[test]
+    fn a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out() {
+        for (busy_ms, quiet_ms) in (0..100).flat_map(|it| [(10 * it, 0), (0, 30 * it)]) {
+            let mut group = Group::new();
+            group.kept_after(busy_ms);
+            let Group { mut horizon, mut now_ms, .. } = group;
+            let mut tick = |horizon: &mut Horizon, ahead_ms| {
+                now_ms += 10;
+                let clock_ms = now_ms + ahead_ms;
+                if ahead_ms > 0 {
+                    horizon.note_outcome(clock_ms);
+                }
+                let date_ms = Some(clock_ms..=clock_ms);
+                horizon.apply(Tick { date_ms, elapsed_ms: 10, retention_ms: 1_000 });
+                assert!(horizon.before_ms + 1_000 <= now_ms);
+            };
+            (0..quiet_ms / 10).for_each(|_| tick(&mut horizon, 0));
+            (0..150).for_each(|_| tick(&mut horizon, 1 << 30));
         }
     }
 
