@@ -24,8 +24,7 @@ A period may again make up any lag at once, but not a jump that its leader has s
 waits for up to a quarter of a second after a coordinator's start.
 
 **What is left.** If *most* clocks are far ahead for three retention periods, or across a restart, and every id is then too for [over a period and a half](outcomes-after-an-outage.md), that cannot be told from an outage, and the horizon follows.
-While no majority of all the coordinators can be heard, an id from the far future is accepted. If a coordinator has never had the date, as after a restart of all with one away and one
-clock wrong, a commit without an id is not sent. It gets 504, under an id with that machine's date.
+While no majority of all the coordinators can be heard, an id from the far future is accepted. A coordinator that has never had the date [goes by a decision group's log](no-date-after-a-restart.md).
 
 **Attempts that failed.** An id that no clock in reach spoke for first got 503. In `storm` seed 5016268814786 a leader heard only three of seven coordinators, and such an id had no answer for 32 s.
 A majority's jump was at first believed at once: in `slog` seed 447437670274, two clocks of three and a period's only id were ahead together, and ids expired early.

@@ -35,6 +35,8 @@ pub struct Dates {
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
+    /// The latest date that a decision group's log has been heard to have reached.
+    logged: Option<Offset>,
     /// What was believed before any jump ahead that is still doubted, and when it last was.
     settled: Option<(Offset, Moment)>,
     doubt: Duration,
@@ -42,13 +44,25 @@ pub struct Dates {
 
 impl Dates {
     pub fn new(topology: &Topology) -> Self {
-        let (now, own, last_jump, heard, sorted, believed, settled) = Default::default();
+        let (now, own, last_jump, heard, sorted, believed, logged, settled) = Default::default();
         let majority = topology.coordinators().len() / 2 + 1;
         let retention = Duration::from_secs(topology.file().retention.outcomes_s);
         let quarter_retention_ms = retention.as_millis() as u64 / 4;
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
         let doubt = retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT);
-        Self { majority, narrow_ms, now, own, last_jump, heard, sorted, believed, settled, doubt }
+        Self {
+            majority,
+            narrow_ms,
+            now,
+            own,
+            last_jump,
+            heard,
+            sorted,
+            believed,
+            logged,
+            settled,
+            doubt,
+        }
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
@@ -70,6 +84,18 @@ impl Dates {
         self.sort();
     }
 
+    pub fn hear_of_log(&mut self, logged_ms: Option<u64>) {
+        self.logged = self.logged.max(logged_ms.map(|it| self.offset_of(it)));
+    }
+
+    /// Until a date is believed, the clocks that can be heard may be far apart, with nothing to say which
+    /// is right. A log's date is behind by its outages, but an id that is so dated is refused by nobody,
+    /// and holds the horizon back until its outcome has been kept for the full time.
+    pub fn for_a_new_id_ms(&self) -> Option<u64> {
+        let logged = || self.logged.zip(self.bounds()).map(|(it, (low, high))| it.clamp(low, high));
+        self.believed.or_else(logged).map(|it| self.date_of(it))
+    }
+
     /// The true date is within these. `None` unless a majority have been heard.
     pub fn bounds_ms(&self) -> Option<RangeInclusive<u64>> {
         self.bounds().map(|(earliest, latest)| self.date_of(earliest)..=self.date_of(latest))
@@ -82,7 +108,7 @@ impl Dates {
         self.bounds_ms().map(|it| settled_ms.min(*it.start())..=*it.end())
     }
 
-    /// It is good for dating a new id, but not for refusing one.
+    /// It is not good enough for refusing an id.
     pub fn believed_ms(&self) -> Option<u64> {
         self.believed.map(|it| self.date_of(it))
     }

@@ -267,13 +267,21 @@ impl Coordinator {
                 self.handle_stamped(from, batch, Answer { term, stamps, seen });
             }
             (
-                ToCoordinator::Reminder { issued, unix_ms, believed_ms, hears_you, reaches },
+                ToCoordinator::Reminder {
+                    issued,
+                    unix_ms,
+                    believed_ms,
+                    logged_ms,
+                    hears_you,
+                    reaches,
+                },
                 None,
             ) => {
                 self.detours.hear(from, hears_you, reaches);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
                     self.shared.dates.hear(from, unix_ms, believed_ms);
+                    self.shared.dates.hear_of_log(logged_ms);
                 } else {
                     // A gateway that is in no group hears the date only by asking.
                     self.shared.send(from, self.reminder_for(from));
@@ -338,7 +346,7 @@ impl Coordinator {
 
     /// The date to put in a new id, once it is known. This node's own clock may be wrong.
     pub fn date_ms(&self) -> Option<u64> {
-        self.shared.dates.believed_ms()
+        self.shared.dates.for_a_new_id_ms()
     }
 
     pub fn parked(&self) -> usize {
@@ -391,10 +399,13 @@ impl Coordinator {
     fn reminder_for(&self, node: NodeId) -> ToCoordinator {
         let commits = self.deciders.iter().map(Decider::newest_commit);
         let issued = commits.fold(self.shared.stamper.issued(), Timestamp::max);
+        let horizon_ms = self.deciders.iter().filter_map(Decider::horizon_ms).max();
+        let retention_ms = self.shared.topology.file().retention.outcomes_s.saturating_mul(1_000);
         ToCoordinator::Reminder {
             issued,
             unix_ms: self.shared.clock.unix_ms,
-            believed_ms: self.date_ms(),
+            believed_ms: self.shared.dates.believed_ms(),
+            logged_ms: horizon_ms.map(|it| it.saturating_add(retention_ms)),
             hears_you: self.detours.hears(node),
             reaches: self.detours.reaches(),
         }

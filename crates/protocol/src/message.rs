@@ -187,6 +187,8 @@ pub enum ToCoordinator {
         unix_ms: u64,
         /// The date as the sender has had it from a majority, if it has.
         believed_ms: Option<u64>,
+        /// The date that the log has reached in a decision group that the sender leads.
+        logged_ms: Option<u64>,
         /// Whether the sender has lately had a reminder from the recipient.
         hears_you: bool,
         /// Those whom it hears, and who hear it.

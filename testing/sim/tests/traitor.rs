@@ -80,6 +80,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                     issued: Timestamp::MAX,
                     unix_ms: u64::MAX,
                     believed_ms: Some(0),
+                    logged_ms: Some(0),
                     hears_you: true,
                     reaches: vec![NodeId(0), NodeId(1), NodeId(2)],
                 }

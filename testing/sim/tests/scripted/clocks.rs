@@ -289,3 +289,25 @@ fn nobody_is_locked_out_though_all_the_clocks_and_ids_jump_ahead_for_many_period
     expires_on_time(&mut script, C0, ms(2_000))?;
     script.finish()
 }
+
+/// Of the two clocks that can be heard one is wrong, and nobody remembers which.
+#[test]
+fn a_coordinator_can_date_an_id_after_a_restart_with_one_away_and_one_clock_wrong() -> Result<()> {
+    each(0, &[YEAR_MS, -YEAR_MS], |ahead_ms| {
+        let mut script = Script::forgetful(60);
+        script.run_for(ms(1_000));
+        [C0, C1, C2].into_iter().for_each(|node| script.cluster.crash(node));
+        script.run_for(ms(2_000));
+        script.cluster.host(C1).clocks.jump_ms = ahead_ms;
+        [C0, C1].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(2_000));
+        for node in [C0, C1] {
+            let date_ms = script.cluster.date_ms(node).context("it has no date")?;
+            let off_ms = date_ms as i64 - script.new_id(0).unix_ms() as i64;
+            ensure!((-6_000..1_000).contains(&off_ms), "its date is out by {off_ms} ms");
+            let ask = dated(&mut script, off_ms);
+            script.decide(node, ask)?;
+        }
+        script.finish()
+    })
+}
