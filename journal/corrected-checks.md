@@ -737,3 +737,7 @@ where they had one. The test that no distance brings elections goes on to round 
 | change | why | as strict? |
 |---|---|---|
 | `an_administrator_cancels_an_id_for_no_other_application` is replaced by `an_administrator_who_names_the_wrong_application_stops_a_sale_that_has_yet_to_arrive` | It demanded that a sale commit after an administrator had been told `cancelled`, which is [the bug](admin-calls-a-sale-cancelled.md). | Its reason was that no other application may learn of the id. The new test demands that directly. The refusal after a commit is demanded by the test before it, which now catches `admin-sees-one-application`. |
+## A node that was told to exit
+
+`mishaps::a_cluster_file_that_cannot_work_is_refused_before_anything_changes` failed in three runs of three on crowded cores. It started nodes with `--exit-with-stdin` and no input, so a node could
+exit with 0, as told, before it had printed its refusal. The input now stays open for a minute. The assertions are the same, and a node that wrongly starts still fails them.

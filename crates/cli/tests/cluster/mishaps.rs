@@ -1,7 +1,7 @@
 //! Wrong settings, stray signals and false reports get a true answer, and never a crash.
 
 use std::process::{Command, Output};
-use std::{fs, path::Path};
+use std::{fs, io, path::Path, thread};
 
 use ledgerline_local::LocalCluster;
 use ledgerline_model::GroupId;
@@ -19,7 +19,14 @@ fn ledgerline(dir: &Path, words: &str) -> Command {
 }
 
 fn run_on(file: &Path, words: &str) -> Output {
-    ledgerline(Path::new("."), words).arg("--cluster").arg(file).output().unwrap()
+    // A node that wrongly starts ends with its input. If that were closed already, so might one that
+    // has yet to say why it will not start.
+    let (input, lifeline) = io::pipe().unwrap();
+    thread::spawn(move || {
+        thread::sleep(PATIENCE);
+        drop(lifeline);
+    });
+    ledgerline(Path::new("."), words).arg("--cluster").arg(file).stdin(input).output().unwrap()
 }
 
 fn edited(cluster: &LocalCluster, edit: impl FnOnce(&mut ClusterFile)) -> std::path::PathBuf {
