@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{Branch, Commit, Fence, PageSize, Place, ToShard, WritesHash, work};
+use ledgerline_protocol::{
+    Branch, Commit, Fence, Nonce, PageSize, Place, ToShard, WritesHash, work,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::cost;
@@ -25,6 +27,8 @@ pub struct Feeds(Vec<Feed>);
 pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
+    /// Of the takeover that set the fence.
+    pub fenced_by: Option<Nonce>,
     pub end: Place,
     commits: VecDeque<Kept>,
     bytes: usize,
@@ -100,7 +104,12 @@ impl Feeds {
 
     /// Where each feed ends now, without its commits.
     pub fn outline(&self) -> Self {
-        let outline = |&Feed { fence, end, .. }: &Feed| Feed { fence, end, ..Feed::default() };
+        let outline = |&Feed { fence, fenced_by, end, .. }: &Feed| Feed {
+            fence,
+            fenced_by,
+            end,
+            ..Feed::default()
+        };
         Self(self.0.iter().map(outline).collect())
     }
 
@@ -184,6 +193,11 @@ impl Feed {
 
     /// With the commits after the fence's place, or as many as fit.
     pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
+        if fence.leader.term == self.fence && self.fenced_by != Some(fence.nonce) {
+            // A shard on old disks has the term a second time. The first leader of it may have voted
+            // for commits that this replica has yet to apply, so this one must log a fence of its own.
+            return ToShard::Superseded(Term(self.fence.0.saturating_add(1)));
+        }
         let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
         let is_small = fence.size == PageSize::Small;
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };

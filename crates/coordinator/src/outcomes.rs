@@ -123,7 +123,8 @@ impl State {
                 return Applied::Decided(txn, Some(decided));
             }
             Record::Fence(fence) => {
-                self.feeds.of_mut(fence.shard).fence = fence.leader.term;
+                let feed = self.feeds.of_mut(fence.shard);
+                (feed.fence, feed.fenced_by) = (fence.leader.term, Some(fence.nonce));
                 return Applied::Fenced(fence);
             }
             Record::Logged(shard, place) => {

@@ -83,7 +83,8 @@ impl Node {
         let role = match topology.groups_of(me).next().map(|group| group.kind) {
             Some(GroupKind::Shard { store, .. }) => {
                 let store = ledgerline_stores::store_of(topology.stores()[store].kind);
-                let shard = Shard::new(replicas.remove(0), topology.clone(), me, store, tuning);
+                let (replica, life) = (replicas.remove(0), rng.u64(..));
+                let shard = Shard::new(replica, topology.clone(), me, store, tuning, life);
                 Role::Store(Box::new(shard))
             }
             _ => {

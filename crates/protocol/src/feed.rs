@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Leader, ToShard};
+use crate::{Leader, Nonce, ToShard};
 
 /// A commit's number in one feed. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub struct Fence {
     pub group: GroupId,
     pub shard: GroupId,
     pub leader: Leader,
+    /// Of its takeover.
+    pub nonce: Nonce,
     /// Who gets the page: the leader, or a follower that will pass it on.
     pub asker: NodeId,
     /// The leader has the feed up to here.
@@ -77,19 +79,19 @@ impl Fence {
         has_more: bool,
         end: Place,
     ) -> ToShard {
-        let Self { group, leader, after, size, .. } = *self;
+        let Self { group, leader, nonce, after, size, .. } = *self;
         if leader.term != in_force {
             return ToShard::Superseded(in_force);
         }
-        ToShard::Page(Page { group, term: leader.term, as_of, after, size, commits, has_more, end })
+        ToShard::Page(Page { group, nonce, as_of, after, size, commits, has_more, end })
     }
 }
 
-/// The next part of a feed, from a group whose log has the fence of this term.
+/// The next part of a feed, from a group whose log has the fence of this takeover.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     pub group: GroupId,
-    pub term: Term,
+    pub nonce: Nonce,
     /// The group's own term, in the last entry that the sender had applied.
     pub as_of: Term,
     /// As in the [`Fence`] that this answers.

@@ -30,12 +30,12 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
     let variants: Vec<protocol::Message> = match message {
         // In the name of the shard's own replica, and in that of the traitor's.
         Coordinator(ToCoordinator::Fence(fence)) if fence.shard != own.id => {
-            let Fence { group, leader, after, size, .. } = *fence;
+            let Fence { group, leader, nonce, after, size, .. } = *fence;
             let last = Fence { leader: Leader { term: Term(u64::MAX), ..leader }, ..*fence };
-            let (term, as_of) = (leader.term, Term(u64::MAX));
+            let as_of = Term(u64::MAX);
             let empty = Page {
                 group,
-                term,
+                nonce,
                 as_of,
                 after,
                 size,

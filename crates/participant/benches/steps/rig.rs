@@ -215,13 +215,13 @@ impl Rig {
         }
     }
 
-    fn send_page(&mut self, Fence { group, leader, after, size, .. }: Fence) {
+    fn send_page(&mut self, Fence { group, nonce, after, size, .. }: Fence) {
         let feed = if group == DECISIONS { &self.feed[..] } else { &[] };
         let commits = feed[after.0 as usize..].iter().take(COMMITS_PER_PAGE).cloned().collect();
-        let (term, end) = (leader.term, Place(feed.len() as u64));
+        let end = Place(feed.len() as u64);
         self.send(ToShard::Page(Page {
             group,
-            term,
+            nonce,
             as_of: Term(1),
             after,
             size,

@@ -26,8 +26,8 @@ use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
-    AttemptId, BranchBody, Every, Inquiry, Moment, Outbox, Page, Place, Reply, ToCoordinator,
-    ToShard,
+    AttemptId, BranchBody, Every, Inquiry, Moment, Nonce, Outbox, Page, Place, Reply,
+    ToCoordinator, ToShard,
 };
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
@@ -101,10 +101,10 @@ pub struct Context<'a> {
 }
 
 impl Leader {
-    pub fn new(term: Term, state: &State, setup: &Setup, now: Moment) -> Self {
+    pub fn new(nonce: Nonce, state: &State, setup: &Setup, now: Moment) -> Self {
         Self {
-            term,
-            phase: Phase::TakingOver(Box::new(Takeover::new(term, state, setup, now))),
+            term: nonce.term,
+            phase: Phase::TakingOver(Box::new(Takeover::new(nonce, state, setup, now))),
             keys: Keys::default(),
             sessions: <_>::default(),
             branches: <_>::default(),

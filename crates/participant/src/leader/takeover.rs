@@ -22,12 +22,12 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, Limits, NodeId, Term, status::Halt};
+use ledgerline_model::{GroupId, Limits, NodeId, status::Halt};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
-    self as protocol, BranchBody, Commit, Every, Fence, Moment, Outbox, Page, PageSize, Place,
-    ToCoordinator, ToShard, codec, probe,
+    self as protocol, BranchBody, Commit, Every, Fence, Moment, Nonce, Outbox, Page, PageSize,
+    Place, ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::Fetches;
 use ledgerline_storage::{Fault, Pins};
@@ -43,7 +43,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const COMMIT_WORK: Work = 500;
 
 pub struct Takeover {
-    term: Term,
+    nonce: Nonce,
     feeds: BTreeMap<GroupId, Feed>,
     stage: Stage,
     /// What has been fetched for the next commit.
@@ -113,14 +113,15 @@ impl Feed {
         Place(self.after.0.saturating_sub(self.commits.len() as u64))
     }
 
-    fn fence(&self, group: GroupId, term: Term, size: PageSize, cx: &Context) -> Fence {
-        let (shard, leader) = (cx.replica.group(), protocol::Leader { node: cx.setup.me, term });
-        Fence { group, shard, leader, asker: cx.setup.me, after: self.after, size }
+    fn fence(&self, group: GroupId, nonce: Nonce, size: PageSize, cx: &Context) -> Fence {
+        let (shard, leader) =
+            (cx.replica.group(), protocol::Leader { node: cx.setup.me, term: nonce.term });
+        Fence { group, shard, leader, nonce, asker: cx.setup.me, after: self.after, size }
     }
 }
 
 impl Takeover {
-    pub fn new(term: Term, state: &State, setup: &Setup, now: Moment) -> Self {
+    pub fn new(nonce: Nonce, state: &State, setup: &Setup, now: Moment) -> Self {
         let feed = |group| {
             let after = state.progress.place(group);
             (
@@ -137,7 +138,7 @@ impl Takeover {
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
         let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
-        Self { term, feeds, stage, pins: Pins::default(), is_vouched: false }
+        Self { nonce, feeds, stage, pins: Pins::default(), is_vouched: false }
     }
 
     pub fn is_done(&self) -> bool {
@@ -166,8 +167,8 @@ impl Takeover {
         log: &Progress,
         cx: &mut Context,
     ) -> bool {
-        let Page { group, term, after, size, mut commits, has_more, end, .. } = page;
-        let feed = self.feeds.get_mut(&group).filter(|_| term == self.term);
+        let Page { group, nonce, after, size, mut commits, has_more, end, .. } = page;
+        let feed = self.feeds.get_mut(&group).filter(|_| nonce == self.nonce);
         let Some(feed) = feed.filter(|feed| after <= feed.after && !feed.is_complete) else {
             return false;
         };
@@ -186,7 +187,7 @@ impl Takeover {
         if !feed.is_complete && is_time_to_ask {
             probe!("a feed takes several pages");
             feed.asked = Some((from, feed.after, cx.now));
-            let fence = feed.fence(group, term, PageSize::Full, cx);
+            let fence = feed.fence(group, nonce, PageSize::Full, cx);
             // The next is asked for by the same way, which may be through a follower.
             let next = if cx.setup.topology.is_coordinator(from) {
                 ToCoordinator::Fence(fence).into()
@@ -245,7 +246,7 @@ impl Takeover {
         }
         let needs_help = cx.now - *since >= ASK_FOR_HELP_AFTER;
         for (&group, feed) in self.feeds.iter().filter(|(_, feed)| !feed.is_complete) {
-            let fence = feed.fence(group, self.term, PageSize::Small, cx);
+            let fence = feed.fence(group, self.nonce, PageSize::Small, cx);
             ask_for_page(fence, cx.setup, cx.out);
             if needs_help {
                 cx.tell_followers(ToShard::Fence(fence));
