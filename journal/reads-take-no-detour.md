@@ -1,11 +1,16 @@
-# A coordinator that is cut off from one shard's leader cannot read that shard
+# A coordinator that was cut off from one shard's leader could not read that shard
 
-**Open.** It is what remains of [nobody-relays](nobody-relays.md). It costs time, and gives no wrong answer.
-
-**How it shows.** Reads of that shard time out at that coordinator for as long as the link is cut, unless the shard changes its leader. Other coordinators serve them.
+**How it showed.** Reads of that shard timed out at that coordinator for as long as the link was cut, unless the shard changed its leader. It is what remained of [nobody-relays](nobody-relays.md).
 
 **Cause.** Detours are found from the reminders that coordinators exchange, and store nodes send none.
 
-**What was considered.** Nothing was built. A late read could be handed to another coordinator. But a read that is late is far more often slow than cut off, and doing it twice would add to an overload. It needs evidence of the cut first.
+**Fix.** A gateway whose read is late already asks who leads the shard. Once three such questions have gone unanswered, it sends that shard's reads to the other coordinators within its reach, in turn. They pass each on, and the answer back, and keep no state.
+The gateway goes on asking, and the leader's first answer ends the detour. The read keeps its timestamp and its fence, so it is as safe as any other.
 
-**Test.** `detours::a_coordinator_that_is_cut_from_a_shards_leader_alone_can_read`, an expected failure.
+A slow read causes no detour, since the questions do not queue behind reads. The leader knows a read by its gateway and number, so it does it once whichever way it comes.
+
+**Tests.** `detours::a_coordinator_that_is_cut_from_a_shards_leader_alone_can_read`, and the next.
+
+**Cost.** The first read after a cut waits for up to 1.6 s, and later ones take one more hop. A helper that is cut off too costs a resend, 0.4 s. The peer protocol has two more messages.
+
+**Checked.** No independent check has tried it yet.

@@ -20,7 +20,7 @@
 | S14 | A shard needs every decision group | [Open](shard-waits-for-unrelated-group.md), not yet tried. |
 | S15 | A rebooted replica, with another away | [Impossible](rebooted-replica-waits.md). |
 | S16 | A flood of `resolve` calls | Fixed in part, and [still open](resolve-flood.md). |
-| S17 | Nobody relays | [Fixed](nobody-relays.md) for outcomes. [Open](reads-take-no-detour.md) for reads. |
+| S17 | Nobody relays | [Fixed](nobody-relays.md), and [for reads](reads-take-no-detour.md). |
 | S18, S21 | Overload, and recovery from it | Open: [surges](retries-outlast-the-surge.md), [pauses](short-pause-jams-commits.md) and [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
 | S19 | Distant followers | [Fixed](distant-followers-keep-a-sick-leader.md). |
 | S20 | A lookup may say "unknown" for ever | By design: only `resolve` can make final an id that never arrived. |

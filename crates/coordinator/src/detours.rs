@@ -4,6 +4,9 @@
 //! as long as that lasted. The reminders that coordinators exchange show which links work both ways.
 //! Raft's messages take no detour: a group needs only a majority. A wrong choice loses messages, and
 //! so costs time.
+//!
+//! Store nodes send no reminders. If a shard's leader does not answer the `directory`, any coordinator
+//! within reach is asked to relay the reads.
 
 use std::collections::BTreeMap;
 
@@ -69,6 +72,13 @@ impl Detours {
         }
         let choose = |helpers: Vec<NodeId>| helpers[self.round as usize % helpers.len()];
         self.via = ways.into_iter().map(|(node, helpers)| (node, choose(helpers))).collect();
+    }
+
+    /// They take turns, since some may be cut off from the shard too.
+    pub fn helper_for(&self, read: u64) -> Option<NodeId> {
+        let reached = self.reaches();
+        let turn = read.wrapping_add(self.round).checked_rem(reached.len() as u64)?;
+        Some(reached[turn as usize])
     }
 
     /// Whom to send what, so that this message gets there.

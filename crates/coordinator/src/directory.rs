@@ -11,6 +11,9 @@ use ledgerline_protocol::{Every, Leader, Message, Moment, Outbox};
 /// if it stays silent, clients are told that its group has no leader.
 const OVERDUE_ROUNDS: u32 = 6;
 const SILENT_ROUNDS: u32 = 8;
+/// A leader that has left more questions than this unanswered may be cut off from this node. A busy one
+/// still answers them, since they do not queue behind reads.
+const UNANSWERED: u32 = 2;
 
 pub struct Directory {
     /// Indexed by group.
@@ -18,6 +21,8 @@ pub struct Directory {
     /// Indexed by group: the rounds since a decision leader last spoke. They are counted rather than
     /// timed, so that a node that was stalled blames nobody for it.
     silences: Vec<u32>,
+    /// Indexed by group: how often it has been asked since its leader last spoke.
+    unanswered: Vec<u32>,
     doubted: BTreeSet<GroupId>,
     asking: Every,
 }
@@ -27,6 +32,7 @@ impl Directory {
         let leaders = vec![None; topology.groups().len()];
         Self {
             silences: vec![0; leaders.len()],
+            unanswered: vec![0; leaders.len()],
             leaders,
             doubted: BTreeSet::new(),
             asking: Every::new(Duration::from_millis(100)),
@@ -58,8 +64,13 @@ impl Directory {
         }
         if *known == Some(leader) {
             self.silences[usize::from(group.0)] = 0;
+            self.unanswered[usize::from(group.0)] = 0;
         }
         is_news
+    }
+
+    pub fn is_out_of_reach(&self, group: GroupId) -> bool {
+        self.unanswered[usize::from(group.0)] > UNANSWERED
     }
 
     /// The group's leader has been silent.
@@ -79,6 +90,8 @@ impl Directory {
         let doubted = mem::take(&mut self.doubted);
         for group in topology.groups() {
             if self.leader_of(group.id).is_none() || doubted.contains(&group.id) {
+                let unanswered = &mut self.unanswered[usize::from(group.id.0)];
+                *unanswered = unanswered.saturating_add(1);
                 out.extend(group.members.map(|member| (member, Message::WhoLeads(group.id))));
             }
         }

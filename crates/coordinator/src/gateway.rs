@@ -509,14 +509,28 @@ impl Call {
             &Work::Read { ref awaited, fresh, ref gathered, .. } => {
                 let (snapshot, patience) = (gathered.snapshot(), self.deadline - now);
                 for part in awaited {
-                    let Some(leader) = shared.directory.leader_of(part.shard) else { continue };
                     let (fence, queries) =
                         (shared.stamper.fence_of(part.shard), part.queries.clone());
-                    let read = ShardRead { number, snapshot, now: fresh, fence, queries, patience };
-                    shared.send(leader.node, ToShard::Read(read));
+                    let (origin, now) = (None, fresh);
+                    let read =
+                        ShardRead { number, origin, snapshot, now, fence, queries, patience };
+                    send_read(part.shard, read, shared);
                 }
             }
         }
+    }
+}
+
+fn send_read(shard: GroupId, read: ShardRead, shared: &mut Shared) {
+    if shared.directory.is_out_of_reach(shard)
+        && let Some(helper) = shared.detours.helper_for(read.number)
+    {
+        probe!("a read goes by way of another coordinator");
+        // The detour ends with the leader's next answer.
+        shared.directory.doubt(shard);
+        shared.send(helper, ToCoordinator::RelayRead(shard, read));
+    } else if let Some(leader) = shared.directory.leader_of(shard) {
+        shared.send(leader.node, ToShard::Read(read));
     }
 }
 

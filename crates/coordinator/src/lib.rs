@@ -37,8 +37,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Every, Inquiry, Leader, Message, Nonce, Outbox, Request, RequestId, Response,
-    ToCoordinator, Tuning, work,
+    Clock, Every, Inquiry, Leader, Message, Nonce, Outbox, Request, RequestId, Response, ShardRead,
+    ToCoordinator, ToShard, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -62,7 +62,6 @@ pub struct Coordinator {
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
     stamped: VecDeque<(Purpose, Timestamp)>,
     reminding: Every,
-    detours: Detours,
 }
 
 /// What every part of the node uses.
@@ -74,6 +73,7 @@ struct Shared {
     clock: Clock,
     budget: Budget,
     dates: Dates,
+    detours: Detours,
     directory: Directory,
     stamper: Stamper,
     tokens: Tokens,
@@ -123,6 +123,7 @@ impl Coordinator {
             shared: Shared {
                 budget: Budget::new(&tuning),
                 dates: Dates::new(&topology),
+                detours: Detours::new(me),
                 directory: Directory::new(&topology),
                 stamper: Stamper::new(first_number),
                 tokens: Tokens::default(),
@@ -134,7 +135,6 @@ impl Coordinator {
             },
             stamped: VecDeque::new(),
             reminding: Every::new(REMINDER_PERIOD),
-            detours: Detours::new(me),
         }
     }
 
@@ -255,8 +255,21 @@ impl Coordinator {
                     catalog.handle_serves(group, nonce, newest, &fences);
                 }
             }
-            (ToCoordinator::Readings { read, result }, Some(shard)) => {
+            (ToCoordinator::Readings { read, origin: None, result }, Some(shard))
+            | (ToCoordinator::RelayedReadings { shard, read, result }, None) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
+            }
+            (ToCoordinator::Readings { read, origin: Some(to), result }, Some(shard))
+                if self.shared.detours.hears(to) =>
+            {
+                self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
+            }
+            (ToCoordinator::RelayRead(shard, read), None) => {
+                self.shared.directory.doubt(shard);
+                if let Some(leader) = self.shared.directory.leader_of(shard) {
+                    let read = ShardRead { origin: Some(from), ..read };
+                    self.shared.send(leader.node, ToShard::Read(read));
+                }
             }
             (ToCoordinator::Stamp { batch, count }, None) => {
                 if let Some(catalog) = &mut self.catalog {
@@ -277,7 +290,7 @@ impl Coordinator {
                 },
                 None,
             ) => {
-                self.detours.hear(from, hears_you, reaches);
+                self.shared.detours.hear(from, hears_you, reaches);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
                     self.shared.dates.hear(from, unix_ms, believed_ms);
@@ -330,7 +343,7 @@ impl Coordinator {
 
     /// Whom to send what, so that a message gets to another node.
     pub fn route(&self, to: NodeId, message: Message) -> (NodeId, Message) {
-        self.detours.route(to, message)
+        self.shared.detours.route(to, message)
     }
 
     /// Responses to accepted requests, to be drained.
@@ -389,7 +402,7 @@ impl Coordinator {
 
     fn remind(&mut self) {
         if self.reminding.is_due(self.shared.clock.now) {
-            self.detours.begin_round();
+            self.shared.detours.begin_round();
             for &node in self.shared.topology.clone().coordinators() {
                 self.shared.out.push((node, self.reminder_for(node).into()));
             }
@@ -406,8 +419,8 @@ impl Coordinator {
             unix_ms: self.shared.clock.unix_ms,
             believed_ms: self.shared.dates.believed_ms(),
             logged_ms: horizon_ms.map(|it| it.saturating_add(retention_ms)),
-            hears_you: self.detours.hears(node),
-            reaches: self.detours.reaches(),
+            hears_you: self.shared.detours.hears(node),
+            reaches: self.shared.detours.reaches(),
         }
     }
 

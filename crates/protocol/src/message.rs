@@ -165,6 +165,16 @@ pub enum ToCoordinator {
     },
     Readings {
         read: u64,
+        /// As in [`ShardRead`].
+        origin: Option<NodeId>,
+        result: Result<Readings, ReadFailure>,
+    },
+    /// From a gateway that hears nothing from the shard's leader, to another that passes it on...
+    RelayRead(GroupId, ShardRead),
+    /// ...and passes the answer back.
+    RelayedReadings {
+        shard: GroupId,
+        read: u64,
         result: Result<Readings, ReadFailure>,
     },
     /// To the catalog's replicas. Each answers with its term, and the leader with timestamps too.
@@ -280,6 +290,8 @@ impl Inquiry {
 pub struct ShardRead {
     /// The gateway's number for it.
     pub number: u64,
+    /// That gateway, if the sender has only passed it on.
+    pub origin: Option<NodeId>,
     pub snapshot: Timestamp,
     /// Issued after the read began. If the snapshot is older, this asks whether it is stale by now.
     pub now: Timestamp,

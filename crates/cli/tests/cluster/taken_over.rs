@@ -110,7 +110,8 @@ async fn a_store_nodes_key_poses_as_nobody_and_neither_commits_nor_reads_elsewhe
             link.tell(Ask(RequestId(1), request, patience));
         }
         let (queries, fence) = (plan.parts[0].queries.clone(), Default::default());
-        let read = ShardRead { number: 1, snapshot: at, now: at, fence, queries, patience };
+        let read =
+            ShardRead { number: 1, origin: None, snapshot: at, now: at, fence, queries, patience };
         link.tell(Shard(ToShard::Read(read)));
         for heard in link.listen(Duration::from_secs(1)).expect("under its own name it is a peer") {
             let is_an_answer = matches!(

@@ -154,7 +154,15 @@ impl Rig {
         self.reads += 1;
         let (number, snapshot, fence) = (self.reads, snapshot.unwrap_or(now), self.leader.1);
         let patience = PATIENCE;
-        self.send(ToShard::Read(ShardRead { number, snapshot, now, fence, queries, patience }));
+        self.send(ToShard::Read(ShardRead {
+            number,
+            origin: None,
+            snapshot,
+            now,
+            fence,
+            queries,
+            patience,
+        }));
     }
 
     pub fn send(&mut self, message: ToShard) {

@@ -24,6 +24,8 @@ pub struct Read {
     ticket: Ticket,
     /// The gateway, and its number for the read.
     sender: (NodeId, u64),
+    /// Whom the latest copy came from: that gateway, or another that passed it on.
+    via: NodeId,
     /// Each repeat moves it on, so a read ends soon after its gateway has stopped asking.
     deadline: Moment,
     queries_bytes: usize,
@@ -103,17 +105,18 @@ impl Leader {
         read: ShardRead,
         cx: &mut Context,
     ) -> Result<(), Fault> {
-        let ShardRead { number, snapshot, now, fence, queries: encoded, patience } = read;
+        let ShardRead { number, origin, snapshot, now, fence, queries: encoded, patience } = read;
+        let sender = (origin.unwrap_or(from), number);
         work::charge(READ_WORK);
         if self.term < fence {
             probe!("a fenced leader is asked to read");
             return Ok(());
         }
         let deadline = cx.now + patience.min(READ_LEASE);
-        if let Some(&ticket) = self.reads.senders.get(&(from, number)) {
+        if let Some(&ticket) = self.reads.senders.get(&sender) {
             probe!("a read is sent again while it is under way");
             let read = self.reads.remove(ticket).expect("it is indexed");
-            self.reads.insert(Read { deadline, ..read });
+            self.reads.insert(Read { deadline, via: from, ..read });
             return Ok(());
         }
         work::charge(BYTE_WORK * encoded.len() as Work);
@@ -123,7 +126,8 @@ impl Leader {
         let flow = Flow::of_reads(queries.first().map_or("", Query::partition));
         let read = Read {
             ticket: self.take_ticket(),
-            sender: (from, number),
+            sender,
+            via: from,
             deadline,
             queries_bytes: encoded.len(),
             share: Share::empty(flow),
@@ -222,6 +226,7 @@ impl Leader {
         self.memory.release(&mut read.share);
         self.fetches.forget(read.ticket);
         let (gateway, number) = read.sender;
-        cx.out.push((gateway, ToCoordinator::Readings { read: number, result }.into()));
+        let origin = (gateway != read.via).then_some(gateway);
+        cx.out.push((read.via, ToCoordinator::Readings { read: number, origin, result }.into()));
     }
 }

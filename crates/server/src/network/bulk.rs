@@ -24,7 +24,11 @@ pub fn is_bulk(message: &Message) -> bool {
         message,
         Message::Protocol(
             Shard(ToShard::Read(_))
-                | Coordinator(ToCoordinator::Readings { .. })
+                | Coordinator(
+                    ToCoordinator::Readings { .. }
+                        | ToCoordinator::RelayRead(..)
+                        | ToCoordinator::RelayedReadings { .. }
+                )
                 | protocol::Message::Request(_, Request::Commit(_), _)
                 | protocol::Message::Detour(Detour { is_bulk: true, .. })
         )

@@ -24,11 +24,16 @@ fn an_outcome_can_be_had_from_a_coordinator_that_is_cut_from_the_leader_alone() 
 fn reads_though_cut_from(leader: NodeId) -> Result<()> {
     let mut script = Script::new();
     script.cut(&[C1], &[leader]);
+    reads(&mut script)?;
+    script.finish()
+}
+
+fn reads(script: &mut Script) -> Result<()> {
     let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
     let answer = script.call(C1, read, ms(5_000));
     let is_read = matches!(answer, Some(Response::Read(_) | Response::Gathered(_)));
     ensure!(is_read, "the read got {answer:?}");
-    script.finish()
+    Ok(())
 }
 
 #[test]
@@ -36,9 +41,26 @@ fn a_coordinator_that_is_cut_from_the_catalogs_leader_alone_can_read() -> Result
     reads_though_cut_from(C0)
 }
 
-// Known issue: reads-take-no-detour
 #[test]
-#[should_panic(expected = "the read got Some(Unavailable")]
-fn a_coordinator_that_is_cut_from_a_shards_leader_alone_can_read() {
-    reads_though_cut_from(SEATS[0]).unwrap();
+fn a_coordinator_that_is_cut_from_a_shards_leader_alone_can_read() -> Result<()> {
+    reads_though_cut_from(SEATS[0])
+}
+
+/// It never hears who leads the shard, and one of the other two coordinators is of no help.
+#[test]
+fn reads_go_round_a_cut_for_as_long_as_it_lasts() -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.cut(&[C0, C1], &SEATS);
+    script.cluster.crash(C1);
+    script.cluster.start(C1);
+    (0..5).try_for_each(|_| reads(&mut script))?;
+
+    script.cluster.heal();
+    script.run_for(ms(300));
+    script.hold(|_, message| message.contains("RelayRead"));
+    reads(&mut script)?;
+    ensure!(script.cluster.held.is_empty(), "the detour outlasts the cut");
+    script.cluster.hold = None;
+    script.finish()
 }
