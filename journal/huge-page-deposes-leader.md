@@ -1,13 +1,22 @@
-# A shard never finishes a takeover whose commits each take seconds to arrive
+# A shard never finished a takeover whose commits each took seconds to arrive
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** On links of 10 Mbit/s, a shard that restarted with three unlogged commits of 3 MB had not served after 45 s, and was in its thirtieth term.
 
-**How it shows.** On links of 10 Mbit/s, a shard that restarts with three unlogged commits of 3 MB had not served after 45 s, and was in its thirtieth term. At 50 Mbit/s,
-five such commits took 6.4 s, where their bytes need 2.4. Commits of 250 KB are no trouble at 10 Mbit/s.
+**Cause.** There were three. A commit is never split, so one page fills a link for over two seconds.
 
-**Cause.** Not known. [Pages no longer pile up](takeover-asks-jam-links.md), but a commit is never split, so one page fills a link for over two seconds. The leader is replaced meanwhile, and
-its successor begins again. It may be that it hands over because the coordinators seem out of reach.
+1. The pongs behind it were late, so a follower seemed to reach more, and the leader handed over. Its successor began again.
+2. After 400 ms the leader asked another replica for the same page, and in the end its own followers. Their copies then held up the answers to its heartbeats.
+3. A replayed commit went to the followers in pieces of 1 MiB. Each held up heartbeats for 0.8 s, so they elected another leader.
 
-**Tried.** Having followers fetch a page from only one replica, which is kept. Not asking the followers for two seconds after a direct answer. Neither changed the result.
+**Fix.** A page says how large the next will be, and the leader gives that one as long as it needs at 8 Mbit/s before it turns to another replica. Meanwhile what the leader reaches, and how soon, is not held against it. Its disk still is, and so is a page that it has to ask for again. Nor does it hand back to the preferred leader.
+A follower asks for a large entry in pieces that begin at 64 KiB, and doubles them only while that adds under 50 ms to their round trip.
 
-**Expected to fail:** `testing/defects/huge-page-deposes-leader.py`.
+**Tests.** `takeover::a_leader_keeps_its_shard_while_commits_of_megabytes_cross_slow_links`, and `testing/defects/huge-page-deposes-leader.py` by hand.
+
+**Cost.** If a replica dies just after it was asked for a page, the takeover loses 0.9 s for a usual full page where it lost 0.4, and 3.4 s for a commit of 3 MB. An entry of over 1 MiB takes three or four more round trips. Two messages have new fields.
+
+**What is left.** Below 8 Mbit/s a page is still taken for lost. A leader that is also cut off from the coordinators gets its pages through a follower, and a huge one can then still cost it its term.
+
+**Attempts that failed.** Having followers fetch a page from only one replica, which is kept. Not asking the followers for two seconds after a direct answer. Each left the other causes.
+
+**Checked.** No independent check has tried it yet.

@@ -9,7 +9,7 @@
 
 The Rust client, if it cannot reach a leader itself, also passes over the coordinators that name no leader for that group. During an election a slow call may then be resent once or twice more.
 
-**What it does not cover.** A link that is only slow or lossy is still used, and there is no way through two others. A coordinator that is cut off from a shard's leader [gets no help from this](reads-take-no-detour.md).
+**What it does not cover.** A link that is only slow or lossy is still used, and there is no way through two others. A coordinator that is cut off from a shard's leader [has another way](reads-take-no-detour.md).
 
 **Tests.** `scripted/detours.rs`, and `calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it` in `crates/client/src/routes.rs`. `rush` [no longer avoids](corrected-checks.md#a-coordinator-that-is-cut-off-from-the-leader) such a coordinator.
 

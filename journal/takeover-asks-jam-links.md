@@ -10,10 +10,9 @@ A follower that helps asks one replica too. Pages may now overlap. The script's 
 
 **Test.** `takeover::a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again`, and the story after it.
 
-**Cost.** A feed of over 2 KB takes one more round trip. A lost full page costs 400 ms, not 50. Where a page takes over 400 ms, several replicas may each send
-it once. A fence, which is also a record of the log, and a page have new fields.
+**Cost.** A feed of over 2 KB takes one more round trip. A lost full page costs 400 ms, not 50, and [longer if it is large](huge-page-deposes-leader.md). A fence, which is also a record of the log, and a page have new fields.
 
 **Not chosen.** To pause the questions after each page leaves the first page, and any that takes longer than the pause, to pile up as before.
 
 **Checked.** An independent check tried links of 10 to 100 Mbit/s. It found that a follower passed on every replica's full page, which is fixed and has a test. With commits of 3 MB, a takeover was late
-at 50 Mbit/s and never ended at 10. That is [still open](huge-page-deposes-leader.md).
+at 50 Mbit/s and never ended at 10. That [has been fixed since](huge-page-deposes-leader.md).

@@ -15,7 +15,6 @@ pytestmark = pytest.mark.script
 TIMED_OUT = 124
 
 OPEN = [
-    "huge-page-deposes-leader",
     "newer-disks-count-as-lost",
     "offers-jam-a-link",
     "old-majority-reuses-a-term",

@@ -210,8 +210,9 @@ impl Feed {
             Some(commit.clone())
         });
         let commits = Vec::from_iter(commits);
-        let has_more = first + commits.len() < self.commits.len();
-        fence.answer(self.fence, as_of, commits, has_more, self.end)
+        let next = self.commits.get(first + commits.len());
+        let next_bytes = next.map_or(0, |it| size(&it.commit.body).max(most_bytes.min(self.bytes)));
+        fence.answer(self.fence, as_of, commits, next_bytes, self.end)
     }
 }
 

@@ -76,14 +76,14 @@ impl Fence {
         in_force: Term,
         as_of: Term,
         commits: Vec<Commit>,
-        has_more: bool,
+        next_bytes: usize,
         end: Place,
     ) -> ToShard {
         let Self { group, leader, nonce, after, size, .. } = *self;
         if leader.term != in_force {
             return ToShard::Superseded(in_force);
         }
-        ToShard::Page(Page { group, nonce, as_of, after, size, commits, has_more, end })
+        ToShard::Page(Page { group, nonce, as_of, after, size, commits, next_bytes, end })
     }
 }
 
@@ -98,8 +98,8 @@ pub struct Page {
     pub after: Place,
     pub size: PageSize,
     pub commits: Vec<Commit>,
-    /// The sender has commits that did not fit.
-    pub has_more: bool,
+    /// About how large the next full page is. Zero unless the sender has commits that did not fit.
+    pub next_bytes: usize,
     /// The feed cannot grow beyond this until the new leader votes.
     pub end: Place,
 }

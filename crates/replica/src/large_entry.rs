@@ -2,7 +2,8 @@
 //!
 //! One commit can write megabytes, which take longer to cross a slow link than a follower waits for
 //! its leader. So the leader only announces such an entry, and the follower fetches it a piece at a
-//! time. Other messages then wait behind one piece at most.
+//! time. Other messages then wait behind one piece at most. The first piece is small, and later ones
+//! grow only while that adds little to their round trip, so that wait is short on any link.
 //!
 //! The leader keeps no state for this. To Raft, the announcement is an append that was lost: the
 //! follower rejects those that come after it, and the leader repeats it with each heartbeat.
@@ -16,9 +17,14 @@ use crate::forks::Print;
 use crate::message::{Message, RaftMessage};
 use crate::{Position, Replica, Seat};
 
-/// A piece is this many chunks, and an entry of up to one piece is sent whole. Three such entries are
+/// A piece is at most this many chunks, and an entry of up to one piece is sent whole. Three such entries are
 /// under way at most, and take 250 ms at 100 Mbit/s (calculated).
 const PIECE_CHUNKS: usize = 2;
+/// This takes 52 ms at 10 Mbit/s.
+const FIRST_PIECE_BYTES: usize = 64 << 10;
+/// The next piece is twice or half as large if the last took so much longer than the quickest.
+const GROW_BELOW_TICKS: u64 = 2;
+const SHRINK_ABOVE_TICKS: u64 = 4;
 /// A piece that has not come after this long is asked for again (guessed).
 const RETRY_TICKS: u64 = 10;
 
@@ -35,6 +41,27 @@ pub struct Assembly {
     announcement: Announcement,
     data: Vec<u8>,
     asked_tick: u64,
+    piece_bytes: usize,
+    quickest_ticks: u64,
+}
+
+impl Assembly {
+    fn new(announcement: Announcement) -> Self {
+        let (piece_bytes, quickest_ticks) = (FIRST_PIECE_BYTES, u64::MAX);
+        Self { announcement, data: Vec::new(), asked_tick: 0, piece_bytes, quickest_ticks }
+    }
+
+    fn add(&mut self, piece: &[u8], tick: u64) {
+        self.data.extend_from_slice(piece);
+        let ticks = tick - self.asked_tick;
+        self.quickest_ticks = self.quickest_ticks.min(ticks);
+        self.piece_bytes = match ticks - self.quickest_ticks {
+            ..GROW_BELOW_TICKS => 2 * piece.len(),
+            GROW_BELOW_TICKS..=SHRINK_ABOVE_TICKS => piece.len(),
+            _ => piece.len() / 2,
+        }
+        .max(FIRST_PIECE_BYTES);
+    }
 }
 
 impl Replica {
@@ -73,15 +100,15 @@ impl Replica {
         match assembly.as_mut().filter(|it| it.announcement.entry == announcement.entry) {
             Some(it) if self.ticks < it.asked_tick + RETRY_TICKS => return,
             Some(it) => it.announcement = announcement,
-            None => *assembly = Some(Assembly { announcement, data: Vec::new(), asked_tick: 0 }),
+            None => *assembly = Some(Assembly::new(announcement)),
         }
         self.ask_for_piece(from);
     }
 
-    pub(crate) fn send_piece(&mut self, to: Seat, entry: Position, offset: usize) {
+    pub(crate) fn send_piece(&mut self, to: Seat, entry: Position, offset: usize, most: usize) {
         let held = self.raft.store().entry(entry.index).filter(|it| it.term == entry.term);
         if let Some(Entry { data, .. }) = held.filter(|it| offset < it.data.len()) {
-            let bytes = data.slice(offset..data.len().min(offset + self.piece_bytes()));
+            let bytes = data.slice(offset..data.len().min(offset + most.min(self.piece_bytes())));
             self.send(to, Message::Piece { entry, offset, bytes });
         }
     }
@@ -97,7 +124,7 @@ impl Replica {
         let is_awaited =
             |it: &&mut Assembly| (it.announcement.entry.position, it.data.len()) == (entry, offset);
         let Some(assembly) = slot.as_mut().filter(is_awaited) else { return };
-        assembly.data.extend_from_slice(&bytes);
+        assembly.add(&bytes, self.ticks);
         let Some(whole) = slot.take_if(|it| it.data.len() == it.announcement.bytes) else {
             return self.ask_for_piece(from);
         };
@@ -119,6 +146,7 @@ impl Replica {
         let assembly = self.links[leader.0].assembly.as_mut().expect("it has begun");
         assembly.asked_tick = self.ticks;
         let (entry, offset) = (assembly.announcement.entry.position, assembly.data.len());
-        self.send(leader, Message::WantPiece { entry, offset });
+        let most = assembly.piece_bytes;
+        self.send(leader, Message::WantPiece { entry, offset, most });
     }
 }

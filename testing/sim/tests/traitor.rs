@@ -40,7 +40,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                 after,
                 size,
                 commits: Vec::new(),
-                has_more: false,
+                next_bytes: 0,
                 end: after,
             };
             vec![

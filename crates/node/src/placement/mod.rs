@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::cpu::CpuMeter;
 use self::hand_back::{HandBack, Offer};
-use self::policy::{Health, Policy, Reason};
+use self::policy::{Gaps, Health, Policy, Reason};
 use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Pong, Prober};
 use crate::{Message, role::Role};
 
@@ -188,7 +188,8 @@ impl Placement {
         if self.rounds.is_due(self.now) {
             self.cpu.begin_round();
             self.prober.begin_round();
-            role.replicas().for_each(|replica| self.begin_round(replica));
+            let is_fetching = matches!(role, Role::Store(shard) if shard.is_fetching());
+            role.replicas().for_each(|replica| self.begin_round(replica, is_fetching));
         }
         self.answer_checks(role);
         while let Some((to, group, signal)) = self.signals.pop() {
@@ -314,7 +315,7 @@ impl Placement {
         self.place(replica, false);
     }
 
-    fn begin_round(&mut self, replica: &mut Replica) {
+    fn begin_round(&mut self, replica: &mut Replica, is_fetching: bool) {
         let (topology, now) = (self.topology.clone(), self.now);
         let group = topology.group(replica.group());
         let watched = self.watched(group.id);
@@ -338,7 +339,13 @@ impl Placement {
             }
             return;
         }
-        policy.lead(mine, now);
+        // A takeover's page holds up the pongs behind it, as it would any successor's, who would
+        // also have to begin again.
+        let unhindered = Health { gaps: Gaps::default(), waiting_ms: 0, ..mine };
+        policy.lead(if is_fetching { unhindered } else { mine }, now);
+        if is_fetching {
+            policy.miss_preferred();
+        }
         let (is_in_doubt, is_due) = (policy.is_in_doubt(), policy.is_due_to_hand_back());
         let (thorough, preferred) = (mine.gaps.leaders > 0, group.members[0]);
         self.ping_for(group, thorough);

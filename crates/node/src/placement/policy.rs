@@ -245,7 +245,7 @@ impl Policy {
         from == self.preferred && term.probation == TRIAL_ROUND
     }
 
-    /// The preferred leader is down, silent, draining or catching up.
+    /// The preferred leader is down, silent, draining or catching up, or must wait for a takeover.
     pub fn miss_preferred(&mut self) {
         self.term.iter_mut().for_each(|term| term.probation = 0);
     }

@@ -234,7 +234,7 @@ impl Rig {
             after,
             size,
             commits,
-            has_more: false,
+            next_bytes: 0,
             end,
         }));
     }

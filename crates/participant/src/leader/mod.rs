@@ -128,6 +128,10 @@ impl Leader {
         matches!(self.phase, Phase::Serving { .. })
     }
 
+    pub fn is_fetching(&self, now: Moment) -> bool {
+        matches!(&self.phase, Phase::TakingOver(takeover) if takeover.is_fetching(now))
+    }
+
     /// Whether another turn is due at once.
     pub fn has_more(&self) -> bool {
         self.has_more

@@ -8,7 +8,7 @@
 //! It keeps asking every replica, but only for a small page. The rest of a long feed it has from one
 //! of those that answer, a full page at a time. If a page is late, it turns to the next replica that
 //! answers. That answer cannot have overtaken a full page from the same replica, so however slow a
-//! link is, pages do not pile up in it.
+//! link is, pages do not pile up in it. A commit is never split, so a page is late only by its size.
 //!
 //! The replay takes as many turns as it needs, and its results are logged as it goes. If this leader
 //! fails too, its successor therefore has less to do, not more.
@@ -39,6 +39,8 @@ use crate::state::{Progress, State};
 use crate::{Setup, locks::Owner, view::BYTE_WORK};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A page may take this long for each byte before another replica is asked for it. That is 8 Mbit/s.
+const PER_BYTE: Duration = Duration::from_micros(1);
 /// The estimated cost of choosing the next commit and setting it up, apart from its bytes.
 const COMMIT_WORK: Work = 500;
 
@@ -79,10 +81,21 @@ struct Feed {
     /// How far it has been read.
     after: Place,
     is_complete: bool,
-    /// The last request for a full page: whom it went to, after which place, and when.
-    asked: Option<(NodeId, Place, Moment)>,
+    asked: Option<Asked>,
     /// Its commits up to here have been rehearsed.
     rehearsed: Place,
+}
+
+/// The last request for a full page.
+#[derive(Clone, Copy)]
+struct Asked {
+    whom: NodeId,
+    after: Place,
+    when: Moment,
+    /// Until then, silence may mean only that the page is filling the link.
+    due: Moment,
+    /// It has asked for this page before, and that was late.
+    is_repeat: bool,
 }
 
 impl Replay {
@@ -154,6 +167,12 @@ impl Takeover {
         self.feeds.iter().filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)
     }
 
+    pub fn is_fetching(&self, now: Moment) -> bool {
+        let is_on_its_way =
+            |feed: &Feed| feed.asked.is_some_and(|it| now < it.due && !it.is_repeat);
+        self.feeds.values().any(|feed| !feed.is_complete && is_on_its_way(feed))
+    }
+
     /// The last of the group's commits that it has yet to run again.
     pub fn last_read(&self, group: GroupId) -> Option<Place> {
         self.feeds.get(&group)?.commits.back().map(|commit| commit.place)
@@ -167,7 +186,7 @@ impl Takeover {
         log: &Progress,
         cx: &mut Context,
     ) -> bool {
-        let Page { group, nonce, after, size, mut commits, has_more, end, .. } = page;
+        let Page { group, nonce, after, size, mut commits, next_bytes, end, .. } = page;
         let feed = self.feeds.get_mut(&group).filter(|_| nonce == self.nonce);
         let Some(feed) = feed.filter(|feed| after <= feed.after && !feed.is_complete) else {
             return false;
@@ -176,17 +195,22 @@ impl Takeover {
         commits.retain(|commit| commit.place > feed.after);
         match commits.last() {
             Some(last) => feed.after = last.place,
-            None if after == feed.after && !has_more => feed.after = end,
+            None if after == feed.after && next_bytes == 0 => feed.after = end,
             None => {}
         }
         feed.is_complete = feed.after == end;
         feed.commits.extend(commits);
-        let is_time_to_ask = feed.asked.is_none_or(|(whom, place, when)| {
-            (size, from, after) == (PageSize::Full, whom, place) || cx.now - when >= RESEND_AFTER
+        let is_time_to_ask = feed.asked.is_none_or(|it| {
+            let is_next = (size, after) == (PageSize::Full, it.after);
+            cx.now >= it.due || from == it.whom && (is_next || cx.now - it.when >= RESEND_AFTER)
         });
         if !feed.is_complete && is_time_to_ask {
             probe!("a feed takes several pages");
-            feed.asked = Some((from, feed.after, cx.now));
+            let due =
+                cx.now + RESEND_AFTER + PER_BYTE * u32::try_from(next_bytes).unwrap_or(u32::MAX);
+            let is_repeat = feed.asked.is_some_and(|it| it.after == feed.after);
+            feed.asked =
+                Some(Asked { whom: from, after: feed.after, when: cx.now, due, is_repeat });
             let fence = feed.fence(group, nonce, PageSize::Full, cx);
             // The next is asked for by the same way, which may be through a follower.
             let next = if cx.setup.topology.is_coordinator(from) {

@@ -17,7 +17,7 @@ const PROMISE: Duration = ms(5_000);
 const PATIENCE: Duration = ms(60_000);
 
 /// Text that does not compress.
-fn noise(bytes: usize, seed: u64) -> String {
+pub fn noise(bytes: usize, seed: u64) -> String {
     let mut rng = fastrand::Rng::with_seed(seed);
     String::from_iter((0..bytes).map(|_| rng.alphanumeric()))
 }

@@ -1,17 +1,18 @@
 //! A shard's leader is lost with commits that only it had applied, and another takes over.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{
-    Basis, Condition, NodeId, Op, Outcome, ReadRequest, Topology, Transaction, doc, kv,
+    Basis, Condition, Json, NodeId, Op, Outcome, ReadRequest, Term, Topology, Transaction, doc, kv,
 };
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Bottleneck;
 use ledgerline_sim::{Setup, Shape, ms};
 
+use crate::sick::noise;
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 impl Script {
@@ -72,6 +73,47 @@ fn a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again() -> 
         script.finish()?;
     }
     Ok(())
+}
+
+/// Each link of the shard carries 10 Mbit/s, so one commit fills it for 2.4 s: first as a page, and then
+/// as an entry of the log.
+#[test]
+fn a_leader_keeps_its_shard_while_commits_of_megabytes_cross_slow_links() -> Result<()> {
+    let mut script = Script::new();
+    let orders = script.group_of(ORDERS[0]);
+    script.hold(|(from, _), message| from == ORDERS[0] && message.contains("Announce"));
+    for commit in 0..3 {
+        let put = |key: u64| {
+            let body = Json(format!(r#""{}""#, noise(250_000, 12 * commit + key)).into());
+            ops::doc(&commit.to_string(), &key.to_string(), doc::Change::Put(body), None)
+        };
+        script.commit_unlogged(C2, (0..12).map(put).collect())?;
+    }
+    script.lose_held();
+    script.cluster.hold = Some(Box::new(|(a, b), _| ORDERS.contains(&a) || ORDERS.contains(&b)));
+    ORDERS.into_iter().for_each(|node| script.cluster.crash(node));
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
+
+    let (mut free_at, mut crossing) = (BTreeMap::new(), Vec::new());
+    let mut has_come = |script: &mut Script, is: &dyn Fn(&mut Script) -> bool| {
+        let now = script.now();
+        for (link, bytes) in std::mem::take(&mut script.cluster.held) {
+            let free_at = free_at.entry(link).or_insert(now);
+            *free_at = now.max(*free_at) + Duration::from_nanos(800 * bytes.len() as u64);
+            crossing.push((*free_at, link, bytes));
+        }
+        let arrived = crossing.extract_if(.., |(at, ..)| *at <= now);
+        arrived.for_each(|(_, link, bytes)| script.cluster.release(link, bytes));
+        is(script)
+    };
+    let serves = |it: &mut Script| it.cluster.leader(orders).is_some();
+    script.until(script.now() + ms(10_000), "it serves", |it| has_come(it, &serves))?;
+    let term = |it: &mut Script| it.cluster.replica(ORDERS[0], orders).map(|it| it.term);
+    let (before, is_logged) = (term(&mut script), |it: &mut Script| it.kept() == Some(0));
+    script.until(script.now() + ms(12_000), "it has logged them", |it| has_come(it, &is_logged))?;
+    ensure!(term(&mut script) <= before.map(|it| Term(it.0 + 1)), "there were elections");
+    script.cluster.hold = None;
+    script.finish()
 }
 
 /// The new leader hears from no coordinator, so every page must cross its link with a follower.
