@@ -9,7 +9,8 @@
 //! Time passes for it only while a leader counts, so an outage leaves it behind, as does a shorter retention.
 //! The ids that are decided show by how much: each one's date, plus the time since, is an *estimate* of the
 //! present. The horizon makes up a lag once the estimates of nearly two *periods* of the retention's length
-//! agree on it, and the earliest counts. A shorter spell of wrong clocks and ids therefore moves nothing.
+//! agree on it, and the earliest counts. A shorter spell of wrong clocks and ids therefore locks nobody out.
+//! Nor could a lag of under half a period, as elections leave, so that is made up on any estimates.
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
@@ -90,7 +91,8 @@ impl Horizon {
             // The clocks that took it back may have been the wrong ones. It may return at once, but
             // not so far that any outcome would be kept for less than its time.
             let regained = self.highest_ms.min(self.oldest_outcome_ms.saturating_sub(retention_ms));
-            let made_up = self.estimates.advance(elapsed_ms, retention_ms).unwrap_or(0);
+            self.estimates.advance(elapsed_ms, retention_ms);
+            let made_up = self.estimates.horizon_ms(self.before_ms, retention_ms).unwrap_or(0);
             let (leap, step) = (regained.max(made_up), self.before_ms + elapsed_ms);
             self.before_ms = self.before_ms.max(leap.min(least)).max(step.min(most));
         }
@@ -99,21 +101,32 @@ impl Horizon {
 }
 
 impl Estimates {
-    /// Returns the date of a period ago, if they go back far enough to say.
-    fn advance(&mut self, elapsed_ms: u64, period_ms: u64) -> Option<u64> {
+    fn advance(&mut self, elapsed_ms: u64, period_ms: u64) {
         for Quarter { age_ms, now_ms } in &mut self.quarters {
             (*age_ms, *now_ms) = (*age_ms + elapsed_ms, *now_ms + elapsed_ms);
         }
-        let eighths = |quarter: &Quarter| quarter.age_ms.saturating_mul(8) / period_ms.max(1);
         match (self.oldest_outcome_ms.take(), self.quarters.back_mut()) {
-            (Some(id_ms), Some(last)) if eighths(last) < 2 => last.now_ms = last.now_ms.min(id_ms),
+            (Some(id_ms), Some(last)) if last.eighths(period_ms) < 2 => {
+                last.now_ms = last.now_ms.min(id_ms)
+            }
             (Some(now_ms), _) => self.quarters.push_back(Quarter { age_ms: 0, now_ms }),
             (None, _) => {}
         }
         // A leader ticks at least eight times in a period, so none counts for more than two.
-        while self.quarters.pop_front_if(|it| eighths(it) >= 15).is_some() {}
-        self.quarters.front().filter(|it| eighths(it) >= 13)?;
-        self.quarters.iter().map(|it| it.now_ms.saturating_sub(period_ms)).min()
+        while self.quarters.pop_front_if(|it| it.eighths(period_ms) >= 15).is_some() {}
+    }
+
+    /// The date of a period ago, if that is near the horizon or they go back far enough to say.
+    fn horizon_ms(&self, before_ms: u64, period_ms: u64) -> Option<u64> {
+        let ago_ms = self.quarters.iter().map(|it| it.now_ms.saturating_sub(period_ms)).min()?;
+        let is_near = ago_ms.saturating_sub(before_ms) <= period_ms / 2;
+        (is_near || self.quarters.front()?.eighths(period_ms) >= 13).then_some(ago_ms)
+    }
+}
+
+impl Quarter {
+    fn eighths(&self, period_ms: u64) -> u64 {
+        self.age_ms.saturating_mul(8) / period_ms.max(1)
     }
 }
 
