@@ -741,3 +741,10 @@ where they had one. The test that no distance brings elections goes on to round 
 
 `mishaps::a_cluster_file_that_cannot_work_is_refused_before_anything_changes` failed in three runs of three on crowded cores. It started nodes with `--exit-with-stdin` and no input, so a node could
 exit with 0, as told, before it had printed its refusal. The input now stays open for a minute. The assertions are the same, and a node that wrongly starts still fails them.
+
+## A silent catalog aborts nothing
+
+| change | why | as strict? |
+|---|---|---|
+| The test of `unavailable` in `reasons.rs` is split, and its half about a late timestamp demands 503 | It demanded a reason that [blames a store for the catalog's silence](reasons-wider-than-promised.md). | The same times. It now also demands that the keys are held until the deadline and freed after it, and that the same id can then commit. |
+| `a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted` is now `..._takes_no_effect` | The same reason. | It demands 503, and then that `resolve` finds no commit. |

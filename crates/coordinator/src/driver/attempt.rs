@@ -13,7 +13,7 @@ use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Top
 use ledgerline_protocol::timing::{GIVE_UP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
-    WritesHash, probe, work,
+    Unavailable, WritesHash, probe, work,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -365,7 +365,7 @@ impl Driver {
             // The client made the snapshot up, so nobody can say what it would have read.
             return self.abort(sequence, Reason::Conflict, None, cx);
         } else if !cx.shared.tokens.allow(&attempt.plan, cx.now) {
-            return self.abort(sequence, Reason::Unavailable, None, cx);
+            return self.give_up(sequence, cx);
         } else if !self.room.take(&attempt.plan.branches) {
             probe!("the feeds have no room for a commit");
             return self.abort(sequence, Reason::Busy, None, cx);
@@ -412,10 +412,10 @@ impl Driver {
             attempt.awaited_shards().for_each(|shard| cx.shared.directory.doubt(shard));
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
             if attempt.deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
-                self.abort(sequence, Reason::Unavailable, None, cx);
+                self.give_up(sequence, cx);
             } else if attempt.trying_since.is_some_and(|since| cx.now - since >= GIVE_UP_AFTER) {
                 probe!("an attempt gets nowhere and gives up");
-                self.abort(sequence, Reason::Unavailable, None, cx);
+                self.give_up(sequence, cx);
             } else {
                 self.timers.set(attempt.deadline.min(cx.now + 2 * RESEND_AFTER), sequence);
                 self.send(sequence, true, cx);
@@ -458,6 +458,17 @@ impl Driver {
     fn abort(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
         let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
         self.propose(plan.key, Some(plan.digest), Outcome::Aborted { reason, op }, cx);
+    }
+
+    /// `unavailable` says that a store did not vote. If they all have, and the attempt lacks only the
+    /// catalog's word, no reason would be true. So the id is left without an outcome, as if it had been shed.
+    fn give_up(&mut self, sequence: u64, cx: &mut Context) {
+        let attempt = &self.attempts[&sequence];
+        if attempt.phase != Phase::Stamping || cx.state.has_expired(attempt.plan.key) {
+            return self.abort(sequence, Reason::Unavailable, None, cx);
+        }
+        let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
+        self.turn_away(plan.key, Unavailable::Stalled, cx);
     }
 
     fn restart(&mut self, sequence: u64, cx: &mut Context) {

@@ -2,7 +2,9 @@
 //! whose wait is over, reports what the shards say about their load, and sends the probes.
 
 use ledgerline_model::{GroupId, GroupKind, Topology};
-use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Moment, Reply, ToShard, probe};
+use ledgerline_protocol::{
+    AttemptId, Branch, CommitPlan, Moment, Reply, ToShard, TxnKey, Unavailable, probe,
+};
 
 use super::admission::{Applicant, Verdict};
 use super::{Context, Driver, Pending, attempt::Attempt, shed};
@@ -26,10 +28,7 @@ impl Driver {
             };
             if let Some(cause) = refusal {
                 // No shard has heard of it, so it can be forgotten without an outcome.
-                let Pending { askers, bytes, .. } = self.pending.remove(&plan.key).expect("here");
-                self.pending_bytes -= bytes;
-                let response = shed(cause, cx);
-                askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
+                self.turn_away(plan.key, cause, cx);
             } else {
                 pending.first_sequence = self.next_sequence;
                 self.note_admitted(&plan, cx);
@@ -40,6 +39,18 @@ impl Driver {
                 self.begin(Attempt::first(plan, first, deadline), cx);
             }
         }
+    }
+
+    /// Forgets a transaction that has no attempt under way, and gives it no outcome.
+    pub(super) fn turn_away(&mut self, txn: TxnKey, cause: Unavailable, cx: &mut Context) {
+        let pending = self.pending.remove(&txn).expect("it was taken on");
+        self.pending_bytes -= pending.bytes;
+        self.parked -= usize::from(pending.is_parked);
+        if pending.first_sequence > 0 {
+            self.admission.queued(pending.first_sequence);
+        }
+        let response = shed(cause, cx);
+        pending.askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
     }
 
     /// Whether half of the driver's room is taken, so that the rest should be kept for

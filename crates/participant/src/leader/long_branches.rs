@@ -3,9 +3,10 @@
 //! Such a branch claims keys while it is paused. If two did so at once, each could keep blocking
 //! the other, and neither would finish. And if hundreds shared the thread, all would reach their
 //! deadlines half done. So a branch that is paused while another has the *slot* gives up its first
-//! slice, holds nothing, and waits. Partitions get equal time in the slot.
+//! slice, holds nothing, and waits. Partitions get equal time in the slot. One that has had it for too
+//! long *gives way*, and begins again when nobody else wants it.
 
-use std::mem;
+use std::{collections::VecDeque, mem};
 
 use ledgerline_protocol::Moment;
 use ledgerline_protocol::work::{MILLISECOND, Work};
@@ -16,6 +17,8 @@ use crate::locks::Ticket;
 /// How much work a branch may have while others wait for the slot. By the meter, one that is at
 /// every limit needs about this much. Only scans over deleted keys, which no limit counts, need more.
 const MOST_WORK: Work = 250 * MILLISECOND;
+/// More than can give way before the first of them has waited too long.
+const MOST_DEFERRED: usize = 32;
 
 #[derive(Default)]
 pub struct LongBranches {
@@ -26,6 +29,8 @@ pub struct LongBranches {
     /// It came from `waiting`, where its partition will be charged for that work.
     has_waited: bool,
     waiting: RunQueue,
+    /// Those that have given way.
+    deferred: VecDeque<Ticket>,
 }
 
 impl LongBranches {
@@ -62,14 +67,20 @@ impl LongBranches {
         self.work <= MOST_WORK
     }
 
+    pub fn defer(&mut self, ticket: Ticket) {
+        self.deferred.drain(..self.deferred.len().saturating_sub(MOST_DEFERRED - 1));
+        self.deferred.push_back(ticket);
+    }
+
     /// If the slot is free, gives it to the next branch. That one may have ended meanwhile, and
     /// the slot must then be released for it.
     pub fn grant(&mut self, now: Moment) -> Option<Ticket> {
         if self.slot.is_some() {
             return None;
         }
-        let (_, ticket) = self.waiting.pop()?;
-        (self.slot, self.has_waited) = (Some((ticket, now)), true);
+        let waited = self.waiting.pop().map(|(_, ticket)| ticket);
+        let ticket = waited.or_else(|| self.deferred.pop_front())?;
+        (self.slot, self.has_waited) = (Some((ticket, now)), waited.is_some());
         Some(ticket)
     }
 }

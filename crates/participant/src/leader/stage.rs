@@ -108,7 +108,7 @@ impl Leader {
             Verdict::Paused if self.long_branches.charge(branch.ticket, work::spent() - before) => {
                 self.set_aside(branch, cx);
             }
-            Verdict::Paused => self.refuse_as_busy(branch, cx),
+            Verdict::Paused => self.give_way(branch, cx),
             Verdict::Blocked(obstacle) if branch.may_wait => self.make_wait(branch, obstacle, cx),
             Verdict::Blocked(_) => self.answer(branch, Reply::Blocked, cx),
             Verdict::Missed(miss) => self.await_fetch(branch, miss, cx),
@@ -181,6 +181,19 @@ impl Leader {
             Trust::Suspect | Trust::Stale => {}
         }
         false
+    }
+
+    /// The long branch keeps nothing of its work, and waits until nobody else wants the slot.
+    fn give_way(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
+        self.forget(&mut branch, cx.now);
+        branch.pins = Pins::default();
+        let bytes = branch.bytes();
+        if !self.memory.resize(&mut branch.share, bytes) {
+            return self.refuse_as_busy(branch, cx);
+        }
+        self.long_branches.defer(branch.ticket);
+        branch.is_scheduled = true;
+        self.branches.insert(branch);
     }
 
     pub(super) fn refuse_as_busy(&mut self, branch: Box<Branch>, cx: &mut Context) {

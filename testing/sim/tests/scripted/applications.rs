@@ -132,15 +132,18 @@ fn a_commit_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> {
 }
 
 #[test]
-fn a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted() -> Result<()> {
+fn a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_takes_no_effect() -> Result<()> {
     let mut script = Script::new();
     let sale = script.sale_with_a_token()?;
     script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    let resolve = Request::Resolve(sale.txn().expect(LOST_TRACK), None);
     ensure!(script.submit(C1, sale, 50).is_none(), LOST_TRACK);
     script.set_token(None)?;
     script.tell_the_leader()?;
     script.release();
     let told = script.next_response(1_000);
+    ensure!(matches!(told, Some(Response::Unavailable(_))), "{told:?}");
+    let told = script.submit(C0, resolve, 1_000);
     ensure!(matches!(told, Some(Response::Decided(Outcome::Aborted { .. }))), "{told:?}");
     Ok(())
 }

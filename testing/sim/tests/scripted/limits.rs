@@ -119,6 +119,25 @@ fn a_long_read_that_has_gone_on_to_another_partition_holds_up_no_seat_map() -> R
     script.finish()
 }
 
+/// Each takes over a quarter of a second to check, so the first has to give way.
+#[test]
+fn a_long_transaction_that_gives_way_to_another_is_not_told_busy() -> Result<()> {
+    let mut script = Script::new();
+    script.take_and_release_holds()?;
+    let snapshot = script.read_at(None, &[seat_map()])?.snapshot;
+    let calls = ["ann", "bob"].map(|buyer| {
+        let (id, ops) = (script.new_id(0), vec![ops::put(buyer, "1", "")]);
+        let basis = Some(Basis::new(snapshot, vec![seat_map(); 600]));
+        let ask = script.history.add(Transaction { id, ops, basis });
+        script.send(C0, ask, ms(5_000))
+    });
+    script.run_for(ms(5_000));
+    for told in calls.map(|call| script.response(call)) {
+        ensure!(matches!(told, Some(Response::Decided(Outcome::Committed(_)))), "{told:?}");
+    }
+    script.finish()
+}
+
 #[test]
 fn conditions_that_examine_too_much_are_too_large_and_not_out_of_bounds() -> Result<()> {
     let mut script = Script::new();

@@ -7,7 +7,7 @@ use ledgerline_model::{Outcome, Reason};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::{clients::ops, ms};
 
-use crate::{C0, C2, Script};
+use crate::{C0, C2, SEATS, Script};
 
 /// Why the call was aborted, if it was, and after how long.
 fn end_of(script: &mut Script, call: RequestId) -> Result<(Option<Reason>, Duration)> {
@@ -43,22 +43,48 @@ fn a_key_must_stay_locked_for_two_seconds_before_its_waiter_is_told_busy() -> Re
 
 /// The deadline is after four fifths of the timeout, or three seconds.
 #[test]
-fn a_vote_or_a_timestamp_must_miss_the_deadline_before_anyone_is_told_unavailable() -> Result<()> {
-    for late in ["Voted(", "Stamped"] {
-        for (timeout_ms, deadline_ms) in [(1_000, 800), (60_000, 3_000)] {
-            let cases = [(deadline_ms - 50, None), (deadline_ms + 900, Some(Reason::Unavailable))];
-            for (held_ms, expected) in cases {
-                let mut script = Script::new();
-                script.hold(move |(_, to), text| to == C2 && text.contains(late));
-                let ask = script.transaction(vec![ops::put("block", "1", "ann")]);
-                let call = script.send(C2, ask, ms(timeout_ms));
-                script.run_for(ms(held_ms));
-                script.release();
-                let (reason, took) = end_of(&mut script, call)?;
-                let is_right = reason == expected && took >= ms(held_ms.min(deadline_ms));
-                ensure!(is_right, "{late} held for {held_ms} ms: {reason:?} in {took:?}");
-                script.finish()?;
+fn a_vote_must_miss_the_deadline_before_anyone_is_told_unavailable() -> Result<()> {
+    for (timeout_ms, deadline_ms) in [(1_000, 800), (60_000, 3_000)] {
+        let cases = [(deadline_ms - 50, None), (deadline_ms + 900, Some(Reason::Unavailable))];
+        for (held_ms, expected) in cases {
+            let mut script = Script::new();
+            script.hold(move |(_, to), text| to == C2 && text.contains("Voted("));
+            let ask = script.transaction(vec![ops::put("block", "1", "ann")]);
+            let call = script.send(C2, ask, ms(timeout_ms));
+            script.run_for(ms(held_ms));
+            script.release();
+            let (reason, took) = end_of(&mut script, call)?;
+            let is_right = reason == expected && took >= ms(held_ms.min(deadline_ms));
+            ensure!(is_right, "held for {held_ms} ms: {reason:?} in {took:?}");
+            script.finish()?;
+        }
+    }
+    Ok(())
+}
+
+/// Every store has voted, so no reason for an abort would be true. The keys are freed all the same.
+#[test]
+fn a_commit_whose_timestamp_misses_the_deadline_is_left_without_an_outcome() -> Result<()> {
+    for (timeout_ms, deadline_ms) in [(1_000, 800), (60_000, 3_000)] {
+        // A copy that the gateway has just sent again may take the keys once more, for a second.
+        for (held_ms, is_late) in [(deadline_ms - 50, false), (deadline_ms + 1_900, true)] {
+            let mut script = Script::new();
+            script.hold(|(_, to), text| to == C2 && text.contains("Stamped"));
+            let ask = script.transaction(vec![ops::put("block", "1", "ann")]);
+            let call = script.send(C2, ask.clone(), ms(timeout_ms));
+            script.run_for(ms(held_ms.min(deadline_ms + 900)));
+            let told = script.response(call).map(|it| matches!(it, Response::Unavailable(_)));
+            ensure!(told == is_late.then_some(true), "it was told {:?}", script.response(call));
+            script.run_for(ms(held_ms.saturating_sub(deadline_ms + 900)));
+            let holders = script.shard_stats(SEATS[0]).map(|it| it.holders);
+            ensure!(holders == Some(u64::from(!is_late)), "{holders:?} hold keys");
+            script.release();
+            if is_late {
+                script.decide(C2, ask)?;
+            } else {
+                ensure!(end_of(&mut script, call)?.0.is_none(), "it was aborted");
             }
+            script.finish()?;
         }
     }
     Ok(())
