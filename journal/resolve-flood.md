@@ -1,22 +1,24 @@
-# A flood of `resolve` calls starves other callers
-
-**This is fixed only in part.** It costs time, and has given no wrong answer.
+# A flood of `resolve` calls starved other callers
 
 **How it showed.** While `resolve` calls arrived faster than a leader could log them, another client got no outcome for 9 s or more.
 
-**Cause.** Of the calls that a gateway held, the newest always went first, so one that missed its moment was never sent.
+**Cause.** A gateway's places, and then the leader's, went to whoever came first, and one stream could have 131,072 calls unanswered. So the flood held them all.
+And of the calls that a gateway held, the newest always went first, so one that missed its moment was never sent.
 
-**The part that is fixed.** Resolves that have waited for half a second have every second place, oldest first. In the script the slowest outcome then took 1.7 s.
+**Fix.** A crowded node [holds each stream to its window](retries-outlast-the-surge.md), with a count of its own for questions about ids. The floods together then have only what the
+leader answers in a quarter of a second, and other callers find room. A call that times out goes on counting for half a second, since the leader may still have it.
+Resolves that have waited in a gateway for half a second have every second place, oldest first.
 
-**Test.** `an_overdue_resolve_goes_though_newer_ones_keep_coming_faster_than_there_is_room`.
+Commits have a reserve too. Cancellations leave them a 32nd of the leader's room. And [their share of its time](commits-delay-outcomes.md) is now a bound on the decision group's own admission window, in which
+those that wait for a key or for an absent shard take no place.
 
-**Cost.** While there are such calls, new resolves have three places in eight, not seven. Commits keep their one.
+**Tests.** `tests::crowds::a_flood_of_resolves_delays_nobody_elses_outcome_however_patient_it_is` in `crates/api`, `an_overdue_resolve_goes_though_newer_ones_keep_coming_faster_than_there_is_room`, and the
+simulator's `overload::commits_keep_some_room_beside_a_flood_of_resolves_and_commits_that_are_stuck`.
 
-**An attempt that failed.** Giving every second place to the oldest, however young, passed the script too. But it spent a slow leader's time on callers who were about to give up,
-and `rush` seed 5000000902505 missed the five seconds by 300 ms.
+**Cost.** On a crowded node, a stream's resolves beyond its window are turned away, and must be sent again. While some are overdue, new ones have three places in eight, not seven.
+Shares are by stream, and each has at least four calls. So a client that opens many thousands of streams can still fill a gateway.
 
-**What is left.** An independent check flooded each of twelve coordinators with two million patient calls a second in all, and outcomes still took 9.0 s. Most other callers never reached
-the queue: a group's places in a gateway go to whoever comes first, and the flood held them all. Those that did had timeouts of 500 ms, and were never the oldest. The script fails too if its flood has timeouts of 30 s: the slowest outcome took 12.2 s. A cure must share the places, and the order of
-release, among connections, of which the gateway knows nothing today. That has not been tried.
+**Attempts that failed.** Giving every second place to the oldest, however young, spent a slow leader's time on callers who were about to give up:
+`rush` seed 5000000902505 missed the five seconds by 300 ms. The order of release alone was not enough: an independent check flooded twelve coordinators with two million patient calls a second, and outcomes still took 9.0 s.
 
-**Expected to fail:** the recorder's `flood-everywhere`, in `tests/test_known_issues.py`.
+**Checked.** Nobody else has tried to break the limits yet.

@@ -1,11 +1,38 @@
-# Overload outlasts a surge of clients that retry
+# Overload outlasted a surge of clients that retry
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** After a surge of clients that simply resend, sales stayed low for 20 s or more, though the surge was over.
 
-**How it shows.** After a surge of clients that simply resend, sales stay low for 20 s or more, though the surge is over.
+**Cause.** Three things, each of which kept the cluster's useful work below the ordinary load, so that the crowd never left.
 
-**Cause.** Coordinators go on working on requests whose callers have left. An answer to one attempt frees the places of all older ones in the admission window.
+1. A client's window was only advice. Calls beyond it were decoded and queued until they had almost no time left, and were then begun.
+2. An attempt whose deadline came while it stood in line at a busy shard was aborted. The shard did its work all the same, and the buyer came back at once
+   with a new id. In one run there were three such aborts for each commit. They also counted as served, which widened the windows.
+3. A crowd's calls arrive one in a packet, and the API's threads woke for each.
 
-**Tried.** A rough change to both passed four runs of four, but failed eight existing tests, and recovery still took 15 s or more. Neither half was enough alone.
+**Fix.**
 
-**Expected to fail:** `testing/defects/retries-outlast-the-surge.py`.
+1. On a [crowded](../docs/api.md#grpc) node a window is a limit, and the excess is turned away before it is decoded (`crates/api/src/channel/window.rs`). Calls on no stream share one window.
+   A client that goes beyond its window is named half of it, which keeps its calls under the 400 ms after which every step sends them again.
+2. An attempt whose shards are answering others, and that waits for no key, has one more second. The same id, sent again, finds its outcome.
+3. While calls are being turned away, a connection is served every 20 ms (`crates/api/src/batched.rs`).
+
+**Tests.** `tests::crowds` in `crates/api`, and the simulator's `overload::work_that_is_in_line_at_a_busy_shard_is_finished_but_not_if_the_shard_is_silent`.
+
+**Measured.** Nodes on two cores of a busy machine, offered 10,000 buyers a second that retry, which is more than they can carry. One or two runs each, all with the second part of the fix.
+
+| limit | connections in batches | commits a second | mean wait, ms | the API's threads, of one core |
+|---|---|--:|--:|--:|
+| the window | yes | 7,400 and 8,100 | 570 and 500 | 43% |
+| about half of it | no | 7,500 | 180 | 61% |
+| about half of it | yes | 9,000 and 8,500 | 200 and 180 | 42% |
+
+Without the fix, the same cores committed 500 to 6,000 a second under a like crowd.
+
+**Cost.** A client that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
+While any are turned away, every call can take 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.
+Turning a call away still takes about 3 µs on a stream, and far more over HTTP. So a cluster that has almost no capacity to spare, and whose API shares its cores with the stores, is slow to clear a crowd.
+
+**Attempts that failed.** Limits alone left 40% of the attempts to be aborted. An earlier one had a shard's answer free only its own place in the admission window, and gave every attempt
+more time. It failed eight tests, since a busy key or a silent shard then held up others.
+
+**Checked.** Nobody else has tried to break it yet.

@@ -19,12 +19,12 @@
 | S13 | A majority of the coordinators | [Fixed by a setting](coordinator-majority-is-not-enough.md), and open without it. |
 | S14 | A shard needs every decision group | [Open](shard-waits-for-unrelated-group.md), not yet tried. |
 | S15 | A rebooted replica, with another away | [Impossible](rebooted-replica-waits.md). |
-| S16 | A flood of `resolve` calls | Fixed in part, and [still open](resolve-flood.md). |
+| S16 | A flood of `resolve` calls | [Fixed](resolve-flood.md). |
 | S17 | Nobody relays | [Fixed](nobody-relays.md), and [for reads](reads-take-no-detour.md). |
-| S18, S21 | Overload, and recovery from it | Open: [surges](retries-outlast-the-surge.md), [pauses](short-pause-jams-commits.md) and [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
+| S18, S21 | Overload, and recovery from it | Fixed for [surges](retries-outlast-the-surge.md). Open: [pauses](short-pause-jams-commits.md) and [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
 | S19 | Distant followers | [Fixed](distant-followers-keep-a-sick-leader.md). |
 | S20 | A lookup may say "unknown" for ever | By design: only `resolve` can make final an id that never arrived. |
 | S22 | Writes wait for a copy or for merges | Not yet tried, and it has no test. |
 | S23 | A leader that is short of CPU is deposed | Not yet tried, and it has no test. |
-| S24 | Starved backlogs and reads | Fixed for [distant clients](distant-client-starves-backlog.md) and [abandoned reads](read-outlives-client.md). Open for [clients that just retry](retries-outlast-the-surge.md). |
+| S24 | Starved backlogs and reads | Fixed for [distant clients](distant-client-starves-backlog.md) and [abandoned reads](read-outlives-client.md). Also for [clients that just retry](retries-outlast-the-surge.md). |
 | S25 | Not checked at the peak | It was, on `714682b`. The fixes have been checked at a fifth of it. |

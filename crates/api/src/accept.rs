@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use crate::answers::{Account, Collection};
+use crate::batched::Batched;
 use crate::stranger::{Sipped, Standing};
 use crate::unread::UNREAD_BYTES;
 use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
@@ -133,6 +134,7 @@ impl Door {
             pending().await
         };
         let service = async {
+            let socket = Batched::new(socket, self.api.node.clone());
             match &self.tls {
                 None => self.serve(socket, &standing).await,
                 Some(tls) => {

@@ -5,6 +5,10 @@
 //! [`TIMELY`]. By Little's law, they then grow for as long as calls take less than that, whatever the
 //! reason, and under overload a call waits about that long. That keeps every batch full.
 //!
+//! A client may ignore its window for as long as that does no harm. But once more has been asked of
+//! the coordinator than the windows hold, and for longer than a burst takes, it is *crowded*, and
+//! each window is a [limit](ClientWindows::limit).
+//!
 //! `journal/a-window-for-each-client.md` has the measurements.
 
 use crate::Moment;
@@ -16,11 +20,18 @@ const LEAST_TOTAL: usize = 512;
 const LEAST: usize = 4;
 /// The best of so many periods counts, so that the windows outlast an election.
 const PERIODS: usize = 8;
+/// The coordinator is crowded while so many of those were too full, or so many calls are unanswered.
+const CROWDED_PERIODS: usize = PERIODS / 2;
+const LARGEST_BURST: usize = 32_768;
 
 /// What all of a coordinator's clients have in common.
 #[derive(Default)]
 pub struct ClientWindows {
-    served: Served,
+    /// The calls that were answered, and those that were turned away or ran out of time.
+    served: Counts,
+    failed: Counts,
+    /// Not zero for a period in which the windows could not hold the failed and the unanswered.
+    too_full: Counts,
     /// The calls that have no answer yet, and the clients that have any.
     unanswered: usize,
     clients: usize,
@@ -31,13 +42,19 @@ pub struct ClientWindows {
 /// One client's part.
 #[derive(Default)]
 pub struct ClientWindow {
-    served: Served,
+    served: Counts,
     unanswered: usize,
+    /// The times that it has gone beyond its limit.
+    excess: Counts,
+    /// It stands for callers who cannot be told their windows, and may always have half of the whole.
+    is_many: bool,
+    /// Its latest window.
+    named: usize,
 }
 
-/// The calls that were answered and not turned away, in each period of [`TIMELY`], the current one first.
+/// One for each period of [`TIMELY`], the current one first.
 #[derive(Default)]
-struct Served {
+struct Counts {
     counts: [usize; PERIODS],
     period: u64,
 }
@@ -57,11 +74,29 @@ impl ClientWindows {
         self.clients = self.clients + usize::from(unanswered > 0) - usize::from(before > 0);
         self.unanswered = self.unanswered + unanswered - before;
         let parked = self.parked.min(self.unanswered) * unanswered / self.unanswered.max(1);
-        let total = self.served.add(served, now).max(LEAST_TOTAL);
-        let share = total / (self.clients + usize::from(unanswered == 0));
+        let best = self.served.add(served, now);
+        let failed = &mut self.failed.at(now)[0];
+        *failed += before.saturating_sub(unanswered + served);
+        if self.unanswered + *failed > best.max(LEAST_TOTAL) + self.parked {
+            self.too_full.add(1, now);
+        }
+        let part = if client.excess.add(0, now) > 0 { 2 } else { 1 };
+        let clients = self.clients + usize::from(unanswered == 0);
+        let clients = if client.is_many { clients.min(2) } else { clients };
+        let share = (best / part).max(LEAST_TOTAL) / clients;
         // A little less, so that under overload a client with more than its share gives some back.
-        let own = client.served.add(served, now) * 7 / 8;
-        own.max(share).max(LEAST) + parked
+        let own = client.served.add(served, now) * 7 / 8 / part;
+        let window = own.max(share).max(LEAST) + parked;
+        client.named = window;
+        window
+    }
+
+    /// How many calls the client may have counted, unless there is room for any number. It is a little
+    /// more than its window, which may have shrunk since the client heard it.
+    pub fn limit(&mut self, client: &ClientWindow, now: Moment) -> Option<usize> {
+        let too_full = self.too_full.at(now).iter().filter(|&&count| count > 0).count();
+        let is_crowded = too_full >= CROWDED_PERIODS || self.unanswered > LARGEST_BURST;
+        is_crowded.then(|| client.named + client.named / 8)
     }
 
     pub fn unanswered(&self) -> usize {
@@ -75,22 +110,36 @@ impl ClientWindows {
 }
 
 impl ClientWindow {
+    pub fn of_many() -> Self {
+        Self { is_many: true, ..Self::default() }
+    }
+
+    /// Its window is then halved for a while. A client that keeps it full whatever happens has calls
+    /// that wait for so long that they are sent again, at every step.
+    pub fn note_excess(&mut self, now: Moment) {
+        self.excess.add(1, now);
+    }
+
     pub fn unanswered(&self) -> usize {
         self.unanswered
     }
 }
 
-impl Served {
+impl Counts {
     /// Returns the count of the best period.
     fn add(&mut self, count: usize, now: Moment) -> usize {
+        self.at(now)[0] += count;
+        self.counts.into_iter().fold(0, usize::max)
+    }
+
+    fn at(&mut self, now: Moment) -> &mut [usize; PERIODS] {
         let period = now.0 / TIMELY.as_micros() as u64;
         for _ in (self.period..period).take(PERIODS) {
             self.counts.rotate_right(1);
             self.counts[0] = 0;
         }
         self.period = self.period.max(period);
-        self.counts[0] += count;
-        self.counts.into_iter().fold(0, usize::max)
+        &mut self.counts
     }
 }
 

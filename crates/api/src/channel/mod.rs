@@ -8,10 +8,13 @@
 //! transactions under way, which need several turns each, would crawl. What does not fit waits in
 //! the `queue`, is turned away there, or times out there, at no cost to the node.
 //!
+//! On a crowded node, a request is let into the queue only if its client's `window` has room.
+//!
 //! A request needs its `warrant` as it leaves the queue, and for as long as the node works on it.
 
 mod queue;
 mod warrant;
+pub(crate) mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{
@@ -23,15 +26,14 @@ use std::{future::poll_fn, mem, ops::Deref, time::Duration};
 
 use ledgerline_model::TxnId;
 use ledgerline_protocol::timing::PROMISE;
-use ledgerline_protocol::{
-    ClientWindow, ClientWindows, Moment, Request, RequestId, Response, Unavailable,
-};
+use ledgerline_protocol::{ClientWindows, Moment, Request, RequestId, Response, Unavailable};
 use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::queue::{Queue, Waiting};
 use self::warrant::{Phase, Warrant};
+use self::window::{Counted, LoneCall, Window};
 use crate::answers::{self, Account, Charge};
 use crate::lease::Lease;
 
@@ -52,6 +54,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         last_turn: Mutex::new(Instant::now()),
         date: Mutex::default(),
         windows: Mutex::default(),
+        lone_calls: Mutex::new(Window::of_lone_calls()),
         began: Instant::now(),
         answers: Account::default(),
         shed: Default::default(),
@@ -78,11 +81,13 @@ struct Shared {
     /// The date as the node last knew it, and when that was.
     date: Mutex<Option<(u64, Instant)>>,
     windows: Mutex<ClientWindows>,
+    /// Locked before `windows`.
+    lone_calls: Mutex<Window>,
     began: Instant,
     /// What all clients have yet to collect.
     answers: Account,
     /// By [`Shed`].
-    shed: [AtomicU64; 3],
+    shed: [AtomicU64; 4],
     phase: watch::Sender<Phase>,
     /// Some request that the node has taken may have lost its warrant.
     needs_review: AtomicBool,
@@ -94,6 +99,7 @@ struct Shared {
 /// Why a request was turned away here, where the node's own counters do not see it.
 #[derive(Clone, Copy)]
 pub(crate) enum Shed {
+    BeyondWindow,
     QueueFull,
     TimedOutInQueue,
     AnswersUncollected,
@@ -103,7 +109,9 @@ impl Shared {
     fn shed(&self, tag: u64, why: Shed) -> Delivery {
         self.shed[why as usize].fetch_add(1, Relaxed);
         let cause = match why {
-            Shed::QueueFull | Shed::AnswersUncollected => Unavailable::Overloaded,
+            Shed::BeyondWindow | Shed::QueueFull | Shed::AnswersUncollected => {
+                Unavailable::Overloaded
+            }
             Shed::TimedOutInQueue => Unavailable::TimedOut,
         };
         Delivery::new(tag, Response::Unavailable(cause))
@@ -115,6 +123,7 @@ pub(crate) struct Letter {
     pub tag: u64,
     pub request: Request,
     pub timeout: Duration,
+    pub counted: Counted,
 }
 
 /// The response to a [`Letter`].
@@ -212,20 +221,13 @@ impl NodeHandle {
         lock(&self.shared.windows).unanswered() > UNANSWERED_CALLS
     }
 
-    /// The response to a request that is beyond [`Self::room_for`].
-    pub(crate) fn turn_away(&self, tag: u64) -> Delivery {
-        self.shared.shed(tag, Shed::QueueFull)
+    /// The response to a request that is not submitted.
+    pub(crate) fn turn_away(&self, tag: u64, why: Shed) -> Delivery {
+        self.shared.shed(tag, why)
     }
 
-    /// See [`ClientWindows::update`].
-    pub(crate) fn update_window(
-        &self,
-        stream: &mut ClientWindow,
-        unanswered: usize,
-        served: usize,
-    ) -> usize {
-        let now = Moment::default() + self.shared.began.elapsed();
-        lock(&self.shared.windows).update(stream, unanswered, served, now)
+    fn now(&self) -> Moment {
+        Moment::default() + self.shared.began.elapsed()
     }
 
     /// The response in place of a read's answer for which there is no room.
@@ -242,9 +244,23 @@ impl NodeHandle {
         self.exchange(request, timeout).await.response
     }
 
+    /// Lone calls share one window. Their questions need none: so few calls can be open that they
+    /// cannot fill the node, and a flood of them would keep out other callers' questions.
     pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
+        if !matches!(request, Request::Commit(_) | Request::Read(_)) {
+            return self.await_response(Letter::new(0, request, timeout)).await;
+        }
+        let (mut call, counted) = LoneCall::begin(self);
+        let Some(counted) = counted else { return self.turn_away(0, Shed::BeyondWindow) };
+        let delivery = self.await_response(Letter { tag: 0, request, timeout, counted }).await;
+        call.is_served = window::is_served(&delivery.response);
+        delivery
+    }
+
+    async fn await_response(&self, letter: Letter) -> Delivery {
         let (mailbox, mut deliveries) = (self.mailbox(), VecDeque::new());
-        self.submit(&mailbox, [Letter { tag: 0, request, timeout }]);
+        let timeout = letter.timeout;
+        self.submit(&mailbox, [letter]);
         let arrival = poll_fn(|context| mailbox.poll_take(context, &mut deliveries));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
             Ok(()) => deliveries.pop_front().expect("it has arrived"),
@@ -274,6 +290,11 @@ impl NodeHandle {
 }
 
 impl Letter {
+    /// One that counts against no window.
+    pub fn new(tag: u64, request: Request, timeout: Duration) -> Self {
+        Self { tag, request, timeout, counted: Counted::default() }
+    }
+
     fn about(&self) -> Option<TxnId> {
         self.request.txn().map(|txn| txn.id)
     }
@@ -308,6 +329,7 @@ struct Begun {
     tag: u64,
     about: Option<TxnId>,
     warrant: Warrant,
+    counted: Counted,
 }
 
 const PLACE_BITS: u32 = 24;
@@ -329,7 +351,7 @@ impl Inbox {
         let Self { shared, taken, unanswered, serial, first_lapse, to_wake, .. } = self;
         taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
             let about = letter.about();
-            let (Letter { tag, request, timeout }, lease) = (letter, &mailbox.0.lease);
+            let (Letter { tag, request, timeout, counted }, lease) = (letter, &mailbox.0.lease);
             let (warrant, mut timeout) =
                 (Warrant::of(&request), timeout.saturating_sub(now - since));
             let refusal = match warrant.may_begin(&mailbox, phase, now) {
@@ -351,7 +373,7 @@ impl Inbox {
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
             *serial += 1;
             let id = RequestId(*serial << PLACE_BITS | place);
-            unanswered.insert(Some(Begun { id, mailbox, tag, about, warrant }));
+            unanswered.insert(Some(Begun { id, mailbox, tag, about, warrant, counted }));
             Some((id, request, timeout))
         })
     }
@@ -396,7 +418,8 @@ impl Inbox {
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {
             let begun = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
-            let Some(Begun { mailbox, tag, about, .. }) = begun else { continue };
+            let Some(Begun { mailbox, tag, about, counted, .. }) = begun else { continue };
+            counted.end(&response);
             let mut delivery = Delivery { about, ..Delivery::new(tag, response) };
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, &mailbox.0.answers, bytes);
@@ -508,7 +531,7 @@ mod tests {
 
     fn letters(count: usize, request: Request) -> impl Iterator<Item = Letter> {
         let timeout = Duration::from_secs(600);
-        (0..count as u64).map(move |tag| Letter { tag, request: request.clone(), timeout })
+        (0..count as u64).map(move |tag| Letter::new(tag, request.clone(), timeout))
     }
 
     #[tokio::test(start_paused = true)]
@@ -589,7 +612,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn time_in_the_queue_counts_and_a_request_that_has_none_left_is_not_begun() {
         let ((handle, mut inbox), mailbox) = (channel(|| ()), Mailbox::default());
-        let letter = |tag| Letter { tag, request: work(), timeout: Duration::from_secs(tag) };
+        let letter = |tag| Letter::new(tag, work(), Duration::from_secs(tag));
         handle.submit(&mailbox, [2, 5].map(letter));
         sleep(Duration::from_secs(3)).await;
         assert!(inbox.drain().map(|(.., left)| left).eq([Duration::from_secs(2)]));

@@ -143,7 +143,7 @@ mod tests {
     fn offer(queue: &mut Queue, mailbox: &Mailbox, tag: u64, count: usize, bytes: usize) -> usize {
         let part = ReadPart { shard: GroupId(0), indexes: vec![], queries: vec![0; bytes].into() };
         let request = Request::Read(ReadPlan { snapshot: None, parts: vec![part] });
-        let letter = || Letter { tag, request: request.clone(), timeout: Duration::MAX };
+        let letter = || Letter::new(tag, request.clone(), Duration::MAX);
         let mut shed = 0;
         queue.push(mailbox, (0..count).map(|_| letter()), Instant::now(), |_| shed += 1);
         shed

@@ -6,7 +6,7 @@
 //! stops being read. Only a call or an answer that is [`costly`](crate::costly) gets a task, so that
 //! it holds up neither its own stream nor any other.
 //!
-//! Each batch of replies names the stream's [window](ledgerline_protocol::ClientWindows).
+//! Each batch of replies names the stream's [window](crate::channel::window).
 //!
 //! It reads and writes gRPC's framing itself. The library would keep the buffers of the largest
 //! message in each direction for as long as the stream lasts.
@@ -22,14 +22,15 @@ use hyper::body::Frame;
 use ledgerline_model::{Invalid, Topology, TxnId};
 use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
-use ledgerline_protocol::{ClientWindow, Request, Response, Unavailable};
+use ledgerline_protocol::{Request, Response, Unavailable};
 use prost::Message;
 use tokio::task::JoinSet;
 use tonic::Status;
 
 use super::timeout;
 use crate::caller::{Caller, Denial};
-use crate::channel::{Delivery, Letter, Mailbox, OwnMailbox};
+use crate::channel::window::{Counted, Kind, Window, is_served};
+use crate::channel::{Delivery, Letter, Mailbox, OwnMailbox, Shed};
 use crate::costly::{Costly, is_costly};
 use crate::{Api, UNDECIDED, answers::Charge, uploads::PREFIX_BYTES};
 
@@ -38,6 +39,8 @@ const UNANSWERED_CALLS: usize = 131_072;
 /// So many may be unanswered even when other streams have swamped the node. Few streams can keep them
 /// for long, since [`unread`](crate::unread) bounds those whose replies are not collected.
 const ASSURED_CALLS: usize = 1_024;
+/// Small messages that have arrived together are read, up to so many calls, before any is replied to.
+const FEW_CALLS: usize = 256;
 
 struct Session {
     api: Api,
@@ -47,7 +50,9 @@ struct Session {
     /// What the stream ends with, after the replies to all the calls that were read.
     ending: Option<Status>,
     mailbox: OwnMailbox,
-    window: ClientWindow,
+    window: Window,
+    /// The calls that have been served since the window was last named.
+    served: usize,
     /// Responses that have yet to be sent.
     ready: VecDeque<Delivery>,
     aside: JoinSet<SetAside>,
@@ -71,9 +76,10 @@ pub async fn open(
     if let Err(status) = api.takes_calls() {
         return status.into_http();
     }
-    let (mailbox, (ending, window, ready, aside)) = (api.node.mailbox(), Default::default());
+    let (mailbox, (ending, window, served, ready, aside)) =
+        (api.node.mailbox(), Default::default());
     let session =
-        Session { api, caller, calls: Some(calls), ending, mailbox, window, ready, aside };
+        Session { api, caller, calls: Some(calls), ending, mailbox, window, served, ready, aside };
     ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
 }
 
@@ -100,14 +106,24 @@ impl Session {
         self.set_unanswered(earlier + calls.len(), 0);
         let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
         let (room, is_swamped) = (node.room_for(&self.mailbox), node.is_swamped());
+        let mut window = self.window.room(node);
         for (before, mut call) in (earlier..).zip(calls) {
             let tag = call.tag;
             // Decoding and planning are most of a call's cost here, so overload skips them.
             let is_work = matches!(call.request, Some(Encoded::Commit(_) | Encoded::Read(_)));
             if is_swamped && before >= ASSURED_CALLS || is_work && letters.len() >= room {
-                self.ready.push_back(node.turn_away(tag));
+                self.ready.push_back(node.turn_away(tag, Shed::QueueFull));
                 continue;
             }
+            let counted = match call.request {
+                Some(Encoded::Commit(_) | Encoded::Read(_)) => window.take(Kind::Work),
+                Some(Encoded::Lookup(_) | Encoded::Resolve(_)) => window.take(Kind::Question),
+                Some(Encoded::Leaders(_)) | None => Some(Counted::default()),
+            };
+            let Some(counted) = counted else {
+                self.ready.push_back(node.turn_away(tag, Shed::BeyondWindow));
+                continue;
+            };
             let planned = match &mut call.request {
                 Some(Encoded::Commit(work) | Encoded::Read(work)) if is_costly(work.len()) => {
                     // While it waits it is charged for its own size, so it must not keep much more.
@@ -116,13 +132,14 @@ impl Session {
                     }
                     let (api, mailbox, bytes) =
                         (self.api.clone(), self.mailbox.clone(), work.len());
-                    self.aside.spawn(submit_costly(api, mailbox, self.caller.clone(), call, bytes));
+                    let caller = self.caller.clone();
+                    self.aside.spawn(submit_costly(api, mailbox, caller, (call, counted), bytes));
                     continue;
                 }
                 _ => plan(&self.api.topology, &self.caller, call),
             };
             match planned {
-                Ok(letter) => letters.push(letter),
+                Ok(letter) => letters.push(Letter { counted, ..letter }),
                 Err(denial) => self.ready.push_back(Delivery::new(tag, denial.into())),
             }
         }
@@ -132,7 +149,9 @@ impl Session {
 
     /// The replies that can be sent now. If there are none, `context` is woken when there may be.
     fn next_replies(&mut self, context: &mut Context) -> Vec<pb::Reply> {
+        let earlier = self.ready.len();
         while self.mailbox.poll_take(context, &mut self.ready).is_ready() {}
+        self.served += self.ready.range(earlier..).filter(|it| is_served(&it.response)).count();
         let (mut replies, mut bytes) = (Vec::with_capacity(self.ready.len().min(BATCH_CALLS)), 0);
         while bytes < BATCH_BYTES {
             let reply = match self.aside.poll_join_next(context) {
@@ -156,7 +175,7 @@ impl Session {
 
     /// Returns the stream's window.
     fn set_unanswered(&mut self, count: usize, served: usize) -> usize {
-        self.api.node.update_window(&mut self.window, count, served)
+        self.window.update(&self.api.node, count, served)
     }
 }
 
@@ -166,22 +185,18 @@ impl Drop for Session {
     }
 }
 
-fn is_served(reply: &&pb::Reply) -> bool {
-    matches!(reply.response, Some(reply::Response::Outcome(_) | reply::Response::Read(_)))
-}
-
 async fn submit_costly(
     api: Api,
     mailbox: Mailbox,
     caller: Caller,
-    call: Call,
+    (call, counted): (Call, Counted),
     bytes: usize,
 ) -> SetAside {
     let (tag, topology) = (call.tag, api.topology.clone());
     let planned = api.costly.decode(bytes, move || plan(&topology, &caller, call)).await;
     match planned.unwrap_or_else(|no_room| Err(no_room.into())) {
         Ok(letter) => {
-            api.node.submit(&mailbox, [letter]);
+            api.node.submit(&mailbox, [Letter { counted, ..letter }]);
             SetAside::Submitted
         }
         Err(denial) => {
@@ -204,14 +219,18 @@ impl HttpBody for Session {
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let this = &mut *self;
+        let unanswered = this.window.unanswered();
         loop {
             let more_to_read = this.read_calls(context).unwrap_or_else(|ending| {
                 (this.calls, this.ending) = (None, Some(ending));
                 false
             });
+            if more_to_read && this.window.unanswered() < unanswered + FEW_CALLS {
+                continue;
+            }
             let replies = this.next_replies(context);
             if !replies.is_empty() {
-                let served = replies.iter().filter(is_served).count();
+                let served = std::mem::take(&mut this.served);
                 let window =
                     this.set_unanswered(this.window.unanswered() - replies.len(), served) as u32;
                 return Poll::Ready(Some(Ok(framed(&pb::Replies { replies, window }))));
@@ -255,7 +274,7 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
             Err(Invalid::new("request", "is missing, or of a kind that is not known here").into())
         }
     };
-    Ok(Letter { tag: call.tag, request: request?, timeout: timeout(call.timeout_ms)? })
+    Ok(Letter::new(call.tag, request?, timeout(call.timeout_ms)?))
 }
 
 fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {

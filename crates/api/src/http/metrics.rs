@@ -65,6 +65,7 @@ fn resident_bytes() -> Option<u64> {
 impl Labelled<'_> {
     fn api(&mut self, channel: &NodeHandle) {
         for (name, why) in [
+            ("beyond_window", Shed::BeyondWindow),
             ("queue_full", Shed::QueueFull),
             ("timed_out_in_queue", Shed::TimedOutInQueue),
             ("answers_uncollected", Shed::AnswersUncollected),

@@ -10,6 +10,7 @@ use tonic::Code;
 
 use super::framed;
 use super::revocation::{Scene, status_of};
+use crate::channel::window::Window;
 
 /// A message that is all one unknown field.
 fn padding(bytes: usize) -> Vec<u8> {
@@ -60,8 +61,8 @@ async fn a_message_that_is_too_large_is_refused_at_its_first_bytes() {
 
 #[tokio::test(start_paused = true)]
 async fn streams_that_swamp_the_node_leave_each_other_stream_a_thousand_calls() {
-    let (scene, mut others) = (Scene::new().await, Default::default());
-    scene.api.node.update_window(&mut others, 1 << 20, 0);
+    let scene = Scene::new().await;
+    Window::default().update(&scene.api.node, 1 << 20, 0);
     let call = Call { tag: 1, timeout_ms: 0, request: Some(Encoded::Leaders(pb::Empty {})) };
     let (sender, response) = scene.open("Stream").await;
     sender.send(framed(&pb::Calls { calls: vec![call; 1_030] }.encode_to_vec()).into()).unwrap();

@@ -2,6 +2,7 @@
 
 mod access;
 mod content;
+mod crowds;
 mod holding;
 mod revocation;
 mod trust;
@@ -180,7 +181,7 @@ async fn silence_is_unknown_and_gives_the_id_that_the_server_made() {
 #[tokio::test]
 async fn overload_is_unknown() {
     let (node, timeout) = (channel(|| ()).0, limits::TIMEOUT);
-    let letter = |tag| Letter { tag, request: protocol::Request::Registry, timeout };
+    let letter = |tag| Letter::new(tag, protocol::Request::Registry, timeout);
     (0..100_000).for_each(|tag| node.submit(&Mailbox::default(), [letter(tag)]));
     let (status, _, told) = post_to(node, "/v1/transactions", EVERYTHING).await;
     assert_eq!((status, &told["outcome"]), (503, &json!("unknown")));
@@ -220,7 +221,7 @@ async fn a_stream_that_is_over_its_share_is_turned_away_without_being_decoded() 
 #[tokio::test(start_paused = true)]
 async fn a_node_is_healthy_while_it_takes_turns_however_full_its_queue() {
     let ((node, mut inbox), timeout) = (channel(|| ()), limits::TIMEOUT);
-    let letter = |tag| Letter { tag, request: protocol::Request::Registry, timeout };
+    let letter = |tag| Letter::new(tag, protocol::Request::Registry, timeout);
     (0..100_000).for_each(|tag| node.submit(&Mailbox::default(), [letter(tag)]));
     let router = router(Api::new(TOPOLOGY.clone(), NodeId(0), node));
     let health = async || {

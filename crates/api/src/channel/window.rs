@@ -1,0 +1,139 @@
+//! Holds a client to its [window](ledgerline_protocol::ClientWindows) while the node is crowded.
+//!
+//! Calls are counted as the client is asked to count them, so one that keeps to its window notices
+//! nothing. The excess of any other is turned away before it is decoded. What the node takes on is then
+//! answered in time, and one client's flood leaves the others their shares.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use ledgerline_model::{Outcome, Reason};
+use ledgerline_protocol::{ClientWindow, Moment, Response, Unavailable};
+
+use super::{NodeHandle, lock};
+
+/// A call that has waited this long no longer counts: it waits for a key, or for a group that is away.
+const STUCK: Duration = Duration::from_millis(500);
+/// Calls that arrive within this time are counted together.
+const GRAIN: Duration = Duration::from_millis(25);
+
+/// Each has a window's worth of room, so that no crowd of commits keeps out a question about an id.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Work,
+    Question,
+}
+
+#[derive(Default)]
+pub struct Window {
+    client: ClientWindow,
+    /// For each grain of time: when it began, and by [`Kind`] how many of its calls still count.
+    counts: VecDeque<(Moment, [Arc<AtomicUsize>; 2])>,
+}
+
+/// What the calls that have just arrived may take of a [`Window`].
+pub struct Room<'a> {
+    window: &'a mut Window,
+    now: Moment,
+    /// By [`Kind`].
+    left: [usize; 2],
+}
+
+/// A call counts until this is dropped, or until it is stuck.
+#[derive(Default)]
+pub struct Counted(Option<Arc<AtomicUsize>>);
+
+impl Window {
+    /// For all the calls that come on no stream.
+    pub fn of_lone_calls() -> Self {
+        Self { client: ClientWindow::of_many(), counts: Default::default() }
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.client.unanswered()
+    }
+
+    /// See [`ClientWindows::update`](ledgerline_protocol::ClientWindows::update).
+    pub fn update(&mut self, node: &NodeHandle, unanswered: usize, served: usize) -> usize {
+        lock(&node.shared.windows).update(&mut self.client, unanswered, served, node.now())
+    }
+
+    pub fn room(&mut self, node: &NodeHandle) -> Room<'_> {
+        let now = node.now();
+        while self.counts.pop_front_if(|(since, _)| now - *since >= STUCK).is_some() {}
+        if self.counts.back().is_none_or(|(since, _)| now - *since >= GRAIN) {
+            self.counts.push_back((now, Default::default()));
+        }
+        let limit = lock(&node.shared.windows).limit(&self.client, now);
+        let counted = |kind: usize| self.counts.iter().map(|it| it.1[kind].load(Relaxed)).sum();
+        let left = |kind| limit.map_or(usize::MAX, |limit| limit.saturating_sub(counted(kind)));
+        Room { left: [0, 1].map(left), window: self, now }
+    }
+}
+
+impl Room<'_> {
+    /// `None` if the call must be turned away.
+    pub fn take(&mut self, kind: Kind) -> Option<Counted> {
+        let Some(left) = self.left[kind as usize].checked_sub(1) else {
+            // A client is not asked to hold questions back.
+            if let Kind::Work = kind {
+                self.window.client.note_excess(self.now);
+            }
+            return None;
+        };
+        self.left[kind as usize] = left;
+        let count = &self.window.counts.back().expect("`room` has left one").1[kind as usize];
+        count.fetch_add(1, Relaxed);
+        Some(Counted(Some(count.clone())))
+    }
+}
+
+impl Counted {
+    /// A leader may still be working on a call that has timed out here, so that one goes on counting.
+    /// Otherwise short timeouts would let any number of calls through.
+    pub fn end(mut self, response: &Response) {
+        if matches!(response, Response::Unavailable(Unavailable::TimedOut)) {
+            self.0 = None;
+        }
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|count| _ = count.fetch_sub(1, Relaxed));
+    }
+}
+
+/// A commit or a read that came on no stream, from its arrival to its response.
+pub struct LoneCall<'a> {
+    node: &'a NodeHandle,
+    pub is_served: bool,
+}
+
+impl<'a> LoneCall<'a> {
+    pub fn begin(node: &'a NodeHandle) -> (Self, Option<Counted>) {
+        let mut window = lock(&node.shared.lone_calls);
+        let unanswered = window.unanswered() + 1;
+        window.update(node, unanswered, 0);
+        (Self { node, is_served: false }, window.room(node).take(Kind::Work))
+    }
+}
+
+impl Drop for LoneCall<'_> {
+    fn drop(&mut self) {
+        let mut window = lock(&self.node.shared.lone_calls);
+        let unanswered = window.unanswered() - 1;
+        window.update(self.node, unanswered, self.is_served.into());
+    }
+}
+
+/// Whether the response shows what the cluster can do. A commit that ran out of time does not.
+pub fn is_served(response: &Response) -> bool {
+    match response {
+        Response::Decided(Outcome::Aborted { reason: Reason::Unavailable, .. }) => false,
+        Response::Decided(_) | Response::Undecided | Response::Gathered(_) => true,
+        _ => false,
+    }
+}

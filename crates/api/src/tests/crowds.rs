@@ -1,0 +1,190 @@
+//! Clients that ask for more than a node can do, and what is left for the others.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, Waker};
+use std::{convert::Infallible, pin::Pin, time::Duration};
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{self, header::CONTENT_TYPE};
+use futures_util::stream;
+use ledgerline_model::{NodeId, Outcome, Reason, Timestamp, TxnId};
+use ledgerline_proto::pb::{self, reply};
+use ledgerline_proto::{Call, Encoded};
+use ledgerline_protocol::{Gathered, ReadPlan, Request, RequestId, Response, TxnKey, Unavailable};
+use prost::Message;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use tower::ServiceExt;
+
+use super::{TOPOLOGY, framed};
+use crate::{Api, Inbox, NodeHandle, channel, router};
+
+const TICK: Duration = Duration::from_millis(10);
+/// The calls that the cluster serves in a tick.
+const CAPACITY: usize = 40;
+const SECOND: usize = 100;
+
+/// A coordinator's API, before a leader that works in order and cannot tell whether a call has timed out.
+struct Node {
+    handle: NodeHandle,
+    inbox: Inbox,
+    /// When each call arrived, when it times out, and its response. It has no id once it has timed out.
+    line: VecDeque<(Option<RequestId>, Instant, Instant, Response)>,
+    served: usize,
+    longest_wait: Duration,
+}
+
+struct Stream {
+    calls: mpsc::UnboundedSender<Bytes>,
+    replies: Body,
+    window: usize,
+    unanswered: usize,
+    turned_away: usize,
+}
+
+impl Node {
+    fn new() -> Self {
+        let ((handle, inbox), (line, served, longest_wait)) = (channel(|| ()), Default::default());
+        Self { handle, inbox, line, served, longest_wait }
+    }
+
+    async fn open(&self) -> Stream {
+        let (calls, mut sent) = mpsc::unbounded_channel();
+        let body =
+            stream::poll_fn(move |it| sent.poll_recv(it).map(|it| it.map(Ok::<_, Infallible>)));
+        let request = http::Request::post("/ledgerline.v1.Ledgerline/Stream");
+        let request = request.header(CONTENT_TYPE, "application/grpc");
+        let router = router(Api::new(TOPOLOGY.clone(), NodeId(0), self.handle.clone()));
+        let response = router.oneshot(request.body(Body::from_stream(body)).unwrap()).await;
+        let replies = response.unwrap().into_body();
+        Stream { calls, replies, window: 256, unanswered: 0, turned_away: 0 }
+    }
+
+    async fn tick(&mut self) {
+        sleep(TICK).await;
+        let now = Instant::now();
+        for (id, request, timeout) in self.inbox.drain() {
+            let response = match request {
+                Request::Read(_) => Response::Gathered(Gathered::new(Timestamp(1))),
+                _ => Response::Decided(Outcome::Aborted { reason: Reason::Cancelled, op: None }),
+            };
+            self.line.push_back((Some(id), now, now + timeout, response));
+        }
+        let late = self.line.iter_mut().filter(|it| it.2 <= now).filter_map(|it| it.0.take());
+        self.inbox.respond(late.map(|id| (id, Response::Unavailable(Unavailable::TimedOut))));
+        for (id, since, _, response) in self.line.drain(..CAPACITY.min(self.line.len())) {
+            self.served += usize::from(id.is_some());
+            self.longest_wait = self.longest_wait.max(now - since);
+            self.inbox.respond(id.map(|id| (id, response)));
+        }
+    }
+
+    /// Returns how many calls were served in time during the last of so many seconds, and the longest wait.
+    async fn run(&mut self, seconds: usize, mut clients: impl FnMut()) -> (usize, Duration) {
+        for _ in 0..seconds {
+            (self.served, self.longest_wait) = Default::default();
+            for _ in 0..SECOND {
+                clients();
+                self.tick().await;
+            }
+        }
+        (self.served, self.longest_wait)
+    }
+}
+
+impl Stream {
+    fn send(&mut self, count: usize, request: Encoded, timeout_ms: u32) {
+        let calls = vec![Call { tag: 1, timeout_ms, request: Some(request) }; count];
+        self.calls.send(framed(&pb::Calls { calls }.encode_to_vec()).into()).unwrap();
+        self.unanswered += count;
+        let mut context = Context::from_waker(Waker::noop());
+        while let Poll::Ready(frame) = Pin::new(&mut self.replies).poll_frame(&mut context) {
+            let frame = frame.unwrap().unwrap().into_data().unwrap();
+            let pb::Replies { replies, window } = pb::Replies::decode(&frame[5..]).unwrap();
+            let overloaded = Some(reply::Response::Unavailable(pb::Unavailable::Overloaded.into()));
+            self.turned_away += replies.iter().filter(|it| it.response == overloaded).count();
+            (self.window, self.unanswered) = (window as usize, self.unanswered - replies.len());
+        }
+    }
+}
+
+fn work() -> Encoded {
+    Encoded::Read(Bytes::new())
+}
+
+fn resolve() -> Encoded {
+    let id = TxnId::generate().to_bytes().into();
+    Encoded::Resolve(pb::IdRequest { id, timeout_ms: 0 }.encode_to_vec().into())
+}
+
+fn assert_busy_and_timely((served, longest_wait): (usize, Duration)) {
+    assert!(
+        served == CAPACITY * SECOND && longest_wait < Duration::from_millis(400),
+        "{served} were served in a second, after up to {longest_wait:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_ignores_its_window_is_served_at_the_full_rate_and_in_time() {
+    let mut node = Node::new();
+    let mut crowd = node.open().await;
+    assert_busy_and_timely(node.run(6, || crowd.send(3 * CAPACITY, work(), 1_000)).await);
+
+    node.run(3, || crowd.send(CAPACITY / 2, work(), 1_000)).await;
+    crowd.turned_away = 0;
+    crowd.send(2_000, work(), 1_000);
+    node.run(1, || crowd.send(0, work(), 1_000)).await;
+    assert_eq!((crowd.turned_away, crowd.unanswered), (0, 0), "a later burst is taken whole");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_are_calls_that_come_on_no_stream() {
+    let mut node = Node::new();
+    let handle = node.handle.clone();
+    let call = || {
+        let (handle, plan) = (handle.clone(), ReadPlan { snapshot: None, parts: Vec::new() });
+        tokio::spawn(async move { handle.exchange(Request::Read(plan), 100 * TICK).await });
+    };
+    assert_busy_and_timely(node.run(6, || (0..3 * CAPACITY).for_each(|_| call())).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_keeps_to_its_window_is_never_turned_away() {
+    let mut node = Node::new();
+    let (mut crowd, mut polite) = (node.open().await, node.open().await);
+    let clients = || {
+        crowd.send(3 * CAPACITY, work(), 1_000);
+        polite.send(polite.window.saturating_sub(polite.unanswered), work(), 1_000);
+    };
+    node.run(6, clients).await;
+    assert!(crowd.turned_away > 0 && polite.turned_away == 0, "{}", polite.turned_away);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_work_keeps_out_no_question_on_its_own_stream() {
+    let mut node = Node::new();
+    let mut crowd = node.open().await;
+    node.run(3, || crowd.send(3 * CAPACITY, work(), 1_000)).await;
+    crowd.send(3 * CAPACITY, work(), 1_000);
+    let before = crowd.turned_away;
+    crowd.send(100, resolve(), 1_000);
+    assert!(before > 0 && crowd.turned_away == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_resolves_delays_nobody_elses_outcome_however_patient_it_is() {
+    for timeout_ms in [20, 500, 30_000] {
+        let mut node = Node::new();
+        let mut floods = [node.open().await, node.open().await];
+        let mut flood =
+            || floods.iter_mut().for_each(|it| it.send(2 * CAPACITY, resolve(), timeout_ms));
+        node.run(6, &mut flood).await;
+        let (handle, txn) =
+            (node.handle.clone(), TxnKey { id: TxnId::generate(), app: <_>::default() });
+        let other =
+            tokio::spawn(async move { handle.call(Request::Resolve(txn, None), 50 * TICK).await });
+        node.run(1, &mut flood).await;
+        let response = other.await.unwrap();
+        assert!(matches!(response, Response::Decided(_)), "{response:?} beside {timeout_ms} ms");
+    }
+}
