@@ -82,7 +82,7 @@ pub struct Policy {
     preferred: NodeId,
     /// How many other groups the leader works with.
     needed: u16,
-    /// The last leader that this replica followed.
+    /// The last leader that this replica followed, since its last rest began.
     predecessor: Option<NodeId>,
     term: Option<Tenure>,
     rest: Rest,
@@ -165,6 +165,7 @@ impl Policy {
             let length = if is_relapse { 2 * self.rest.length } else { Duration::ZERO };
             let length = length.clamp(FIRST_REST, LONGEST_REST);
             self.rest = Rest { until: now + length, length, slow_rounds: 0 };
+            self.predecessor = None;
         }
     }
 
@@ -174,7 +175,7 @@ impl Policy {
         let term = self.term.get_or_insert_default();
         // One that has crashed or was drained says nothing about what leading does to a node.
         let was_outdone = |node| term.followers.get(&node).is_some_and(|it| it.health.is_resting);
-        if was_well && self.predecessor.is_none_or(was_outdone) {
+        if was_well && self.predecessor.is_some_and(was_outdone) {
             mine.waiting_ms = 0;
         }
         term.was_overdue = term.rounds > 0 && now - term.began >= super::ROUND * 3 / 2;

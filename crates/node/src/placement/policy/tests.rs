@@ -147,8 +147,10 @@ fn a_replica_that_was_slow_only_while_it_led_stays_the_next_time() {
         let mut leader = Leader::of(SHARD);
         assert_eq!(leader.against(waiting(90), waiting(1)), Some(4));
         leader.follows(5, as_follower);
+        leader.policy.note_leader(OTHER);
         leader.settle();
-        assert_eq!(leader.against(waiting(90), waiting(1)), next_time);
+        let outdone = Health { is_resting: true, ..waiting(1) };
+        assert_eq!(leader.against(waiting(90), outdone), next_time);
     }
 }
 
@@ -236,8 +238,8 @@ fn a_replica_that_was_slow_only_while_it_led_stays_only_if_its_successor_was_out
     for (is_resting, next_time) in [(true, None), (false, Some(4))] {
         let mut leader = Leader::of(SHARD);
         assert_eq!(leader.against(waiting(90), waiting(1)), Some(4));
-        leader.policy.note_leader(OTHER);
         leader.follows(5, waiting(1));
+        leader.policy.note_leader(OTHER);
         leader.settle();
         assert_eq!(leader.against(waiting(90), Health { is_resting, ..waiting(1) }), next_time);
     }
