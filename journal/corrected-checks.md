@@ -748,3 +748,15 @@ exit with 0, as told, before it had printed its refusal. The input now stays ope
 |---|---|---|
 | The test of `unavailable` in `reasons.rs` is split, and its half about a late timestamp demands 503 | It demanded a reason that [blames a store for the catalog's silence](reasons-wider-than-promised.md). | The same times. It now also demands that the keys are held until the deadline and freed after it, and that the same id can then commit. |
 | `a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted` is now `..._takes_no_effect` | The same reason. | It demands 503, and then that `resolve` finds no commit. |
+## A starved leader that succeeds itself
+
+`a_replica_that_was_slow_only_while_it_led_stays_the_next_time` gave its replica no successor, and so demanded [the defect](starved-winner-keeps-its-groups.md). It now gives it one that
+was outdone, and expects the same. The test beside it names the successor after the replica has stepped down, not before, as a node does at every tick.
+
+## Three excuses of the simulator, looked at again
+
+| excuse | verdict |
+|---|---|
+| [A shard whose merges are far behind is not idle](#a-shard-that-waited-for-a-merge) | The check of idleness was wrong, since the shard is working. But it had met a real shortfall, which nothing else showed. That is now [an expected failure](writes-wait-for-copies-and-merges.md). |
+| [A shard with a fetch under way is not idle](#a-shard-that-waits-for-the-disk-is-not-idle) | The old check was wrong. It is there to find requests that wait for nothing, and was written before a shard could wait for a read. To pass it, a shard would have to read on its own thread again, or refuse what it can serve. In a run without fetches it is the same check. The five seconds are demanded of `cold` runs with no such excuse. |
+| [After the five seconds, a broken leader may hand over](#two-false-alarms-and-a-trace-that-changed-the-run) | The old check was wrong. It forbade any handover in the sixth second, but the simulator draws a disk's delay from a range, and some delay is always at the policy's margin. In a script, a leader with 115 ms gave way after 4.3 s, one with 120 ms never, and one with 125 ms after 6.1 s. The commits that met those handovers took 380 and 269 ms. That script is now `whenever_a_shards_leader_gives_way_for_its_slow_disk_no_commit_is_late`, which demands that every commit is logged within 2 s, for 12 s. |

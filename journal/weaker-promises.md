@@ -24,7 +24,7 @@
 | S18, S21 | Overload, and recovery from it | Fixed for [surges](retries-outlast-the-surge.md). Open: [pauses](short-pause-jams-commits.md) and [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
 | S19 | Distant followers | [Fixed](distant-followers-keep-a-sick-leader.md). |
 | S20 | A lookup may say "unknown" for ever | By design: only `resolve` can make final an id that never arrived. |
-| S22 | Writes wait for a copy or for merges | Not yet tried, and it has no test. |
-| S23 | A leader that is short of CPU is deposed | Not yet tried, and it has no test. |
+| S22 | Writes wait for a copy or for merges | [Open](writes-wait-for-copies-and-merges.md). |
+| S23 | A leader that is short of CPU is deposed | [Open](short-of-cpu-is-deposed.md): it cannot be told from one that has stopped. |
 | S24 | Starved backlogs and reads | Fixed for [distant clients](distant-client-starves-backlog.md) and [abandoned reads](read-outlives-client.md). Also for [clients that just retry](retries-outlast-the-surge.md). |
 | S25 | Not checked at the peak | It was, on `714682b`. The fixes have been checked at a fifth of it. |

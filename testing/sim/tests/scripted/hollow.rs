@@ -151,6 +151,14 @@ fn when_a_copy_outlasts_the_log_new_work_is_refused_and_nothing_is_left_in_doubt
     script.finish()
 }
 
+// Known issue: writes-wait-for-copies-and-merges
+#[test]
+#[should_panic(expected = "reason: Busy")]
+fn a_majority_goes_on_selling_however_long_one_of_it_copies() {
+    let mut script = Script::left_behind(with_little_room(), Some(OTHER)).expect("a short copy");
+    script.sell("later", 100).unwrap();
+}
+
 #[test]
 fn a_copy_that_no_majority_needs_may_take_any_time() -> Result<()> {
     let mut script = Script::left_behind(with_little_room(), None)?;

@@ -83,6 +83,24 @@ fn a_decision_leader_whose_syncs_are_slow_hands_over() -> Result<()> {
     moves_once(C2, |it, node| it.cluster.host(node).disk_delay = ms(80))
 }
 
+/// Some delay is always at the policy's margin, where a leader may give way at any time, or never.
+#[test]
+fn whenever_a_shards_leader_gives_way_for_its_slow_disk_no_commit_is_late() -> Result<()> {
+    for delay_ms in [100, 115, 120, 125, 130, 200, 2_000] {
+        let mut script = Script::new();
+        script.cluster.host(SEATS[0]).disk_delay = ms(delay_ms);
+        let end = script.now() + ms(12_000);
+        while script.now() < end {
+            let began = script.now();
+            script.commit(C1, vec![ops::put("block", "1", "")])?;
+            ensure!(script.now() - began < ms(2_000), "with {delay_ms} ms, a commit was late");
+            script.run_for(ms(50));
+        }
+        script.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_leader_whose_cores_other_programs_have_hands_over() -> Result<()> {
     let fault = |it: &mut Script, node| it.starve_finely(node, ms(1));

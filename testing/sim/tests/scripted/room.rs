@@ -418,6 +418,32 @@ fn writes_wait_while_merges_are_far_behind() -> Result<()> {
     script.finish()
 }
 
+/// Every replica's merges take a step every two seconds, as if the table were large.
+// Known issue: writes-wait-for-copies-and-merges
+#[test]
+#[should_panic(expected = "a write has waited")]
+fn writes_slow_down_but_do_not_stop_while_merges_are_slow() {
+    let mut setup = with_small_files().setup.clone();
+    (setup.tuning.merge_runs, setup.tuning.backlog_bytes) = (2, 32 << 10);
+    let (mut script, mut key) = (Script::with(setup), 0);
+    let (mut last_commit, mut next_step) = (script.now(), script.now());
+    while key < 2_000 {
+        if script.now() >= next_step {
+            for lanes in [&[][..], &[Lane::Merge]] {
+                SEATS.iter().for_each(|&node| script.cluster.stall(node, lanes));
+                script.run_for(ms(2));
+            }
+            next_step = script.now() + ms(2_000);
+        }
+        let ask = script.transaction(put(key, 0));
+        if let Some(Response::Decided(Outcome::Committed(_))) = script.call(C0, ask, ms(100)) {
+            (last_commit, key) = (script.now(), key + 1);
+        }
+        script.run_for(ms(10));
+        assert!(script.now() < last_commit + ms(5_000), "a write has waited for five seconds");
+    }
+}
+
 /// The first step of a merge drops a deletion, and the run that had it. The deleted value is still
 /// in the oldest run, which has later keys too, and only the checkpoint says not to look there.
 #[test]

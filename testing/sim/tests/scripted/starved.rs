@@ -1,7 +1,9 @@
 //! Nodes that run only in snatches, and so are neither dead nor well.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::NodeId;
+use ledgerline_model::{NodeId, Outcome};
+use ledgerline_protocol::Response;
+use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::{clients::ops, ms};
 use ledgerline_storage::Lane;
 
@@ -151,4 +153,58 @@ fn a_starved_leader_hands_over_though_it_was_elected_a_moment_ago() -> Result<()
     }
     ensure!(script.await_leader(seats)? == node, "{LOST_TRACK}");
     starve_until_it_goes(&mut script)
+}
+
+/// It lost its followers while it was starved, and won the next election itself.
+#[test]
+fn a_starved_leader_hands_over_though_it_has_succeeded_itself() -> Result<()> {
+    let mut script = Script::new();
+    let (node, seats) = (SEATS[0], script.group_of(SEATS[0]));
+    script.run_for(ms(2_000));
+    script.cut(&SEATS[..1], &SEATS[1..]);
+    script.cut(&SEATS[1..2], &SEATS[2..]);
+    // An entry that only the leader has, as under any load.
+    script.begin(C0, vec![ops::put("block", "1", "")]);
+    script.run_for(ms(200));
+    while script.cluster.replica(node, seats).is_some_and(|it| it.leader == Some(node)) {
+        script.starve(&[node], 120, 1);
+    }
+    for (these, those) in [(&SEATS[..1], &SEATS[1..2]), (&SEATS[..2], &SEATS[2..])] {
+        script.cluster.network.mend(&both_ways(these, those));
+        script.run_for(ms(1_000));
+    }
+    ensure!(script.await_leader(seats)? == node, "{LOST_TRACK}");
+    script.starve(&[node], 120, 25);
+    ensure!(script.await_leader(seats)? != node, "it still leads");
+    script.finish()
+}
+
+/// Each time it gets no core for half a second, and is then well for three.
+#[test]
+fn a_leader_that_is_deposed_for_want_of_a_core_costs_a_commit_under_a_second() -> Result<()> {
+    for node in [C0, C2, SEATS[0]] {
+        let mut script = Script::new();
+        for round in 0..5 {
+            let ask = script.transaction(vec![ops::put("block", &round.to_string(), "")]);
+            let call = script.send(C1, ask, ms(5_000));
+            script.starve(&[node], 500, 1);
+            script.run_for(ms(490));
+            let response = script.response(call);
+            let is_committed = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
+            ensure!(is_committed, "with {node} starved, it was told {response:?}");
+            script.run_for(ms(2_500));
+        }
+        script.finish()?;
+    }
+    Ok(())
+}
+
+// Known issue: short-of-cpu-is-deposed
+#[test]
+#[should_panic(expected = "it was deposed")]
+fn a_leader_that_waits_half_a_second_for_a_core_stays() {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    script.starve(&SEATS[..1], 500, 1);
+    assert!(script.cluster.leader(seats) == Some(SEATS[0]), "it was deposed");
 }
