@@ -21,4 +21,6 @@ and 8 with the first three. With all four none of 360 was. `no_distance_between_
 
 **Cost.** A new leader that is cut off at once may take 1 s to step down, not 0.5. Its followers do not wait for that. No format has changed.
 
-No independent check has tried to break it yet.
+An independent check broke the first version, which **sold a seat twice** in the simulator. A leader stepped down and stood again, and a distant member's late vote then reopened the election that
+it had already won. It led one term twice, and had forgotten its votes in between. A term that has been won is now never reopened, and a node stops if it wins one twice:
+`sick::a_late_vote_does_not_let_a_replica_lead_one_term_twice`.

@@ -32,6 +32,8 @@ pub struct Leadership {
     timer: ElectionTimer,
     /// The term for which the owner was last told to lead, until it is told to yield.
     reign: Option<u64>,
+    /// The last term that it has won. Its owner forgets much when it yields, so none may be won twice.
+    won_term: u64,
     /// For how long one checkpoint has left no room in the table.
     overfull: Wait,
     /// For how long one checkpoint, and one step of a merge, have been with the disk.
@@ -58,6 +60,7 @@ impl Leadership {
         Self {
             timer,
             reign: None,
+            won_term: 0,
             overfull: Wait::default(),
             flushing: Wait::default(),
             merging: Wait::default(),
@@ -307,7 +310,9 @@ impl Replica {
             MessageType::MsgTimeoutNow if raft.raft_log.last_index() < message.index => {}
             MessageType::MsgRequestVoteResponse if raft.state == StateRole::Candidate => {
                 drop(self.raft.step(message));
-                self.excuse_distant_voters();
+                if self.is_raft_leader() {
+                    self.note_victory();
+                }
             }
             // An error means only that Raft had no use for the message.
             _ => drop(self.raft.step(message)),
@@ -338,12 +343,13 @@ impl Replica {
     /// outlast the longest election, then so does every vote, and a distant voter's may outlast the first.
     /// It is still good, since the term is the same.
     fn reopen_election(&mut self, from: Seat, vote: &eraftpb::Message) {
-        let (raft, Leadership { timer, vote_request, .. }) =
+        let (raft, Leadership { timer, vote_request, won_term, .. }) =
             (&mut self.raft.raft, &self.leadership);
         if raft.state == StateRole::PreCandidate
             && (timer.is_at_its_limit() || self.links[from.0].is_distant)
             && !vote.reject
             && vote.term == raft.term
+            && *won_term < raft.term
             && vote_request.as_ref().is_some_and(|it| it.term == raft.term)
         {
             raft.state = StateRole::Candidate;
@@ -352,11 +358,10 @@ impl Replica {
         }
     }
 
-    /// A new leader's first check for a majority may come before their first answers can.
-    fn excuse_distant_voters(&mut self) {
-        if !self.is_raft_leader() {
-            return;
-        }
+    fn note_victory(&mut self) {
+        let term = self.raft.raft.term;
+        assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
+        // Its first check for a majority may come before their first answers can.
         for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {
             let progress = self.raft.raft.mut_prs().get_mut(peer.raft_id());
             progress.expect("membership is fixed").recent_active = true;

@@ -184,6 +184,34 @@ fn a_sick_leader_is_replaced_though_its_followers_are_far_apart() -> Result<()> 
     Ok(())
 }
 
+/// The winner steps down and stands again. Only then does a distant member's vote for it arrive.
+#[test]
+fn a_late_vote_does_not_let_a_replica_lead_one_term_twice() -> Result<()> {
+    let ([distant, winner, near], mut script) = (SEATS, Script::new());
+    let (seats, mut is_stalled) = (script.group_of(winner), false);
+    script.hold(move |link, text| {
+        is_stalled |= link == (distant, winner) && text.contains("MsgRequestPreVoteResponse");
+        is_stalled && link == (distant, winner)
+    });
+    script.cluster.crash(distant);
+    script.cluster.start(distant);
+    let leads = |it: &mut Script| it.cluster.leader(seats) == Some(winner);
+    script.until(script.now() + ms(2_000), "it has won", leads)?;
+    let term = script.term(winner, seats);
+    script.run_for(ms(250));
+    let (link, pre_vote) = script.cluster.held.remove(0);
+    script.cluster.release(link, pre_vote);
+    script.run_for(ms(20));
+
+    script.cluster.crash(near);
+    script.until(script.now() + ms(2_000), "it has stepped down", |it| !leads(it))?;
+    script.run_for(ms(550));
+    script.release();
+    let next = script.await_leader(seats)?;
+    ensure!(script.term(next, seats) > term, "{next} leads {term:?} again");
+    script.finish()
+}
+
 /// It finds its leader late, and is the only one that can make a majority with it.
 #[test]
 fn a_follower_that_hears_everything_late_still_logs_it() -> Result<()> {
