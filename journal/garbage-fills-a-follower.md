@@ -30,11 +30,11 @@ Its one run of 15 minutes, on disks of 1,500 MB, had 63 faults and 24,469 commit
 
 **Who tried to break it.** An independent check ran overwrites and faults on real disks of 220 to 250 MB, and three runs of three failed within a minute. A follower that was behind took a
 burst larger than its reserve on one reading of the free space, and its flush then took the last byte. Leaders also handed over several times a second, for waits of a moment.
-Both were mended, and the first has a test, but a replica's own writes [can still take the last byte](own-writes-fill-small-disks.md).
+Both were mended, and the first has a test, but a replica's own writes [could still take the last byte](own-writes-fill-small-disks.md).
 Runs became smaller still, and a group that refuses writes now gives up its spare log too. Four of five shorter runs then passed, on 220 to 400 MB.
 In the fifth a replica took over 30 s to recover. In one run before that last change, a leader still filled its disk while neither of the others was up to date with a table.
 
-**What is left.** [A majority with no room to merge](no-room-to-merge.md). Of 160 seeds of the simulator's test, two failed, both while two replicas were without a table and so no log could be cut.
+**What was left,** and [has been](own-writes-fill-small-disks.md) [fixed since](no-room-to-merge.md): a majority with no room to merge. Of 160 seeds of the simulator's test, two failed, both while two replicas were without a table and so no log could be cut.
 Its reserve is only 50 pages, which a log can use up with nothing but its own records.
 
 An independent check repeated its runs on disks of 220 to 250 MB after these fixes, and two of three still ended with a shard that took no writes. In one of those, after a single

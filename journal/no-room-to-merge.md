@@ -1,21 +1,28 @@
-# A majority with no room to merge stays full
+# A majority with no room to merge stayed full
 
-**This is open.** A merge must write before it can free anything. It needs room for one run of each of two layers, and two steps: up to about 80 MB. If a majority of a group's disks have
-less, the group refuses writes until somebody adds space, however much of its data is deleted or expired. No data was seen lost. Reads went on in all runs but one.
+**How it showed.** If a majority of a group's disks had less than about 80 MB free, the group refused writes until somebody added space, however much of its data was deleted or expired.
+Another program could bring that about at any size. On small disks [the group got there by itself](own-writes-fill-small-disks.md).
 
-Another program that fills the disks and keeps the space can bring this about at any size. On small disks [the group gets there by itself](own-writes-fill-small-disks.md): replicas
-[try to keep that room](garbage-fills-a-follower.md) against their own writes, but at 220 to 250 MB, overwrites and one node's absence for a few seconds were enough. A second fault before the first
-is repaired can do it too: the log cannot be cut while only one replica has a table. On a disk of 3 GB or more the reserve is larger than a merge needs, but no independent check has tried that size.
+**Cause.** A merge removed a run only once it had passed all of it, so it needed room for a whole run of each input. It also left a quarter of the reserve alone, though that might be all
+there was. And a job that found the disk full waited with its half-written file, so the log stalled too.
 
-**Test.** `a_group_frees_its_expired_rows_however_little_room_it_has` in `testing/sim/tests/scripted/cramped.rs`, which is expected to fail.
-`cramped::nothing_stays_full_whatever_happens_to_one_replica_at_a_time` failed for 2 of 160 seeds in its author's last wide run, and the cause was not found. The 8 fixed seeds that CI runs pass.
+**Fix.**
 
-**Tried.** Merges may take three quarters of the reserve once a replica has been short for three seconds. The log gives up its spare files, and one stuck follower is given a copy.
-None of that helps if the room is still too little on every member.
+- A merge that is short of room *trims* its inputs: after each step it punches a hole over the blocks that it has passed. It then needs little more than one step, and steps shrink with the room.
+  A run's hash is now a sum over its pages, so a trimmed run is checked and copied like any other. The hole is made only once a synced checkpoint names the trimmed run, and nobody holds the old one.
+- A replica that has been short for three seconds gives its merges half of whatever is left.
+- A flush, a merge, a copy or an archive that finds the disk full gives up. The replica counts as full for half a second, and tries again.
+- A compaction that waits for a checkpoint which does not fit goes ahead with what the last one allows.
+- A second file of ballast, a 64th of the table and between 256 KiB and 16 MiB, is removed when merges cannot go on without it.
 
-*Argued, not built:* punching holes in a run as a merge passes through it, which would need a new way to check and to copy runs. Or ballast as large as a merge needs, on every replica.
+**Tests.** In `testing/sim/tests/scripted/cramped.rs`: `a_group_frees_its_expired_rows_however_little_room_it_has`, `so_it_does_if_its_runs_are_larger_than_all_the_room_that_it_can_find` and
+`a_flush_or_a_merge_that_finds_the_disk_full_gives_up_and_is_tried_again`. In the table's own tests, `a_merge_needs_less_room_than_any_of_its_runs_has`.
 
-An independent check repeated its runs on disks of 220 to 250 MB after these fixes, and two of three still ended with a shard that took no writes. In one of those, after a single
-absence of 8 s, a read failed too. Of sixteen shorter runs with only kills and absences, three ended with writes refused and two with a replica that never finished its copy. The
-replicas' own writes [had filled the disks](own-writes-fill-small-disks.md). Adding space cured those five within three seconds, and no acknowledged write was lost in any run that
-could be audited.
+**Cost.** The ballast. Runs and checkpoints have a new format, within the unreleased directory format 10. A step that trims reads what it trims once more.
+
+**Limits.** A file system that cannot punch holes still needs the 80 MB. A program that takes every byte as soon as it is freed stops a replica until it is stopped itself. And rows that have expired only since the last checkpoint
+cannot be dropped before the next, which needs room for the rows in memory: up to 16 MiB, which the log's spare files and the ballast usually cover.
+
+**Tried before.** Letting merges take more of the reserve, and giving up the log's spare files. Both are kept, and were not enough.
+
+**Who tried to break it.** No independent check has yet.

@@ -1,14 +1,29 @@
-# A group's own writes can fill small disks
+# A group's own writes filled small disks
 
-**This is open.** An independent check overwrote orders on three disks of 250 MB, with only kills and absences. Of sixteen short runs, five ended badly:
+**How it showed.** An independent check overwrote orders on three disks of 250 MB, with only kills and absences. Of sixteen short runs, three ended with no byte free and writes refused, and two with a replica
+that never finished its copy. Once its log had grown to 222 MB. The simulator's test of cramped disks failed likewise, in 3 of 320 seeds.
 
-- In three, one of them after a single fault, the replicas' own writes left no byte free, and the shard refused writes with `disk_full`. `status` said only that a replica was copying a table.
-- In two, writes went on, but a replica never finished its copy, even without load. Once its log had grown to 222 MB.
+**Cause.** While only one replica has a table, no log can be cut. Four things then went wrong.
 
-Doubling the disks cured all five within three seconds, and nothing was lost. In one longer run a read failed too, so its data could not be audited. That did not recur.
+- Each step of a merge adds a record to the log, so a compaction could use more room than it freed.
+- To be rid of those records the log was written again, but only in one frame, and only if that took under a quarter of the free space. So it was refused just when it was needed.
+- A replica that waited for a copy went on logging, until the copy no longer fitted. Only that copy could have let the log be cut.
+- Entries that finish what has begun were taken whatever the room, and a leader did not count the rows that it had yet to write.
 
-**Cause.** Not established. Once a majority is full, it has [no room to merge](no-room-to-merge.md).
+Once the room was gone, there was [none to merge in](no-room-to-merge.md).
 
-**Test.** [The script](../testing/defects/own-writes-fill-small-disks.py), which is expected to fail. It uses disks of 220 MB, can pass by luck, and failed in four runs of six.
+**Fix.** The table at the top of `crates/replica/src/room.rs` says who may use which space. It has two new lines.
 
-**Tried.** [Two rounds of rules for who may use which space](garbage-fills-a-follower.md). *Argued, not built:* a flush or merge that finds the disk full removes its file and gives up, instead of waiting.
+- The log is written again one file at a time, oldest entries first, so that needs little room however long it is. It begins once the waste is half of the free space, and merges wait for it. A damaged log is mended in the same way.
+- A replica whose log would take the room for its copy counts as short. If the group depends on it, the group refuses new work until the copy is complete.
+- No entry but a tiny one may take the last of the room, on a leader or a follower. A commit that cannot be logged yet stays in its decision group's feed.
+- A leader refuses new work by what will be free once it has written what it owes.
+
+**Tests.** In `testing/sim/tests/scripted/cramped.rs`: `entries_leave_room_for_a_copy_while_only_one_replica_has_a_table`, `merges_do_not_fill_the_disk_with_their_own_records`, and the three seeds that failed.
+The simulator asserts there that no replica's own write finds its disk full.
+
+**Cost.** On nearly full disks, writes are refused a little sooner. The log has two new kinds of record, within the unreleased directory format 10.
+
+**What failed on the way.** Moving a third of the free space in each frame made oversized files, which could not be freed by degrees. Ending each such frame with a whole checkpoint record wasted as much as it saved.
+
+**Who tried to break it.** No independent check has yet.

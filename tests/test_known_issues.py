@@ -18,7 +18,6 @@ OPEN = [
     "newer-disks-count-as-lost",
     "offers-jam-a-link",
     "old-majority-reuses-a-term",
-    "own-writes-fill-small-disks",
     "shard-waits-for-unrelated-group",
 ]
 

@@ -34,6 +34,8 @@ pub struct Checkpoint {
 
 pub struct Checkpoints {
     pub latest: Checkpoint,
+    /// The last frame that records it, if one has been written since the start.
+    latest_frame: u64,
     /// What the owner needed as of the latest. A merge must drop no more than that.
     retention: Retention,
     taking: Option<Taking>,
@@ -93,6 +95,7 @@ impl Checkpoints {
     pub fn new(manifest: Manifest, table: &Table, rng: &mut fastrand::Rng) -> Self {
         Self {
             latest: Checkpoint { manifest, runs: table.runs().cloned().collect() },
+            latest_frame: 0,
             retention: Retention::everything(),
             taking: None,
             recorded: VecDeque::new(),
@@ -173,10 +176,22 @@ impl Replica {
     }
 
     /// A flush that ran out of room would wait with the last of it, and the log would then stall too.
-    fn lacks_room_to_flush(&self) -> bool {
+    pub(crate) fn lacks_room_to_flush(&self) -> bool {
         let step = self.checkpoints.taking.as_ref().map(|taking| &taking.step);
         matches!(step, Some(Step::Flushing { held_back: Some(_), .. }))
-            && self.table.frozen_bytes() > self.room.space().free_bytes
+            && self.table.frozen_bytes() + self.table.step_bytes() > self.room.space().free_bytes
+    }
+
+    /// What a merge may take. If nothing else can free any room, that is half of what is left, however little.
+    fn room_for_merge(&self) -> u64 {
+        let usual = self.room.for_merges().saturating_sub(self.owed_bytes());
+        let flush_bytes = match self.lacks_room_to_flush() {
+            true => 0,
+            false if self.room.has_settled() => self.table.logged_bytes(),
+            false => return usual,
+        };
+        let owed = flush_bytes + self.table.step_bytes() + self.log.unsynced_bytes();
+        usual.max(self.room.space().free_bytes.saturating_sub(owed) / 2)
     }
 
     /// A hollow peer waits for this checkpoint or the next, or entries wait for room, and on busy cores one that stands back
@@ -215,7 +230,7 @@ impl Replica {
         let table_limit = (self.room.for_merges() / 8).clamp(usual / 8, usual);
         let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
             || reaches(self.table.unflushed_bytes() as u64, table_limit)
-            || self.room.for_freeing() <= self.owed_bytes() && self.table.unflushed_bytes() > 0
+            || self.lacks_room_for_rows() && self.table.unflushed_bytes() > 0
             || self.room.is_short() && !self.has_room_to_apply();
         // While merges are far behind, the table grows overfull, which holds back the writes.
         let is_needed =
@@ -264,7 +279,11 @@ impl Replica {
     }
 
     pub(crate) fn handle_flushed(&mut self, written: Written) {
+        let has_given_up = written.has_given_up();
         if self.adopt(written) {
+            if has_given_up {
+                return self.hold_back_flush();
+            }
             let Some(Taking { position, retention, step: Step::Flushing { state, .. }, .. }) =
                 self.checkpoints.taking.take()
             else {
@@ -280,8 +299,18 @@ impl Replica {
         }
     }
 
+    fn hold_back_flush(&mut self) {
+        let Some(Taking { retention, is_urgent, step: Step::Flushing { held_back, .. }, .. }) =
+            &mut self.checkpoints.taking
+        else {
+            unreachable!("it was flushing")
+        };
+        held_back.insert(self.table.flush_again(retention)).is_urgent = *is_urgent;
+    }
+
     pub(crate) fn handle_merged(&mut self, written: Written) {
-        if self.adopt(written) {
+        let has_given_up = written.has_given_up();
+        if self.adopt(written) && !has_given_up {
             self.stats.merges += 1;
             self.checkpoints.merged_frame = Some(self.log.open_frame());
             self.record_latest_again();
@@ -290,6 +319,9 @@ impl Replica {
 
     /// A run that comes too late is removed with the next record, and a hollow replica may not write one.
     fn adopt(&mut self, written: Written) -> bool {
+        if written.has_given_up() {
+            self.room.note_full();
+        }
         let is_adopted = self.table.adopt(written);
         self.measure_room();
         if !is_adopted {
@@ -358,8 +390,8 @@ impl Replica {
             self.checkpoints.whole_from_frame = frame;
         }
         self.table.drop_later(previous);
-        let base = entries.position_of(self.dispensable_index());
-        let first_frame = entries.frame_of(base.index + 1).unwrap_or(frame);
+        self.checkpoints.latest_frame = frame;
+        let (base, first_frame) = self.needed_log();
         let copied = self.transfers.progress();
         self.log.append(&Record::Checkpoint { manifest, base, first_frame, copied });
 
@@ -373,15 +405,42 @@ impl Replica {
         self.continue_merging();
     }
 
+    /// Only where the log begins has changed. A checkpoint must have been recorded since the start.
+    pub(crate) fn record_cut(&mut self) {
+        let (base, first_frame) = self.needed_log();
+        self.log.append(&Record::Cut { base, first_frame });
+        self.checkpoints.recorded.push_back(Recorded {
+            index: self.checkpoints.latest.manifest.position.index,
+            frame: self.log.open_frame(),
+            first_frame,
+            remove_obsolete: Job::new(Lane::Cleanup, || Ok(())),
+        });
+    }
+
+    /// A start needs the entries after this position, and the frames from this one on.
+    fn needed_log(&self) -> (Position, u64) {
+        let entries = self.raft.store();
+        let base = entries.position_of(self.dispensable_index());
+        let frames = entries.frames_after(base.index).map(|(_, frame)| *frame);
+        (base, frames.fold(self.checkpoints.latest_frame, u64::min))
+    }
+
     pub(crate) fn continue_merging(&mut self) {
         // A table that is going to be replaced is not worth the room, nor being held open.
         if self.checkpoints.merged_frame.is_some() || self.is_copying() || self.to_restore.is_some()
         {
             return;
         }
-        let room_bytes = self.room.for_merges().saturating_sub(self.owed_bytes());
+        if self.is_log_holding_up_merges() {
+            return;
+        }
+        let room_bytes = self.room_for_merge();
         self.table.lend_below(self.transfers.offered_below());
-        if self.checkpoints.compaction == Compaction::Due
+        // Without its checkpoint it drops less, but that may be what makes room for the checkpoint.
+        let is_due = self.checkpoints.compaction == Compaction::Due
+            || self.checkpoints.compaction == Compaction::AwaitsCheckpoint
+                && self.lacks_room_to_flush();
+        if is_due
             && (self.room.is_low() || self.checkpoints.insists)
             && self.table.begin_compaction(room_bytes)
         {

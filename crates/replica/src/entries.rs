@@ -63,8 +63,7 @@ impl Entries {
 
     /// What the entries after this one take. It must be within the log.
     pub fn bytes_after(&self, index: u64) -> u64 {
-        let later = self.held.range((index - self.base.index) as usize..);
-        later.map(|(entry, _)| weight(entry) as u64).sum()
+        self.frames_after(index).map(|(entry, _)| weight(entry) as u64).sum()
     }
 
     pub fn end(&self) -> Position {
@@ -99,8 +98,9 @@ impl Entries {
         Position { term, index }
     }
 
-    pub fn frame_of(&self, index: u64) -> Option<u64> {
-        self.get(index).map(|(_, frame)| *frame)
+    /// The entries after this one, each with its frame. Once some have been moved, the frames are in no order.
+    pub fn frames_after(&self, index: u64) -> impl Iterator<Item = &(Entry, u64)> {
+        self.held.range((index - self.base.index) as usize..)
     }
 
     /// Notes that the entry is being logged again, and returns its content.

@@ -2,23 +2,36 @@
 //!
 //! They grow whenever they cannot be reused: while checkpoints are late, while the replica is hollow, or
 //! while nothing is being secured (see `hollow`). Three things undo that. A hollow replica drops the entries
-//! that a majority has applied. A log that is mostly padding and old records is written again. And the files
+//! that a majority has applied. A log that has too much padding and old records is written again. And the files
 //! that are then spare are removed.
 
-use crate::{Finished, Replica, persist::Record};
+use ledgerline_storage::PAGE_BYTES;
 
-/// The log is written again in one frame. To save room, that is worth only this share of the memory for the
-/// log, and of the free space.
-const REWRITTEN_DIVISOR: u64 = 4;
+use crate::{Finished, Replica, entries::weight, persist::Record, room::LEAST_BYTES};
+
+/// The log is written again by moving its entries to new frames, the oldest first. Each file can be reused
+/// once it has none left, so that needs little room however long the log is.
+#[derive(Default)]
+pub struct Rewriting {
+    /// While it is under way, the frames before this one are to be released.
+    until_frame: Option<u64>,
+    /// The last that entries were moved to.
+    moved_frame: u64,
+    /// What writing it again did not save of the log's files, beyond their entries.
+    least_waste_bytes: u64,
+}
 
 impl Replica {
+    /// To be called for each frame that is synced, because the log can grow by much between two readings.
+    pub(crate) fn watch_log(&mut self) {
+        if !self.room.is_ample() || self.rewriting.until_frame.is_some() {
+            self.keep_log_small();
+        }
+    }
+
     pub(crate) fn keep_log_small(&mut self) {
-        if self.is_log_crowding_disk() {
-            let entry_bytes = self.raft.store().bytes_after(self.dispensable_index());
-            if self.log.needed_bytes() > self.log_bytes_for(entry_bytes) {
-                let room_bytes = self.room.space().free_bytes.min(self.tuning.log_bytes as u64);
-                self.rewrite_log(room_bytes / REWRITTEN_DIVISOR);
-            }
+        if self.rewriting.until_frame.is_some() || self.is_log_wasteful() {
+            self.rewrite_log();
         }
         if self.log.retire_segments(self.most_log_bytes()) {
             self.log_vows();
@@ -47,20 +60,79 @@ impl Replica {
         self.log.disk_bytes().saturating_sub(needed)
     }
 
-    /// Logs again all that a start would need, which releases every earlier frame. Returns false if it
-    /// cannot yet, or the entries take more than `most_bytes`.
-    pub(crate) fn rewrite_log(&mut self, most_bytes: u64) -> bool {
-        let (after, frame) = (self.dispensable_index(), self.log.open_frame());
-        if self.checkpoints.is_recording() || self.raft.store().bytes_after(after) > most_bytes {
+    /// Each step of a merge adds a record, so merges wait while the log cannot make up for that.
+    pub(crate) fn is_log_holding_up_merges(&self) -> bool {
+        self.rewriting.until_frame.is_some() && self.has_room_to_rewrite()
+            || self.room.is_low() && self.log.is_outgrowing_its_file()
+    }
+
+    fn is_log_wasteful(&mut self) -> bool {
+        let spare_bytes = self.room.space().free_bytes.saturating_sub(self.room.copy_bytes);
+        let allowed = (spare_bytes / 2).max(2 * self.tuning.segment_bytes);
+        let is_crowding = self.is_log_crowding_disk();
+        if self.log.needed_bytes() <= allowed && !is_crowding {
+            self.rewriting.least_waste_bytes = 0;
             return false;
         }
-        for index in after + 1..=self.raft.store().end().index {
+        let (waste, least) = (self.log_waste_bytes(), &mut self.rewriting.least_waste_bytes);
+        *least = waste.min(*least);
+        let entry_bytes = self.raft.store().bytes_after(self.dispensable_index());
+        waste > self.rewriting.least_waste_bytes + allowed
+            || is_crowding && self.log.needed_bytes() > self.log_bytes_for(entry_bytes)
+    }
+
+    /// Nothing is freed until a whole file has been emptied. So it begins only with room for the largest, and
+    /// with another file to go on in.
+    fn has_room_to_rewrite(&self) -> bool {
+        let entries = self.raft.store().frames_after(self.dispensable_index());
+        let old = entries.filter(|it| self.rewriting.until_frame.is_none_or(|until| it.1 < until));
+        let old_bytes: u64 = old.map(|(entry, _)| weight(entry) as u64).sum();
+        let bytes = match self.rewriting.until_frame {
+            Some(_) => old_bytes.min(self.tuning.segment_bytes) + PAGE_BYTES as u64,
+            None if self.log.is_outgrowing_its_file() => return false,
+            None => {
+                let rows = if self.lacks_room_to_flush() { 0 } else { self.table.frozen_bytes() };
+                old_bytes.min(self.log.largest_needed_segment_bytes()) + rows + LEAST_BYTES
+            }
+        };
+        self.room_for_log() >= self.log.unsynced_bytes() + bytes
+    }
+
+    fn log_waste_bytes(&self) -> u64 {
+        self.log
+            .needed_bytes()
+            .saturating_sub(self.raft.store().bytes_after(self.dispensable_index()))
+    }
+
+    /// Takes the next step of logging again all that a start would need, which releases every earlier frame.
+    pub(crate) fn rewrite_log(&mut self) {
+        if self.rewriting.until_frame.is_some_and(|until| !self.log.needs_frames_before(until)) {
+            self.rewriting.least_waste_bytes = self.log_waste_bytes();
+            self.rewriting.until_frame = None;
+            return;
+        }
+        if self.rewriting.moved_frame > self.log.synced_frame() || !self.has_room_to_rewrite() {
+            return;
+        }
+        let (frame, is_first) = (self.log.open_frame(), self.rewriting.until_frame.is_none());
+        let until = *self.rewriting.until_frame.get_or_insert(frame);
+        let entries = self.raft.store().frames_after(self.dispensable_index());
+        let old = entries.filter(|(_, frame)| *frame < until);
+        let mut old = Vec::from_iter(old.map(|(it, frame)| (*frame, it.index, weight(it) as u64)));
+        old.sort_unstable();
+        // A frame that is larger than a file would make that grow, however many others are free.
+        let mut bytes = PAGE_BYTES as u64;
+        for (count, (_, index, weight)) in old.into_iter().enumerate() {
+            bytes += weight;
+            if bytes > self.tuning.segment_bytes && count > 0 {
+                break;
+            }
             let position = self.raft.store().position_of(index);
             let data = self.raft.mut_store().move_to_frame(index, frame);
-            self.log.append(&Record::Entry(position, data));
+            self.log.append(&Record::Moved(position, data));
         }
-        self.record_latest_again();
-        true
+        self.rewriting.moved_frame = frame;
+        if is_first { self.record_latest_again() } else { self.record_cut() }
     }
 
     /// On a roomy disk the log keeps its files, since a sync is quickest in one that has been used before. It

@@ -202,6 +202,19 @@ impl Replica {
         (self.replacing.plan, self.replacing.planned_at) = (Plan::AwaitRoom, self.ticks);
     }
 
+    /// Whether its copy would leave it short, even if it deleted all that it may.
+    pub(crate) fn lacks_room_for_copy(&self) -> bool {
+        let bytes = self.room.copy_bytes;
+        bytes > 0 && !self.room.fits(bytes) && !self.room.fits_after(bytes, self.deletable_bytes())
+    }
+
+    fn deletable_bytes(&self) -> u64 {
+        let table = self.replaceable_bytes().filter(|_| self.set_aside.is_settled());
+        self.set_aside.removable_bytes().unwrap_or(0)
+            + table.unwrap_or(0)
+            + self.surplus_log_bytes()
+    }
+
     fn has_waited(&self) -> bool {
         self.replacing.is_waiting() && self.ticks >= self.replacing.planned_at + PATIENCE_TICKS
     }
@@ -215,7 +228,7 @@ impl Replica {
         }
         let set_aside = self.set_aside.removable_bytes();
         let table = self.replaceable_bytes().filter(|_| self.set_aside.is_settled());
-        let deletable = set_aside.unwrap_or(0) + table.unwrap_or(0) + self.surplus_log_bytes();
+        let deletable = self.deletable_bytes();
         let fits_as_it_is = missing <= self.room.for_catching_up(0);
         // It gives up no table for one that would leave it short, and so in need of another copy.
         let would_be_short = table.is_some() && !self.room.fits_after(missing, deletable);

@@ -6,10 +6,14 @@
 //! |---|---|---|
 //! | the archive | four reserves | the peer's return, or this line |
 //! | new entries, and their checkpoints | the reserve. While merges run, also the room that those need | merges |
-//! | merges | half of the reserve, or a quarter if the replica has been short for a while | their own end |
-//! | applying what is logged, which frees the log | a quarter of the reserve | the next checkpoint |
+//! | entries that cannot be cut until a copy is complete | the reserve, and the room for that copy | its end |
 //! | a copy, and entries that a replica has missed | half of the reserve | `replacing` |
-//! | entries that finish what has begun, votes | nothing | they are bounded, since new work is refused |
+//! | merges | half of the reserve. Once the replica has been short for a while, a quarter, or half of what is left | each of their steps |
+//! | entries that finish what has begun, and applying them | the *floor*: a quarter of the reserve, or two files of the log | the next checkpoint |
+//! | votes, empty entries, and the records of checkpoints | nothing | `log_files` |
+//!
+//! Other programs keep to no line. So only the log ever waits for room. Any other job that finds the disk full
+//! gives up, and is tried again later. See also `ballast`.
 //!
 //! Below the reserve a replica is *short*. A follower that is short takes no more entries, and a leader hands
 //! over. If that leaves no majority, the group *refuses* new work instead, and they all log what finishes the rest.
@@ -18,18 +22,18 @@
 //! merges may never reach them, so the replica then *compacts* its whole table. Rows go on expiring, so
 //! it does that again each time that space has been low for twice as long. The log gives back its spare files.
 //!
-//! Merges are what gives space back, but they need some first, and on a small disk the reserve is too little. So
-//! a replica is *tight* when its next entries would leave them less than they need. It then compacts, and
-//! takes no entries until that ends. The compaction writes small runs, so the next needs less. A follower that
+//! Merges are what gives space back. They can work in very little by trimming the runs that they read, but not
+//! every file system can do that. So a replica is *tight* when its next entries would leave them too little otherwise.
+//! It then compacts, and takes no entries until that ends. The compaction writes small runs, so the next needs less. A follower that
 //! is *stuck* all the same, short and with no room to merge, has its table replaced by a copy.
 
 use ledgerline_model::{Membership, Reason};
 use ledgerline_protocol::probe;
-use ledgerline_storage::{Job, Lane, Space, directory};
+use ledgerline_storage::{PAGE_BYTES, Space};
 use raft::eraftpb::{self, Entry, MessageType};
 
 use crate::checkpoint::Compaction;
-use crate::{Finished, Replica, Seat, message::Message};
+use crate::{Replica, Seat, message::Message};
 
 /// The reserve is this share of the disk. That leaves a tenth of a disk that is 85% full for merges.
 const RESERVE_DIVISOR: u64 = 20;
@@ -51,8 +55,14 @@ const SETTLED_READINGS: u64 = 32;
 const HELD_READINGS: u64 = 5;
 /// After so many, a replica that cannot merge gives up on its own table.
 const STUCK_READINGS: u64 = 100;
-/// Enough for a new identity, and the frames that a replica writes before it may delete anything (guessed).
-const MOST_BALLAST_BYTES: u64 = 256 << 10;
+/// A job that has found the disk full is tried again after so many.
+const RETRY_READINGS: u64 = 5;
+/// See [`Replica::can_store`].
+const FEW_BYTES: u64 = PAGE_BYTES as u64 / 4;
+/// No entry is much larger than the largest transaction.
+const LARGE_ENTRY_BYTES: usize = 4 << 20;
+/// A checkpoint's frame and one step of a merge need so much (guessed).
+pub const LEAST_BYTES: u64 = 4 * PAGE_BYTES as u64;
 
 #[derive(Default)]
 pub struct Room {
@@ -69,24 +79,36 @@ pub struct Room {
     merge_bytes: u64,
     /// It is tight, and may not merge the runs that it has lent to a peer. That lasts too long to wait for.
     is_pinned: bool,
+    /// It needs a copy, and entries that it cannot drop until then are taking the room for it.
+    is_crowded_out: bool,
+    /// What has yet to arrive of that copy.
+    pub copy_bytes: u64,
     /// The most that was free since its last compaction for being tight, if it has been tight ever since.
     compacted_at: Option<u64>,
     /// How many readings in a row have found it short, with no room for the merge that might help.
     stuck_readings: u64,
     /// Likewise, how many have found it unable to take entries.
     held_readings: u64,
-    has_ballast: bool,
+    /// A job has found the disk full. For so many more readings it counts as full, whatever they say.
+    full_readings: u64,
 }
 
 impl Room {
     /// Returns whether the free space should be read now.
     pub fn tick(&mut self) -> bool {
         self.ticks = (self.ticks + 1) % MEASURE_TICKS;
+        self.full_readings = self.full_readings.saturating_sub(u64::from(self.ticks == 1));
         self.ticks == 1
+    }
+
+    /// The readings may not show it: the job has removed its file since, and they know nothing of quotas.
+    pub fn note_full(&mut self) {
+        self.full_readings = RETRY_READINGS;
     }
 
     /// A replica that is short needs up to a quarter more than its reserve, so that it does not waver.
     pub fn note_space(&mut self, space: Space) {
+        let space = if self.full_readings > 0 { Space { free_bytes: 0, ..space } } else { space };
         self.space = space;
         let margin =
             if self.is_short { MOST_MARGIN_BYTES.min(self.reserve_bytes() / 4) } else { 0 };
@@ -108,8 +130,9 @@ impl Room {
         self.space.free_bytes >= (LOW_RESERVES + 1) * self.reserve_bytes()
     }
 
-    fn is_well_into_reserve(&self) -> bool {
-        self.space.free_bytes < self.reserve_bytes() / 4 * 3
+    /// Or it will be, once it has written what it owes.
+    fn is_well_into_reserve(&self, owed_bytes: u64) -> bool {
+        self.space.free_bytes < self.reserve_bytes() / 4 * 3 || self.for_catching_up(0) < owed_bytes
     }
 
     pub fn is_low(&self) -> bool {
@@ -125,19 +148,18 @@ impl Room {
     }
 
     pub fn is_short(&self) -> bool {
-        self.is_short || self.is_pinned
+        self.is_short || self.is_pinned || self.is_crowded_out
+    }
+
+    pub fn has_settled(&self) -> bool {
+        self.is_short && self.low_readings >= SETTLED_READINGS
     }
 
     pub fn for_merges(&self) -> u64 {
-        if self.is_short && self.low_readings >= SETTLED_READINGS {
-            return self.for_freeing();
+        if self.has_settled() {
+            return self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4);
         }
         self.for_catching_up(0)
-    }
-
-    /// For work that is the only way to free anything.
-    pub fn for_freeing(&self) -> u64 {
-        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4)
     }
 
     /// Once so much more has been freed.
@@ -190,7 +212,8 @@ impl Replica {
     /// must still log whatever finishes the work that has begun.
     pub fn refusal(&self) -> Option<Reason> {
         // A leader that is short hands over, but there may be nobody to take over.
-        if self.lacks_majority_with_room() || self.room.is_well_into_reserve() {
+        let owed_bytes = self.table.unwritten_bytes() + self.table.ahead().len() as u64;
+        if self.lacks_majority_with_room() || self.room.is_well_into_reserve(owed_bytes) {
             return Some(Reason::DiskFull);
         }
         self.is_short_of_log().then_some(Reason::Busy)
@@ -245,9 +268,11 @@ impl Replica {
             {
                 false
             }
+            MessageType::MsgAppend if !self.can_store(bytes_of(&message.entries)) => true,
             MessageType::MsgAppend if self.is_group_refusing() => {
                 message.commit > self.last_index() && !self.has_room_to_log(message)
             }
+            MessageType::MsgAppend if self.room.is_crowded_out => true,
             MessageType::MsgAppend if is_replacing || !self.standing.is_sound() => {
                 !self.has_room_to_log(message)
             }
@@ -266,9 +291,48 @@ impl Replica {
     pub(crate) fn has_room_to_apply(&self) -> bool {
         let lacks_disk = self.waits_for_merges()
             || self.is_hollow() && self.room.is_short()
-            || self.room.for_freeing() <= self.owed_bytes();
+            || self.lacks_room_for_rows();
         let must_lead = self.is_raft_leader() && !self.is_hollow();
         self.is_serving() || !self.is_memtable_full() && (!lacks_disk || must_lead)
+    }
+
+    pub(crate) fn lacks_room_for_rows(&self) -> bool {
+        self.room.space.free_bytes <= self.floor_bytes() + self.owed_bytes()
+    }
+
+    /// No entry may take the last of the room. It is for merges, and for the records that they add to the log.
+    fn floor_bytes(&self) -> u64 {
+        (self.room.reserve_bytes() / 4).min(2 * self.tuning.segment_bytes)
+    }
+
+    /// Whether so much more can be logged, and then flushed, without going below the floor. A few bytes always
+    /// can: they fit in the padding of a frame, and a group cannot elect a leader without them.
+    pub(crate) fn can_store(&self, bytes: u64) -> bool {
+        if bytes <= FEW_BYTES || self.has_plenty_of_room() {
+            return true;
+        }
+        let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        let owed = self.owed_bytes() + self.unapplied_bytes();
+        let owed = owed.saturating_sub(self.table.ahead().len() as u64);
+        let reused = self.log.reusable_bytes().min(self.tuning.segment_bytes).min(stepped + bytes);
+        self.floor_bytes() + owed + 2 * (stepped + bytes) - reused <= self.room.space.free_bytes
+    }
+
+    /// A leader's next entry has some of the rows that are ahead of its log.
+    pub(crate) fn has_room_to_propose(&self) -> bool {
+        self.can_store(self.table.ahead().len().min(LARGE_ENTRY_BYTES) as u64)
+    }
+
+    pub(crate) fn room_for_log(&self) -> u64 {
+        self.room.space.free_bytes + self.log.reusable_bytes()
+    }
+
+    fn has_plenty_of_room(&self) -> bool {
+        self.room.is_ample() && self.room.fits(self.tuning.log_bytes as u64)
+    }
+
+    fn unapplied_bytes(&self) -> u64 {
+        if self.is_hollow() { 0 } else { self.raft.store().bytes_after(self.applied.index) }
     }
 
     /// What this replica has set out to write, and the free space may not show yet.
@@ -280,13 +344,11 @@ impl Replica {
     /// Entries come in bursts that can be larger than the reserve, and each takes room twice: in the log, and
     /// then in a run. A message is refused for its own size only while waiting will change something.
     fn has_room_to_log(&self, message: &eraftpb::Message) -> bool {
-        if self.room.is_ample() && self.room.fits(self.tuning.log_bytes as u64) {
+        if self.has_plenty_of_room() {
             return true;
         }
-        let (entries, log) = (self.raft.store(), &self.raft.raft.raft_log);
-        let bytes = |entries: &[Entry]| entries.iter().map(|it| it.data.len() as u64).sum::<u64>();
-        let (stepped, sent) = (bytes(log.unstable_entries()), bytes(&message.entries));
-        let unapplied = if self.is_hollow() { 0 } else { entries.bytes_after(self.applied.index) };
+        let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        let (sent, unapplied) = (bytes_of(&message.entries), self.unapplied_bytes());
         let is_under_way = stepped > 0 || self.log.is_writing() || self.is_freeing_room();
         let more = if is_under_way { unapplied + 2 * (stepped + sent) } else { 0 };
         self.room.for_catching_up(0) > self.owed_bytes() + more
@@ -316,20 +378,11 @@ impl Replica {
         }
     }
 
-    fn lay_ballast(&mut self) {
-        if !self.room.is_short() && !std::mem::replace(&mut self.room.has_ballast, true) {
-            let (disk, bytes) =
-                (self.disk.clone(), MOST_BALLAST_BYTES.min(2 * self.tuning.segment_bytes));
-            let lay = Job::new(Lane::Merge, move || directory::lay_ballast(&*disk, bytes));
-            self.spawn(lay, |()| Finished::Chore);
-        }
-    }
-
     pub(crate) fn tick_room(&mut self) {
         if self.room.tick() {
             self.measure_room();
             // Its checkpoint would take some of the last room, and no merge could follow.
-            let may_compact = self.room.for_freeing() > 0;
+            let may_compact = self.room_for_log() > LEAST_BYTES;
             if may_compact && self.room.count_reading() {
                 self.checkpoints.compaction = Compaction::AwaitsCheckpoint;
             }
@@ -341,7 +394,7 @@ impl Replica {
             let is_held_up = self.is_out_of_room() || self.waits_for_merges();
             self.room.held_readings = if is_held_up { self.room.held_readings + 1 } else { 0 };
             self.note_if_stuck();
-            self.lay_ballast();
+            self.tend_ballast();
             self.keep_log_small();
             self.make_room_for_copy();
             self.continue_merging();
@@ -356,12 +409,25 @@ impl Replica {
         self.room.note_space(space);
         self.room.merge_bytes = self.table.room_to_merge();
         self.room.is_pinned = self.is_tight() && self.transfers.offered_below() > 0;
+        // While it turns to another source it has no offer, and the last is the best guess.
+        self.room.copy_bytes = match self.missing_bytes() {
+            _ if !self.is_copying() => 0,
+            missing => missing.map_or(self.room.copy_bytes, |(bytes, _)| bytes),
+        };
+        self.room.is_crowded_out = self.lacks_room_for_copy() && {
+            let entries = self.raft.store();
+            entries.bytes_after(entries.secured_index) > self.room.reserve_bytes() / 2
+        };
         match (was_short, self.room.is_short()) {
             (false, true) => tracing::error!(group, space.free_bytes, "the disk is nearly full"),
             (true, false) => tracing::info!(group, space.free_bytes, "the disk has room again"),
             _ => {}
         }
     }
+}
+
+fn bytes_of(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| entry.data.len() as u64).sum()
 }
 
 #[cfg(test)]

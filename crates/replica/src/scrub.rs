@@ -205,12 +205,12 @@ impl Replica {
         }
     }
 
-    /// However long the log is, and so whatever memory that takes for a moment.
     fn mend_log(&mut self) {
         if !self.log.has_good_segment() {
             self.prepare_segment();
-        } else if self.rewrite_log(self.room.space().free_bytes / 2) {
+        } else {
             probe!("a damaged log is written again");
+            self.rewrite_log();
         }
     }
 }

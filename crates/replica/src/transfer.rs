@@ -72,6 +72,7 @@ enum Copy {
 pub struct Partial {
     info: RunInfo,
     file: Option<Arc<dyn File>>,
+    /// How much has arrived.
     offset: u64,
 }
 
@@ -174,7 +175,7 @@ impl Replica {
         let Some(run) = upload.run(hash).filter(|_| !upload.is_reading) else { return };
         upload.is_reading = true;
         let chunk_bytes = self.tuning.chunk_bytes;
-        let read = Job::new(Lane::Copy, move || run.read_raw(offset, chunk_bytes));
+        let read = Job::new(Lane::Copy, move || run.read_raw(run.info.start + offset, chunk_bytes));
         self.spawn(read, move |bytes| Finished::ChunkRead {
             to,
             run: hash,
@@ -435,8 +436,12 @@ impl Partial {
             Some(file) => file,
             None => self.file.insert(disk.create(&Run::file_name(self.info.name), Access::Bulk)?),
         };
-        file.write_at(self.offset, bytes)?;
-        self.offset += bytes.len() as u64;
+        match file.write_if_room(self.info.start + self.offset, bytes) {
+            Ok(()) => self.offset += bytes.len() as u64,
+            // The chunk is fetched again when there is room.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+            Err(error) => return Err(error),
+        }
         Ok(())
     }
 

@@ -88,7 +88,9 @@ mod linux {
 
     use ledgerline_protocol::Moment;
     use mio::{Interest, Registry, Token, unix::SourceFd};
-    use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+    use rustix::fs::{
+        Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_getfl, fcntl_setfl,
+    };
     use rustix::io::Errno;
     use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
@@ -172,6 +174,10 @@ mod linux {
         if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 
+    pub fn punch_below(file: &fs::File, offset: u64) -> io::Result<()> {
+        Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset)?)
+    }
+
     pub const BACKGROUND_NICENESS: i32 = 15;
 
     pub fn lower_thread_priority() {
@@ -225,6 +231,10 @@ mod portable {
     }
 
     pub fn write_back(_: &fs::File, _offset: u64, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn punch_below(_: &fs::File, _offset: u64) -> io::Result<()> {
         Ok(())
     }
 

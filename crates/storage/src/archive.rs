@@ -80,7 +80,7 @@ impl Archive {
             let mut content = Vec::with_capacity(bytes as usize);
             codec::encode_into(&entries, &mut content);
             seal(&mut content, 0);
-            disk.create(&file_name(name), Access::Bulk)?.write_at(0, &content)
+            disk.create_if_room(&file_name(name), &content).map(drop)
         })
     }
 

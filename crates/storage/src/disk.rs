@@ -15,6 +15,16 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Creates an empty file, replacing any of that name.
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// Writes a file that its owner can do without, and leaves none if the disk is full.
+    fn create_if_room(&self, name: &str, content: &[u8]) -> io::Result<Option<Arc<dyn File>>> {
+        let file = self.create(name, Access::Bulk);
+        match file.and_then(|file| file.write_if_room(0, content).map(|()| file)) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.remove_if_there(name).map(|()| None)
+            }
+            result => result.map(Some),
+        }
+    }
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Whoever has the file open can still read it.
@@ -63,7 +73,16 @@ pub trait File: Send + Sync {
     fn read_from_device(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_at(offset, buffer)
     }
+    /// It may wait for as long as the disk is full.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// For a file that can be given up. It fails with [`io::ErrorKind::StorageFull`] instead of waiting.
+    fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
+    /// Frees the room of all that is before `offset`, if the file system can. That may then read as zeros.
+    fn punch_below(&self, _offset: u64) -> io::Result<()> {
+        Ok(())
+    }
     fn sync(&self) -> io::Result<()>;
 }
 

@@ -96,6 +96,11 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn punch_below(&self, offset: u64) -> io::Result<()> {
+        self.0.lock().unwrap()[..offset as usize].fill(0);
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         Ok(())
     }

@@ -42,11 +42,10 @@ fn rest_after(took: Duration) -> Duration {
 /// takes something else filling the disk. To the replica it is then a disk that has stalled: it stops
 /// leading, and goes on when there is room. A write is safe to repeat. A sync is not, and never is.
 pub fn wait_for_room<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    let is_full = |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
     let mut has_waited = false;
     loop {
         match write() {
-            Err(error) if is_full(error.kind()) => {
+            Err(error) if is_full(&error) => {
                 if !std::mem::replace(&mut has_waited, true) {
                     tracing::error!(%error, "a write waits until the disk has room");
                 }
@@ -55,6 +54,10 @@ pub fn wait_for_room<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<
             result => return result,
         }
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// A sector that the device cannot read is repaired like one with a bad checksum: from the others.
@@ -82,11 +85,15 @@ impl RealFile {
         while !bytes.is_empty() {
             let room = PIECE_BYTES - (offset % PIECE_BYTES as u64) as usize;
             let (part, rest) = bytes.split_at(room.min(bytes.len()));
-            wait_for_room(|| self.file.write_all_at(part, offset))?;
+            let written = self.file.write_all_at(part, offset);
+            written
+                .map_err(|it| if is_full(&it) { io::ErrorKind::StorageFull.into() } else { it })?;
             (offset, bytes) = (offset + part.len() as u64, rest);
             if part.len() == room {
                 let began = Instant::now();
-                os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)?;
+                // Like a sync, this must not be repeated after an error, whatever its kind.
+                os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)
+                    .map_err(io::Error::other)?;
                 thread::sleep(rest_after(began.elapsed()));
             }
         }
@@ -150,7 +157,7 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if self.access == Access::Bulk {
-            return self.write_bulk(offset, bytes);
+            return wait_for_room(|| self.write_bulk(offset, bytes));
         }
         piece_offsets(offset).zip(bytes.chunks(PIECE_BYTES)).try_for_each(|(offset, piece)| {
             with_aligned(piece.len(), |aligned| {
@@ -158,6 +165,15 @@ impl File for RealFile {
                 wait_for_room(|| self.file.write_all_at(aligned, offset))
             })
         })
+    }
+
+    fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        assert_eq!(self.access, Access::Bulk);
+        self.write_bulk(offset, bytes)
+    }
+
+    fn punch_below(&self, offset: u64) -> io::Result<()> {
+        os::punch_below(&self.file, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -206,6 +222,30 @@ mod tests {
             [Errno::NOMEM, Errno::MFILE, Errno::TIMEDOUT, Errno::ACCESS].map(is_damage)
                 == [false; 4]
         );
+    }
+
+    #[test]
+    fn a_write_that_can_be_given_up_does_not_wait_for_room() {
+        let file = fs::File::options().write(true).open("/dev/full").unwrap();
+        let error = RealFile { file, access: Access::Bulk }.write_if_room(0, b"rows").unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    }
+
+    #[test]
+    fn a_hole_takes_no_room_and_leaves_the_rest_of_the_file_as_it_was() {
+        use std::os::unix::fs::MetadataExt;
+        let bytes: Vec<u8> = (0..4 * PIECE_BYTES).map(|_| fastrand::u8(..)).collect();
+        let file = RealFile { file: tempfile::tempfile().unwrap(), access: Access::Bulk };
+        file.write_at(0, &bytes).unwrap();
+        file.sync().unwrap();
+        let (before, hole) = (file.file.metadata().unwrap().blocks(), 3 * PIECE_BYTES);
+        match file.punch_below(hole as u64) {
+            Ok(()) => assert!(file.file.metadata().unwrap().blocks() < before),
+            Err(error) => assert_eq!(error.kind(), io::ErrorKind::Unsupported),
+        }
+        let mut rest = vec![0; PIECE_BYTES];
+        file.read_at(hole as u64, &mut rest).unwrap();
+        assert!(rest == bytes[hole..]);
     }
 
     /// What this thread has had the system fetch from a device.

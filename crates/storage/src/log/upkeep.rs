@@ -1,6 +1,6 @@
 //! Looking after the log's files: finding damage in them, and removing those that are bad or spare.
 
-use std::{io, ops::Range};
+use std::{cmp::Reverse, io, ops::Range};
 
 use bytes::Bytes;
 
@@ -59,6 +59,27 @@ impl Log {
         needed.map(|index| self.segments[index].bytes).sum()
     }
 
+    /// Frames go on past the usual end of a file, because the next is not ready yet.
+    pub fn is_outgrowing_its_file(&self) -> bool {
+        self.offset >= self.spec.bytes && !(0..self.segments.len()).any(|it| self.is_free(it))
+    }
+
+    pub fn largest_needed_segment_bytes(&self) -> u64 {
+        let needed = (0..self.segments.len()).filter(|&index| !self.is_unneeded(index));
+        needed.map(|index| self.segments[index].bytes).max().unwrap_or(0)
+    }
+
+    /// About how much can be logged in the files as they are.
+    pub fn reusable_bytes(&self) -> u64 {
+        let free = (0..self.segments.len()).filter(|&index| self.is_free(index));
+        free.map(|index| self.segments[index].allocated_bytes).sum::<u64>()
+            + self.segments[self.current].allocated_bytes.saturating_sub(self.offset)
+    }
+
+    pub fn needs_frames_before(&self, frame: u64) -> bool {
+        self.needed_from < frame
+    }
+
     /// Whether the next frame would go to a segment in which no damage is known.
     pub fn has_good_segment(&self) -> bool {
         !self.segments[self.current].is_bad || (0..self.segments.len()).any(|it| self.is_free(it))
@@ -88,9 +109,11 @@ impl Log {
     fn next_to_retire(&self, most_bytes: u64) -> Option<usize> {
         let unneeded = || (0..self.segments.len()).filter(|&index| self.is_unneeded(index));
         let bytes = |&index: &usize| self.segments[index].bytes;
+        // Of those of the usual size, the spares that stay should need no more room.
+        let worst = |index: &usize| (bytes(index), Reverse(self.segments[*index].allocated_bytes));
         unneeded().find(|&index| self.segments[index].is_bad).or_else(|| {
             let largest =
-                unneeded().max_by_key(bytes).filter(|_| self.disk_bytes() > most_bytes)?;
+                unneeded().max_by_key(worst).filter(|_| self.disk_bytes() > most_bytes)?;
             // A spare of the usual size would only be made again.
             let is_spare = unneeded().count() <= super::SPARE_SEGMENTS;
             (!is_spare || bytes(&largest) > self.spec.bytes).then_some(largest)

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::run::{self, Reader};
+use super::run::{self, Reader, Run};
 use super::{family_of, memtable::Row};
 use crate::Fault;
 
@@ -40,6 +40,12 @@ impl Layer {
         self.from = Some(self.start(key).to_vec());
         let gone = self.runs.len() - self.reaching(key).len();
         self.runs.drain(..gone).collect()
+    }
+
+    /// For a job: the run that [`drop_below`](Self::drop_below) would leave first, trimmed to the same key.
+    pub fn trimmed_below(&self, key: &[u8]) -> Result<Option<Run>, Fault> {
+        let Some(first) = self.reaching(key).first() else { return Ok(None) };
+        first.run.trimmed(run::Rows::offset_of(first, key)?)
     }
 
     /// The rows from `key` on, if the layer may have that key, whose hash is given.

@@ -13,8 +13,11 @@
 //!
 //! So a merge needs little room however large it is, and survives a restart. And between two steps
 //! of a long merge there is time for a short one, of the layers that have been flushed meanwhile.
+//!
+//! Even so, the disk holds twice what has been merged of each input's first run. If it has no room for that,
+//! each step *trims* those runs, and the merge then needs little more room than one step writes.
 
-use std::{hint, ops::Range, sync::Arc};
+use std::{hint, mem, ops::Range, sync::Arc};
 
 use ledgerline_protocol::{probe, work::Allowance};
 
@@ -55,6 +58,7 @@ pub struct Step {
     pub run_bytes: u64,
     /// See [`merging::is_cramped`].
     pub is_cramped: bool,
+    pub trims: bool,
     pub is_urgent: bool,
 }
 
@@ -149,7 +153,16 @@ impl Layers {
         if !self.merges.is_empty() || self.first_mergeable(&sizes, room_bytes) > 0 {
             return false;
         }
-        let Some(inputs) = policy.choose_most(&sizes, room_bytes) else { return false };
+        let by_trimming = || {
+            let left = self.layers.iter().map(|layer| LayerSize {
+                largest_run_bytes: largest(layer, Run::untrimmable_bytes),
+                ..measure(layer)
+            });
+            policy.within(&sizes, room_bytes).choose_most(&Vec::from_iter(left), room_bytes)
+        };
+        let Some(inputs) = policy.choose_most(&sizes, room_bytes).or_else(by_trimming) else {
+            return false;
+        };
         let is_whole = inputs.start == 0;
         self.begin_merge(inputs);
         is_whole
@@ -177,13 +190,14 @@ impl Layers {
         }
         let inputs =
             self.merges.last().filter(|it| it.inputs.start >= first_mergeable)?.inputs.clone();
-        let run_bytes = policy.step_bytes(&sizes, room_bytes);
+        let run_bytes = policy.within(&sizes, room_bytes).step_bytes(&sizes, room_bytes);
         let step_bytes = merging::total(&sizes[inputs.clone()]).min(run_bytes);
         if room_bytes < step_bytes {
             return None;
         }
         self.step_bytes = Some(step_bytes);
         Some(Step {
+            trims: room_bytes < merging::room_needed(&sizes[inputs.clone()], run_bytes),
             is_oldest: self.layers[..inputs.start - 1].iter().all(|layer| layer.runs.is_empty()),
             inputs: self.layers[inputs].iter().map(Layer::uncached).collect(),
             run_bytes,
@@ -219,6 +233,18 @@ impl Layers {
         };
         self.remove_empty_layers();
         gone
+    }
+
+    /// The step has left nothing behind, and can be taken again.
+    pub fn cancel_step(&mut self) {
+        self.step_bytes = None;
+    }
+
+    /// Puts a trimmed run in the place of the one that it was made from, and returns that, unless it has left.
+    pub fn trim(&mut self, trimmed: Arc<Run>) -> Option<Reader> {
+        let mut firsts = self.layers.iter_mut().filter_map(|layer| layer.runs.first_mut());
+        let first = firsts.find(|first| first.run.info.name == trimmed.info.name)?;
+        Some(mem::replace(first, Reader::cached(trimmed, &self.cache_size)))
     }
 
     /// Takes out the runs that have only families below this one.
@@ -284,6 +310,10 @@ fn half_read(inputs: &[Layer]) -> u64 {
 }
 
 fn measure(layer: &Layer) -> LayerSize {
-    let sizes = || layer.runs.iter().map(|reader| reader.run.info.bytes);
-    LayerSize { bytes: sizes().sum(), largest_run_bytes: sizes().max().unwrap_or(0) }
+    let bytes = layer.runs.iter().map(|reader| reader.run.info.bytes).sum();
+    LayerSize { bytes, largest_run_bytes: largest(layer, |run| run.info.bytes) }
+}
+
+fn largest(layer: &Layer, bytes: impl Fn(&Run) -> u64) -> u64 {
+    layer.runs.iter().map(|reader| bytes(&reader.run)).max().unwrap_or(0)
 }

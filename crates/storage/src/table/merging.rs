@@ -23,6 +23,8 @@ const RUNS_IN_A_LARGE_TABLE: u64 = 512;
 const LARGEST_RUN_FACTOR: u64 = 8;
 /// On a disk with almost no room, steps can be this short whatever the usual size of a run.
 const MOST_SHORTEST_STEP_BYTES: u64 = 1 << 20;
+/// With no room even for those, they are shorter still, unless that would make more runs than this.
+const MOST_TINY_RUNS: u64 = 2_048;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
@@ -63,6 +65,15 @@ impl Policy {
     /// the next merge of its output needs little room too.
     pub fn step_bytes(self, layers: &[LayerSize], room_bytes: u64) -> u64 {
         self.run_bytes(layers, room_bytes).min(room_bytes / 8).max(self.shortest_step_bytes())
+    }
+
+    /// The policy whose shortest steps fit in `room_bytes` with room to spare, as far as there is one.
+    pub fn within(self, layers: &[LayerSize], room_bytes: u64) -> Self {
+        let step_bytes = (room_bytes / 4).max(total(layers) / MOST_TINY_RUNS).max(1);
+        if step_bytes >= self.shortest_step_bytes() {
+            return self;
+        }
+        Self { run_bytes: step_bytes * LARGEST_RUN_FACTOR, ..self }
     }
 
     /// All the layers if a merge of them fits in `room_bytes`, and otherwise as many of the newest as do.
@@ -125,7 +136,7 @@ pub fn total(layers: &[LayerSize]) -> u64 {
 
 /// An input's run is removed once the merge has passed its last key. So at worst the disk holds one
 /// run of each input twice over, besides the run being written and the one before it.
-fn room_needed(inputs: &[LayerSize], run_bytes: u64) -> u64 {
+pub fn room_needed(inputs: &[LayerSize], run_bytes: u64) -> u64 {
     let half_read: u64 = inputs.iter().map(|layer| layer.largest_run_bytes).sum();
     total(inputs).min(half_read + 2 * run_bytes)
 }

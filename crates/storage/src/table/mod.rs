@@ -39,7 +39,7 @@ use self::memtable::{Frozen, Indexed, Memtable};
 use self::merging::Policy;
 pub use self::miss::Miss;
 pub use self::pins::Pins;
-use self::rewrite::Rewrite;
+use self::rewrite::{NoRoom, Rewrite};
 pub use self::rewrite::{Retention, Sieve, Verdict};
 use self::run::{Packing, Reader};
 pub use self::run::{Run, RunInfo, Verification};
@@ -70,6 +70,8 @@ pub struct Table {
     next_name: u64,
     /// Files that are no longer part of the table, but that the last checkpoint may name.
     obsolete: Vec<u64>,
+    /// Likewise the runs that have been trimmed, each with what has become of it.
+    trimmed: Vec<(Arc<Run>, Arc<Run>)>,
     /// Things that take too long to drop on the owner's thread.
     garbage: Vec<Box<dyn Send>>,
 }
@@ -78,8 +80,15 @@ pub struct Table {
 pub struct Written {
     generation: u64,
     /// `None` if no row was kept.
-    run: Option<Run>,
+    run: Result<Option<Run>, NoRoom>,
     source: Rewritten,
+}
+
+impl Written {
+    /// The disk was full, so the job has removed its file. Adopting it changes no row.
+    pub fn has_given_up(&self) -> bool {
+        self.run.is_err()
+    }
 }
 
 enum Rewritten {
@@ -89,6 +98,7 @@ enum Rewritten {
     /// Up to but excluding this key, or else to their end.
     Layers {
         next_key: Option<Vec<u8>>,
+        trimmed: Vec<Run>,
     },
 }
 
@@ -122,6 +132,7 @@ impl Table {
             generation: 0,
             next_name: names.iter().max().map_or(0, |last| last + 1),
             obsolete: Vec::new(),
+            trimmed: Vec::new(),
             garbage: Vec::new(),
         })
     }
@@ -300,7 +311,7 @@ impl Table {
     pub fn try_read(&self, choice: u64) -> Job<Result<(), Fault>> {
         let choice = run::hash(&choice.to_le_bytes());
         let run = self.runs().nth(choice as usize % self.runs().count().max(1)).cloned();
-        Job::new(Lane::Fetch, move || run.map_or(Ok(()), |it| it.try_read(choice % it.info.bytes)))
+        Job::new(Lane::Fetch, move || run.map_or(Ok(()), |it| it.try_read(choice)))
     }
 
     /// Evicts pages of indexes and filters that are beyond the budget. Call it after every few
@@ -345,6 +356,11 @@ impl Table {
     /// The rows that are only in memory, which flushes have yet to put on the disk.
     pub fn unwritten_bytes(&self) -> u64 {
         self.memtable_bytes().into_iter().sum()
+    }
+
+    /// The same without those that are ahead of the log.
+    pub fn logged_bytes(&self) -> u64 {
+        self.frozen_bytes() + self.unflushed_bytes() as u64
     }
 
     /// With so much room on the disk, once those rows are on it, merges can always go on.
@@ -442,14 +458,22 @@ impl Table {
             let mut cursor = Cursor::over(&[], &step.inputs)?;
             let run = rewrite.run(&mut cursor, || is_abandoned.load(Relaxed))?;
             let next_key = cursor.row().map(|(key, _)| key.to_vec());
-            Ok(Written { generation, run, source: Rewritten::Layers { next_key } })
+            let mut trimmed = Vec::new();
+            if let Some(key) = next_key.as_ref().filter(|_| step.trims && run.is_ok()) {
+                for layer in &step.inputs {
+                    trimmed.extend(layer.trimmed_below(key)?);
+                }
+            }
+            Ok(Written { generation, run, source: Rewritten::Layers { next_key, trimmed } })
         });
         job.is_urgent = step.is_urgent;
         Some(job)
     }
 
-    /// Returns false if the table has been replaced since the job began, or the job was abandoned.
+    /// Returns false if the table has been replaced since the job began, or the job was abandoned. If a
+    /// flush [has given up](Written::has_given_up), it is still under way, and needs [another job](Self::flush_again).
     pub fn adopt(&mut self, Written { generation, run, source }: Written) -> bool {
+        let (has_given_up, run) = (run.is_err(), run.unwrap_or_default());
         match source {
             _ if generation != self.generation => {
                 probe!("a snapshot overtakes a flush or a merge");
@@ -460,15 +484,22 @@ impl Table {
                 self.obsolete.extend(run.map(|run| run.info.name));
                 return false;
             }
+            Rewritten::Memtable { .. } if has_given_up => {}
+            Rewritten::Layers { .. } if has_given_up => self.layers.cancel_step(),
             Rewritten::Memtable { .. } => {
                 self.prepare_for_adoption(Allowance::of(work::Work::MAX));
                 let rest = self.frozen.take().map(|frozen| self.active.recycle(frozen));
                 self.drop_later(rest);
                 run.into_iter().for_each(|run| self.layers.add_flushed(run));
             }
-            Rewritten::Layers { next_key } => {
+            Rewritten::Layers { next_key, trimmed } => {
                 let gone = self.layers.end_step(run, next_key.as_deref());
                 self.retire(gone);
+                for new in trimmed.into_iter().map(Arc::new) {
+                    let old = self.layers.trim(new.clone());
+                    self.trimmed.extend(old.as_ref().map(|old| (old.run.clone(), new)));
+                    self.drop_later(old);
+                }
             }
         }
         true
@@ -501,11 +532,13 @@ impl Table {
         self.next_name - 1
     }
 
-    /// A job that removes the runs that have left the table. It must wait until a checkpoint
-    /// with the present list of runs is synced.
+    /// A job that removes the runs that have left the table, and what has been trimmed. It must wait
+    /// until a checkpoint with the present list of runs is synced.
     pub fn remove_obsolete(&mut self) -> Job<io::Result<()>> {
         let (disk, names) = (self.disk.clone(), mem::take(&mut self.obsolete));
+        let trimmed = mem::take(&mut self.trimmed);
         Job::new(Lane::Cleanup, move || {
+            trimmed.into_iter().for_each(|(old, new)| old.give_way_to(new));
             names.into_iter().try_for_each(|name| disk.remove(&Run::file_name(name)))
         })
     }

@@ -1,6 +1,6 @@
 //! The work of a flush, or of one step of a merge: copying the rows that are still needed to a run.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use ledgerline_protocol::probe;
 
@@ -46,10 +46,27 @@ pub struct Rewrite {
     pub run_bytes: u64,
 }
 
+/// To wait for room would hold on to the last of it, which the log needs in order to free any.
+pub struct NoRoom;
+
 impl Rewrite {
-    /// Leaves the cursor at the first key that it has not dealt with. If it keeps no row, or is
-    /// told to stop, it leaves no file.
+    /// Leaves the cursor at the first key that it has not dealt with. If it keeps no row, is
+    /// told to stop, or finds the disk full, it leaves no file.
     pub fn run(
+        &self,
+        cursor: &mut Cursor,
+        must_stop: impl Fn() -> bool,
+    ) -> Result<Result<Option<Run>, NoRoom>, Fault> {
+        match self.write(cursor, must_stop) {
+            Err(Fault::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                self.disk.remove_if_there(&Run::file_name(self.name))?;
+                Ok(Err(NoRoom))
+            }
+            result => result.map(Ok),
+        }
+    }
+
+    fn write(
         &self,
         cursor: &mut Cursor,
         must_stop: impl Fn() -> bool,

@@ -27,6 +27,8 @@ pub struct DriveState {
     pub trap: Option<(Operation, u32)>,
     /// No file can be made or grow.
     pub full: bool,
+    /// Whatever is free, every write fails that its replica can do without.
+    pub has_no_room_for_runs: bool,
     /// No file can grow once all of them together have this size. Without it the drive is huge.
     pub capacity_bytes: Option<u64>,
     /// It has been found `full`, or with a capacity.
@@ -244,7 +246,7 @@ impl File for Handle {
         let (free_bytes, mut content) = (drive.space().free_bytes, self.inode.content());
         let was_alive = !drive.blown;
         let mut result = drive.begin(Operation::Write);
-        if result.is_ok() && range.end as u64 > content.bytes.len() as u64 + free_bytes {
+        if result.is_ok() && content.growth(&range) as u64 > free_bytes {
             assert!(!drive.must_keep_room, "a replica has filled its own disk");
             result = drive.fail(ErrorKind::StorageFull);
         }
@@ -256,6 +258,19 @@ impl File for Handle {
             Err(_) => {}
         }
         result
+    }
+
+    fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.drive.state().has_no_room_for_runs {
+            return self.drive.state().fail(ErrorKind::StorageFull);
+        }
+        self.write_at(offset, bytes)
+    }
+
+    fn punch_below(&self, offset: u64) -> io::Result<()> {
+        self.drive.state().begin(Operation::Write)?;
+        self.inode.content().punch_below(offset as usize);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

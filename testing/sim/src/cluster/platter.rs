@@ -4,6 +4,7 @@
 //! back to any state that a real disk could be found in.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use ledgerline_storage::directory::BALLAST;
@@ -30,6 +31,8 @@ type OldSectors = BTreeMap<usize, Box<[u8]>>;
 pub struct Content {
     pub bytes: Vec<u8>,
     synced_len: usize,
+    /// So many of the first bytes take no room.
+    hole: usize,
     unsynced: OldSectors,
     /// Sectors of a failed sync. Like Linux, we go on serving them from the cache and let later
     /// syncs succeed, but they never reach the medium unless they are written again.
@@ -43,6 +46,7 @@ pub struct Content {
 impl Content {
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         let end = offset + bytes.len();
+        self.hole = if self.bytes.is_empty() { offset } else { self.hole.min(offset) };
         for sector in offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
             let abandoned = self.abandoned.remove(&sector);
             let old = || abandoned.unwrap_or_else(|| (*sector_of(&mut self.bytes, sector)).into());
@@ -52,6 +56,17 @@ impl Content {
             self.bytes.resize(end, 0);
         }
         self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
+    /// The room that a write would add.
+    pub fn growth(&self, range: &Range<usize>) -> usize {
+        if self.bytes.is_empty() { range.len() } else { range.end.saturating_sub(self.bytes.len()) }
+    }
+
+    pub fn punch_below(&mut self, offset: usize) {
+        self.hole = self.hole.max(offset).min(self.bytes.len());
+        self.bytes[..self.hole].fill(0);
+        self.rot.retain(|&at| at >= self.hole);
     }
 
     pub fn sync(&mut self) {
@@ -152,8 +167,9 @@ impl Directory {
     /// What a backup taken at this instant would restore.
     pub fn copy(&self) -> Self {
         let copy = |(name, file): (&String, &Inode)| {
-            let Content { bytes, rot, .. } = file.content().clone();
-            let content = Content { synced_len: bytes.len(), bytes, rot, ..Content::default() };
+            let Content { bytes, rot, hole, .. } = file.content().clone();
+            let content =
+                Content { synced_len: bytes.len(), bytes, rot, hole, ..Content::default() };
             (name.clone(), Inode(Arc::new(Mutex::new(content))))
         };
         let files: BTreeMap<_, _> = self.files.iter().map(copy).collect();
@@ -171,7 +187,8 @@ impl Directory {
 
     /// Flips a bit, most likely one that means something: log files are mostly padding.
     pub fn rot(&mut self, dice: &mut Dice) {
-        let used = self.files.iter().filter(|(name, _)| *name != BALLAST).map(|(_, file)| file);
+        let used =
+            self.files.iter().filter(|(name, _)| !name.starts_with(BALLAST)).map(|(_, file)| file);
         let files: Vec<_> = used.filter(|file| !file.content().bytes.is_empty()).collect();
         let Some(file) = dice.choice(files) else { return };
         self.rotted.push(Arc::downgrade(&file.0));
@@ -206,7 +223,9 @@ impl Directory {
         };
         let open: Vec<_> =
             self.removed.iter().filter(is_open).filter_map(Weak::upgrade).map(Inode).collect();
-        self.files.values().chain(&open).map(|file| file.content().bytes.len()).sum()
+        let stored =
+            |content: MutexGuard<Content>| content.bytes.len().saturating_sub(content.hole);
+        self.files.values().chain(&open).map(|file| stored(file.content())).sum()
     }
 }
 

@@ -60,6 +60,12 @@ impl Script {
         self.finish()
     }
 
+    /// As if another program had taken the rest.
+    fn leave_free(&mut self, node: NodeId, bytes: u64) {
+        let space = self.cluster.host(node).drive.state().space();
+        self.limit_disks(&[node], space.total_bytes - space.free_bytes + bytes);
+    }
+
     fn restart_at_once(&mut self, node: NodeId) {
         self.cluster.crash(node);
         self.cluster.start(node);
@@ -178,24 +184,97 @@ fn damage_is_repaired_on_a_disk_that_is_quite_full() -> Result<()> {
 }
 
 /// Something else takes nearly all that is free, on every disk at once. Half of each table has expired.
-// Known issue: no-room-to-merge
 #[test]
-#[should_panic(expected = "after 60s: one is")]
-fn a_group_frees_its_expired_rows_however_little_room_it_has() {
+fn a_group_frees_its_expired_rows_however_little_room_it_has() -> Result<()> {
     let mut script = with_small_disks(1);
     script.limit_disks(&SEATS, 100 * DISK_BYTES);
     SEATS.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Merge]));
-    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64))).expect(LOST_TRACK);
+    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64)))?;
     script.run_for(ms(3_000));
     for node in SEATS {
         script.cluster.crash(node);
         script.cluster.stall(node, &[]);
-        let space = script.cluster.host(node).drive.state().space();
-        script.limit_disks(&[node], space.total_bytes - space.free_bytes + (16 << 10));
+        script.leave_free(node, 16 << 10);
         script.cluster.start(node);
     }
     script.run_for(ms(1_000));
-    script.finish_in_health().unwrap_or_else(|error| panic!("{error:#}"));
+    script.finish_in_health()
+}
+
+#[test]
+fn so_it_does_if_its_runs_are_larger_than_all_the_room_that_it_can_find() -> Result<()> {
+    let mut setup = with_small_disks(60).setup.clone();
+    (setup.tuning.run_bytes, setup.tuning.merge_runs) = (512 << 10, 2);
+    let mut script = Script::with(setup);
+    script.limit_disks(&SEATS, 100 * DISK_BYTES);
+    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64)))?;
+    script.run_for(ms(65_000));
+    for node in SEATS {
+        let largest = script.contents(node, "run-").iter().map(Vec::len).max();
+        ensure!(largest > Some(400 << 10), "{LOST_TRACK}: {largest:?}");
+        script.leave_free(node, 16 << 10);
+    }
+    script.run_for(ms(1_000));
+    script.finish_in_health()
+}
+
+/// As under a quota, the free space does not show it.
+#[test]
+fn a_flush_or_a_merge_that_finds_the_disk_full_gives_up_and_is_tried_again() -> Result<()> {
+    for lane in [Lane::Checkpoint, Lane::Merge] {
+        let (mut script, node) = (with_small_disks(60), SEATS[1]);
+        (0..20).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+        script.cluster.stall(node, &[lane]);
+        (20..90).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+        script.run_for(ms(500));
+        let (runs, before) = (script.contents(node, "run-"), script.storage(node)?.checkpoints);
+        script.cluster.host(node).drive.state().has_no_room_for_runs = true;
+        script.cluster.stall(node, &[]);
+        script.run_for(ms(2_000));
+        ensure!(script.storage(node)?.checkpoints >= before, "the node has exited");
+        ensure!(script.storage(node)?.disk_short, "it does not know that it is full");
+        ensure!(script.contents(node, "run-").is_subset(&runs), "it has left a part of a run");
+        script.cluster.host(node).drive.state().has_no_room_for_runs = false;
+        script.finish_in_health()?;
+    }
+    Ok(())
+}
+
+/// No log can be cut until one of the two has its copy, and their leader has room for any amount of it.
+#[test]
+fn entries_leave_room_for_a_copy_while_only_one_replica_has_a_table() -> Result<()> {
+    let mut script = cramped(1);
+    let keys = script.fill(SEATS[0], 60, 0)?;
+    script.limit_disks(&[SEATS[0]], 100 * DISK_BYTES);
+    script.hold(|_, message| message.contains("Fetch {"));
+    for node in [SEATS[1], SEATS[2]] {
+        script.condemn(node);
+        script.cluster.start(node);
+        script.run_for(ms(2_000));
+        script.commit(C0, put(0, 1))?;
+    }
+    let committed = (0..300).filter(|&n| script.offer(put(n % keys, 2))).count();
+    ensure!(committed > 30, "{LOST_TRACK}: {committed} were committed");
+    script.lose_held();
+    script.finish_in_health()
+}
+
+/// Each step of a merge adds a record to a log that cannot be cut, because the only other table is away.
+#[test]
+fn merges_do_not_fill_the_disk_with_their_own_records() -> Result<()> {
+    let (mut script, leader) = (cramped(1), SEATS[0]);
+    script.limit_disks(&SEATS[1..], 100 * DISK_BYTES);
+    let keys = script.fill(leader, 70, 0)?;
+    script.hold(|_, message| message.contains("Fetch {"));
+    script.condemn(SEATS[1]);
+    script.cluster.start(SEATS[1]);
+    script.run_for(ms(2_000));
+    script.cluster.crash(SEATS[2]);
+    (0..200).for_each(|n| _ = script.offer(put(n % keys, 1)));
+    script.run_for(ms(20_000));
+    script.lose_held();
+    script.cluster.start(SEATS[2]);
+    script.finish_in_health()
 }
 
 /// Overwrites and deletions, while replicas are killed, wiped and held up.
@@ -251,4 +330,10 @@ fn churn(seed: u64) -> Result<()> {
 fn nothing_stays_full_whatever_happens_to_one_replica_at_a_time() -> Result<()> {
     let seeds = std::env::var("CHURN_SEEDS").map_or(Ok(8), |count| count.parse())?;
     (0..seeds).try_for_each(churn)
+}
+
+/// In each of these, two replicas were without a table, and logs that could not be cut took the last room.
+#[test]
+fn nor_does_anything_in_the_runs_that_once_failed() -> Result<()> {
+    [161, 171, 273].into_iter().try_for_each(churn)
 }

@@ -10,22 +10,24 @@
 //! Only the summary, which is a few hundred bytes for each megabyte, is always in memory.
 //! A lookup asks one page of the filter, and if the key may be there,
 //! one index page leads it to one block. Pages are read when they are needed, and then [cached](cache).
+//!
+//! A merge that has little room [trims](Run::trimmed) the blocks that it has passed off the front of a run.
 
 mod block;
 mod cache;
 mod filter;
+mod hash;
 mod index;
 mod rows;
 mod writer;
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, sync::OnceLock};
 
 use ledgerline_protocol::{codec, work};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::index::Index;
 pub(super) use self::{
     block::Packing,
     cache::{CacheSize, Reader},
@@ -33,8 +35,9 @@ pub(super) use self::{
     rows::Rows,
     writer::Writer,
 };
+use self::{hash::FileHash, index::Index};
 use super::{Miss, cost, pins};
-use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, unseal};
+use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, PAGE_BYTES, unseal};
 
 /// Runs are written and verified in pieces of this size.
 const PIECE_BYTES: usize = 256 << 10;
@@ -44,11 +47,19 @@ const PIECE_BYTES: usize = 256 << 10;
 pub struct RunInfo {
     /// Local to one directory: a copy gets a name of its own.
     pub name: u64,
+    /// The file is a hole up to here, if the run has been trimmed.
+    pub start: u64,
+    /// The size of the rest of the file, and its hash.
     pub bytes: u64,
-    /// Of the whole file.
     pub hash: u64,
     summary_at: u64,
     summary_hash: u64,
+}
+
+impl RunInfo {
+    pub fn end(&self) -> u64 {
+        self.start + self.bytes
+    }
 }
 
 pub struct Run {
@@ -57,9 +68,11 @@ pub struct Run {
     summary: Summary,
     /// A node may have several replicas, and must know which of them to rebuild.
     damaged: AtomicBool,
+    /// See [`Self::give_way_to`].
+    successor: OnceLock<Arc<Run>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Summary {
     /// Of all that comes before it, so that no two runs with different rows have the same summary.
     body_hash: u64,
@@ -82,17 +95,44 @@ impl Run {
 
     pub fn open(disk: &dyn Disk, info: RunInfo) -> Result<Self, Fault> {
         let file = disk.open(&Self::file_name(info.name), Access::Bulk)?;
-        let mut bytes = vec![0; (info.bytes - info.summary_at) as usize];
+        let mut bytes = vec![0; (info.end() - info.summary_at) as usize];
         file.read_at(info.summary_at, &mut bytes)?;
         let own = Some(bytes).filter(|bytes| xxh3_64(bytes) == info.summary_hash);
         let summary = own.and_then(|bytes| codec::decode(&bytes).ok());
         let summary = summary.ok_or_else(|| bad_checksum(info, "its summary"))?;
-        Ok(Self { info, file, summary, damaged: false.into() })
+        Ok(Self::new(info, file, summary))
+    }
+
+    fn new(info: RunInfo, file: Arc<dyn File>, summary: Summary) -> Self {
+        Self { info, file, summary, damaged: false.into(), successor: OnceLock::new() }
+    }
+
+    /// The same run without the whole pages before `offset`, if it has any. It changes nothing on the disk.
+    pub(super) fn trimmed(&self, offset: u64) -> Result<Option<Self>, Fault> {
+        let start = offset - offset % PAGE_BYTES as u64;
+        if start <= self.info.start {
+            return Ok(None);
+        }
+        let hash = self.info.hash.wrapping_sub(self.hash_below(start)?.digest());
+        let info = RunInfo { start, bytes: self.info.end() - start, hash, ..self.info };
+        Ok(Some(Self::new(info, self.file.clone(), self.summary.clone())))
+    }
+
+    /// To be called once a synced checkpoint names the trimmed run instead of this one. As with a file that is
+    /// removed, whoever holds this one can still read all of it, and the room is freed when the last lets go.
+    pub(super) fn give_way_to(&self, trimmed: Arc<Self>) {
+        self.successor.get_or_init(|| trimmed);
+    }
+
+    /// What trimming may leave of it when a merge has passed nearly all of its rows.
+    pub(super) fn untrimmable_bytes(&self) -> u64 {
+        let after_blocks = self.info.end() - self.summary.index_pages.start_of(0);
+        self.info.bytes.min(after_blocks + PAGE_BYTES as u64)
     }
 
     /// Raw bytes, for a copy. The receiver [verifies](Self::verify) the whole.
     pub fn read_raw(&self, offset: u64, most_bytes: usize) -> Result<Vec<u8>, Fault> {
-        let mut bytes = vec![0; most_bytes.min(self.info.bytes.saturating_sub(offset) as usize)];
+        let mut bytes = vec![0; most_bytes.min(self.info.end().saturating_sub(offset) as usize)];
         self.file.read_at(offset, &mut bytes).map_err(|error| self.note(error.into()))?;
         Ok(bytes)
     }
@@ -104,14 +144,19 @@ impl Run {
 
     /// The same for what [`read_raw`](Self::read_raw) gives, which may come from the page cache.
     pub fn verify_raw(&self) -> Result<(), Fault> {
-        let mut hash = Xxh3::new();
-        for offset in (0..self.info.bytes).step_by(PIECE_BYTES) {
-            hash.update(&self.read_raw(offset, PIECE_BYTES)?);
-        }
-        self.check_hash(&hash)
+        self.check_hash(&self.hash_below(self.info.end())?)
     }
 
-    pub(super) fn try_read(&self, offset: u64) -> Result<(), Fault> {
+    fn hash_below(&self, end: u64) -> Result<FileHash, Fault> {
+        let mut hash = FileHash::starting_at(self.info.start);
+        for offset in (self.info.start..end).step_by(PIECE_BYTES) {
+            hash.update(&self.read_raw(offset, PIECE_BYTES.min((end - offset) as usize))?);
+        }
+        Ok(hash)
+    }
+
+    pub(super) fn try_read(&self, choice: u64) -> Result<(), Fault> {
+        let offset = self.info.start + choice % self.info.bytes;
         self.file.read_from_device(offset, &mut [0]).map_err(|error| self.note(error.into()))
     }
 
@@ -154,7 +199,7 @@ impl Run {
         Err(Fault::Miss(Miss::of(self.clone(), extent)))
     }
 
-    fn check_hash(&self, hash: &Xxh3) -> Result<(), Fault> {
+    fn check_hash(&self, hash: &FileHash) -> Result<(), Fault> {
         if hash.digest() != self.info.hash {
             return Err(self.note(bad_checksum(self.info, "the file")));
         }
@@ -175,16 +220,25 @@ impl Run {
     }
 }
 
+impl Drop for Run {
+    fn drop(&mut self) {
+        if let Some(trimmed) = self.successor.get() {
+            // If this fails, the room comes back with the next trim, or when the file is removed.
+            let _ = self.file.punch_below(trimmed.info.start);
+        }
+    }
+}
+
 /// A check of a whole file against its hash, made a piece at a time. It does not hold the file open.
 pub struct Verification {
     run: RunInfo,
     offset: u64,
-    hash: Xxh3,
+    hash: FileHash,
 }
 
 impl Verification {
     pub fn of(run: RunInfo) -> Self {
-        Self { run, offset: 0, hash: Xxh3::new() }
+        Self { run, offset: run.start, hash: FileHash::starting_at(run.start) }
     }
 
     pub fn run(&self) -> RunInfo {
@@ -192,12 +246,12 @@ impl Verification {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.offset == self.run.bytes
+        self.offset == self.run.end()
     }
 
     pub fn advance(&mut self, run: &Run, most_bytes: usize) -> Result<(), Fault> {
         assert_eq!(run.info, self.run);
-        let end = self.run.bytes.min(self.offset.saturating_add(most_bytes as u64));
+        let end = self.run.end().min(self.offset.saturating_add(most_bytes as u64));
         while self.offset < end {
             let mut piece = vec![0; PIECE_BYTES.min((end - self.offset) as usize)];
             let read = run.file.read_from_device(self.offset, &mut piece);

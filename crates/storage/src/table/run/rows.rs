@@ -36,6 +36,13 @@ impl<'a> Rows<'a> {
         Ok(rows)
     }
 
+    /// Where in the file a [`seek`](Self::seek) of this key, or of any later one, finds its first block.
+    pub fn offset_of(reader: &'a Reader, key: &[u8]) -> Result<u64, Fault> {
+        let mut rows = Self::nowhere(reader);
+        let block = rows.find_block(|index| index.reaching(key))?;
+        rows.entry_of(block).map(|(page, slot)| page.start_of(slot))
+    }
+
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
         Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
     }

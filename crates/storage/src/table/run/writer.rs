@@ -3,9 +3,10 @@
 use std::{io, sync::Arc};
 
 use ledgerline_protocol::codec;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::family_of;
+use super::hash::FileHash;
 use super::{PIECE_BYTES, Packing, Run, RunInfo, Summary, bind, block, filter, index::Index};
 use crate::{Access, Disk, File, seal};
 
@@ -32,7 +33,7 @@ struct Output {
     salt: u64,
     written: u64,
     buffer: Vec<u8>,
-    hash: Xxh3,
+    hash: FileHash,
 }
 
 impl Writer {
@@ -43,7 +44,8 @@ impl Writer {
         packing: Packing,
     ) -> io::Result<Self> {
         let file = disk.create(&Run::file_name(name), Access::Bulk)?;
-        let output = Output { file, salt: name, written: 0, buffer: Vec::new(), hash: Xxh3::new() };
+        let output =
+            Output { file, salt: name, written: 0, buffer: Vec::new(), hash: FileHash::default() };
         let (rows, first_family, last_key, index_pages, hashes) = Default::default();
         Ok(Self {
             name,
@@ -125,8 +127,8 @@ impl Writer {
         file.sync()?;
         disk.sync()?;
         let (hash, summary_hash) = (hash.digest(), xxh3_64(&encoded));
-        let info = RunInfo { name: self.name, bytes, hash, summary_at, summary_hash };
-        Ok(Run { info, file, summary, damaged: false.into() })
+        let info = RunInfo { name: self.name, start: 0, bytes, hash, summary_at, summary_hash };
+        Ok(Run::new(info, file, summary))
     }
 
     fn blocks_per_page(&self) -> usize {
@@ -163,7 +165,7 @@ impl Output {
     }
 
     fn write(&mut self) -> io::Result<()> {
-        self.file.write_at(self.written, &self.buffer)?;
+        self.file.write_if_room(self.written, &self.buffer)?;
         self.hash.update(&self.buffer);
         self.written += self.buffer.len() as u64;
         self.buffer.clear();

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{as_of, empty_table, flush, key};
 use crate::memory_disk::MemoryDisk;
-use crate::table::{Retention, Table};
+use crate::table::{Retention, Run, Table};
 
 fn tuning() -> Tuning {
     Tuning { run_bytes: 64 << 10, ..Tuning::default() }
@@ -84,4 +84,38 @@ fn a_copy_does_not_go_on_with_a_merge_that_only_its_source_has_room_for() {
     let mut copy = empty_table(&tuning());
     copy.replace(source.runs().cloned().collect(), &Vec::from_iter(source.layers()));
     assert!(!step(&mut copy, source.disk_bytes() / 8));
+}
+
+#[test]
+fn a_merge_needs_less_room_than_any_of_its_runs_has() {
+    let disk = Arc::default();
+    let mut table = table_of_digits(&disk);
+    let essence = |_: &[u8], value: &[u8]| Some(value.to_vec());
+    let (digest, early) = (table.digest(essence).run().unwrap(), table.digest(essence));
+    let mut early = Some(early);
+    let capacity = table.disk_bytes() + (48 << 10);
+    assert!(table.runs().all(|run| run.info.bytes > 96 << 10));
+    while table.layer_count() > 1 {
+        let room = capacity - table.disk_bytes();
+        table.begin_compaction(room);
+        assert!(step(&mut table, room), "it is stuck with {room} bytes free");
+        table.remove_obsolete().run().unwrap();
+        table.drop_garbage().into_iter().for_each(|job| job.run());
+        if table.runs().any(|run| run.info.start > 40 << 10) {
+            // Whoever has held a run since before it was trimmed still reads all of it.
+            early.take().into_iter().for_each(|job| assert_eq!(job.run().unwrap(), digest));
+        }
+        if early.is_some() {
+            continue;
+        }
+        let runs = Vec::from_iter(table.runs().map(|run| run.info));
+        for run in &runs {
+            let file = &disk.contents()[&Run::file_name(run.name)];
+            assert!(file[..run.start as usize].iter().all(|&byte| byte == 0), "it takes room");
+        }
+        table =
+            Table::open(disk.clone(), &runs, &Vec::from_iter(table.layers()), &tuning()).unwrap();
+        assert_eq!(table.digest(essence).run().unwrap(), digest);
+    }
+    assert!(early.is_none(), "nothing was trimmed");
 }
