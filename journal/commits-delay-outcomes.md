@@ -9,7 +9,7 @@ on the slowest machines. Their last outcomes took 6.1 and 5.9 s, and on `714682b
 
 **Test.** Both seeds are in `testing/sim/tests/regressions.txt`.
 
-**Cost.** With the default room, while 3,750 cancellations are under way in a group, only 469 of its commits can be. The rest get 503, and are sent again.
+**Cost.** With the default room, while 3,750 cancellations are under way in a group, only 469 of its commits can be. The rest wait briefly or get 503, and are sent again. [Those that are stuck no longer count](resolve-flood.md).
 The margin is still thin, since no leader can decide more ids in five seconds than it has time for.
 
 **Attempts that failed.** Halving what a gateway forwards gave 5.2 and 5.5 s, and giving commits one place in 64 there gave 5.6 and 5.9 s. Turning every commit away meanwhile

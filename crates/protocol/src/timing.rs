@@ -41,6 +41,8 @@ pub const ADMISSION_WAIT: Duration = Duration::from_secs(1);
 pub const BRANCH_WAIT: Duration = Duration::from_secs(2);
 /// An attempt that has got nowhere by now is aborted, however patient its client is.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// An attempt that stands in line at busy shards may go on for this long after its deadline.
+pub const OVERTIME: Duration = Duration::from_secs(1);
 
 /// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is
 /// given only what is left of this time, or else the least. However patient its client is, it then
@@ -68,5 +70,5 @@ const _: () = {
     assert!(freed + INQUIRE_AGAIN_AFTER.as_millis() < PROMISE.as_millis());
     // A commit that goes again has time for admission, and its patience ends within the promise.
     assert!(ADMISSION_WAIT.as_millis() < LEAST_PATIENCE.as_millis());
-    assert!(RESENT_PATIENCE.as_millis() < PROMISE.as_millis());
+    assert!(RESENT_PATIENCE.as_millis() + OVERTIME.as_millis() <= PROMISE.as_millis());
 };

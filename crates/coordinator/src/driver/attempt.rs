@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
-use ledgerline_protocol::timing::{GIVE_UP_AFTER, RESEND_AFTER};
+use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, TIMELY};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
     Unavailable, WritesHash, probe, work,
@@ -411,16 +411,33 @@ impl Driver {
             };
             attempt.awaited_shards().for_each(|shard| cx.shared.directory.doubt(shard));
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
-            if attempt.deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
+            let deadline = self.deadline_of(attempt, cx.now);
+            if deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
                 self.give_up(sequence, cx);
             } else if attempt.trying_since.is_some_and(|since| cx.now - since >= GIVE_UP_AFTER) {
                 probe!("an attempt gets nowhere and gives up");
                 self.give_up(sequence, cx);
             } else {
-                self.timers.set(attempt.deadline.min(cx.now + 2 * RESEND_AFTER), sequence);
+                self.timers.set(deadline.min(cx.now + 2 * RESEND_AFTER), sequence);
                 self.send(sequence, true, cx);
             }
         }
+    }
+
+    /// An attempt that only stands in line at busy shards has longer than its caller gave it. They
+    /// will do its work either way, so an abort would waste that, and bring the caller back with a new
+    /// id. The same id, sent again, finds the outcome.
+    fn deadline_of(&self, attempt: &Attempt, now: Moment) -> Moment {
+        let is_busy = |shard| {
+            let last_answer = self.admission.last_answer(shard);
+            attempt.trying_since.is_some_and(|since| since < last_answer)
+                && now - last_answer <= TIMELY
+        };
+        let is_in_line = attempt.deadline <= now
+            && !self.pending[&attempt.plan.key].is_parked
+            && attempt.awaited_shards().next().is_some()
+            && attempt.awaited_shards().all(is_busy);
+        attempt.deadline + if is_in_line { OVERTIME } else { Duration::ZERO }
     }
 
     /// Tells every shard that may hold something. An abort need not wait for the log: once the

@@ -12,6 +12,10 @@ use crate::{budget::cost, outcomes::Record, stamper::Purpose};
 
 impl Driver {
     pub(super) fn admit(&mut self, cx: &mut Context) {
+        // While many ids are being cancelled, commits must leave them the leader's time, since those
+        // outcomes are owed in five seconds. With none at all, a flood of `resolve` would stop all sales.
+        let room = cx.shared.tuning.transactions;
+        self.admission.narrow((self.cancelling >= room.div_ceil(16)).then(|| room.div_ceil(128)));
         let slice = cx.shared.budget.slice();
         while cx.shared.budget.allows(slice)
             && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)

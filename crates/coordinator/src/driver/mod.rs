@@ -405,14 +405,15 @@ impl Driver {
         Ok(())
     }
 
-    /// Transactions that are stuck must leave room for `resolve`, which needs no store. And while many
-    /// ids are being cancelled, commits must leave them the leader's time, since those outcomes are
-    /// owed in five seconds. Commits keep a little room, or a flood of `resolve` would stop them all.
+    /// Transactions that are stuck must leave room for `resolve`, which needs no store.
     fn has_room_for_a_commit(&self, room: usize) -> bool {
-        let is_clearing_doubt = self.cancelling >= room.div_ceil(16);
         let commits = self.pending.len() - self.cancelling;
-        self.pending.len() + room.div_ceil(8) < room
-            && (!is_clearing_doubt || commits < room.div_ceil(128))
+        self.pending.len() < room && commits + room.div_ceil(8) < room
+    }
+
+    /// And a flood of `resolve` must leave a little for commits.
+    fn has_room_to_cancel(&self, room: usize) -> bool {
+        self.pending.len() < room && self.cancelling + room / 32 < room
     }
 
     fn cancel(
@@ -425,7 +426,7 @@ impl Driver {
         if !self.join(txn, asker) {
             if cx.shared.dates.is_from_the_future(txn.id) {
                 return Err(dates::from_the_future());
-            } else if self.pending.len() >= cx.shared.tuning.transactions {
+            } else if !self.has_room_to_cancel(cx.shared.tuning.transactions) {
                 return Err(shed(Unavailable::Overloaded, cx));
             }
             self.take_on(txn, asker, 0, cx.now);

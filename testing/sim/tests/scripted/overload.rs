@@ -196,6 +196,66 @@ fn a_transaction_that_runs_out_of_time_in_a_lane_is_dropped_without_an_outcome()
     script.finish()
 }
 
+/// Twelve buyers each wait for 200 ms, and the seats shard's first `answers` come 50 ms apart.
+/// Returns what the buyers hear when they send their ids again.
+fn ask_again_after(answers: usize) -> Result<Vec<Option<Response>>> {
+    let mut script = Script::new();
+    script.hold(|(from, _), message| from == SEATS[0] && message.contains("Reply("));
+    let put = |seat: usize| script.transaction(vec![ops::put("block", &seat.to_string(), "")]);
+    let asks = Vec::from_iter((0..12).map(put));
+    asks.iter().for_each(|ask| _ = script.send(C2, ask.clone(), ms(200)));
+    for turn in 0..asks.len() {
+        script.run_for(ms(50));
+        if turn < answers {
+            let (link, answer) = script.cluster.held.remove(0);
+            script.cluster.release(link, answer);
+        }
+    }
+    script.release();
+    let heard = asks.into_iter().map(|ask| script.call(C2, ask, ms(200))).collect();
+    script.finish().map(|()| heard)
+}
+
+#[test]
+fn work_that_is_in_line_at_a_busy_shard_is_finished_but_not_if_the_shard_is_silent() -> Result<()> {
+    for answers in [12, 0] {
+        let heard = ask_again_after(answers)?;
+        let is_commit = |it: &&_| matches!(it, Some(Response::Decided(Outcome::Committed(_))));
+        ensure!(heard.iter().filter(is_commit).count() == answers, "they heard {heard:?}");
+    }
+    Ok(())
+}
+
+/// The decision log is slow, and a client keeps the leader full of ids to cancel. Meanwhile some
+/// buyers wait for a shard that is away.
+#[test]
+fn commits_keep_some_room_beside_a_flood_of_resolves_and_commits_that_are_stuck() -> Result<()> {
+    for (resolves, stuck) in [(10, 8), (100, 0)] {
+        let mut setup = Setup::steady(Shape::default());
+        (setup.tuning.transactions, setup.pace.log) = (128, ms(15));
+        let mut script = Script::with(setup);
+        PAYMENTS.iter().for_each(|&node| script.cluster.pause(node));
+        (0..stuck).for_each(|it| _ = script.begin(C2, vec![ops::open(&it.to_string(), false)]));
+        let mut buyer = None;
+        for turn in 0..120 {
+            for _ in 0..resolves {
+                let id = script.new_id(0);
+                script.send(C2, Ask::Resolve(id), ms(5_000));
+            }
+            if turn == 20 {
+                let ask = script.transaction(vec![ops::put("block", "1", "")]);
+                buyer = Some(script.send(C2, ask, ms(5_000)));
+            }
+            script.run_for(ms(5));
+        }
+        let response = buyer.and_then(|call| script.response(call));
+        ensure!(matches!(response, Some(Response::Decided(Outcome::Committed(_)))), "{response:?}");
+        PAYMENTS.iter().for_each(|&node| script.cluster.resume(node, ms(0)));
+        script.finish()?;
+    }
+    Ok(())
+}
+
 /// A client asks through every coordinator but the leader, and asks again as soon as it hears no outcome.
 #[test]
 fn a_slow_leader_decides_every_id_though_clients_keep_asking() -> Result<()> {

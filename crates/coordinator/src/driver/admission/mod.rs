@@ -7,7 +7,7 @@
 //!
 //! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst or an election.
 //! A larger crowd waits in the clients, which keep to [their windows](ledgerline_protocol::ClientWindows).
-//! If some do not, a transaction runs out of time in the lane. That is then kept short until it has been
+//! If some do not, and until they are held to them, a transaction runs out of time in the lane. That is then kept short until it has been
 //! empty, or each would be begun with no time left.
 //!
 //! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
@@ -53,6 +53,8 @@ struct Lane {
     window: Window,
     waiting: VecDeque<Applicant>,
     weight: usize,
+    /// When its group last answered any attempt.
+    last_answer: Moment,
     /// It then holds only half of its window.
     is_standing: bool,
     /// What those who are turned away here are told. Everybody needs the coordinators' groups, so
@@ -80,7 +82,8 @@ fn weight_of(bytes: usize) -> usize {
 
 impl Lane {
     fn new(window: Window, cause: Unavailable) -> Self {
-        Self { window, waiting: VecDeque::new(), weight: 0, is_standing: false, cause }
+        let (waiting, weight, last_answer, is_standing) = Default::default();
+        Self { window, waiting, weight, last_answer, is_standing, cause }
     }
 }
 
@@ -131,6 +134,7 @@ impl Admission {
 
     /// The group has answered that attempt, whether or not the attempt is still under way.
     pub fn answered(&mut self, group: GroupId, sequence: u64, now: Moment) {
+        self.lanes[usize::from(group.0)].last_answer = now;
         self.window(group).answered(sequence, now);
     }
 
@@ -139,6 +143,12 @@ impl Admission {
     pub fn queued(&mut self, sequence: u64) {
         self.window(self.own).withdraw(sequence);
         self.window(self.large()).withdraw(sequence);
+    }
+
+    /// Keeps the decision group's own window to this size, and its lane short, or ends that. Those
+    /// who wait for a key or for a shard that is away take no place in either.
+    pub fn narrow(&mut self, most: Option<usize>) {
+        self.window(self.own).cap = most;
     }
 
     /// The groups to probe now, each with the number to give to [`probe_answered`](Self::probe_answered).
@@ -163,6 +173,10 @@ impl Admission {
 
     pub fn is_overdue(&self, group: GroupId, now: Moment) -> bool {
         self.lane(group).window.is_overdue(now)
+    }
+
+    pub fn last_answer(&self, group: GroupId) -> Moment {
+        self.lane(group).last_answer
     }
 
     /// The groups whose windows are shut.
@@ -218,7 +232,7 @@ impl Admission {
 
     fn check_room(&self, group: GroupId, is_crowded: bool) -> Result<(), Unavailable> {
         let Lane { window, weight, is_standing, cause, .. } = self.lane(group);
-        let room = match (is_standing, is_crowded) {
+        let room = match (*is_standing || window.cap.is_some(), is_crowded) {
             (true, _) => window.size().div_ceil(2),
             (false, true) => self.burst_weight.div_ceil(CROWDED_PART),
             (false, false) => self.burst_weight,

@@ -25,6 +25,8 @@ pub struct Window {
     size: usize,
     least: usize,
     most: usize,
+    /// While there is one, the size counts only up to it.
+    pub cap: Option<usize>,
     timely: Duration,
     /// In the order of their sequence numbers, all of which are above `cleared`.
     unanswered: VecDeque<Sent>,
@@ -45,11 +47,21 @@ impl Window {
     pub fn new(most: usize, timely: Duration) -> Self {
         let least = (most / LEAST_PART).max(LEAST).min(most);
         let (unanswered, weight, cleared, silent_since) = Default::default();
-        Self { size: least, least, most, timely, unanswered, weight, cleared, silent_since }
+        Self {
+            size: least,
+            least,
+            most,
+            cap: None,
+            timely,
+            unanswered,
+            weight,
+            cleared,
+            silent_since,
+        }
     }
 
     pub fn size(&self) -> usize {
-        self.size
+        self.size.min(self.cap.unwrap_or(usize::MAX))
     }
 
     /// Whether the group has answered nothing that was sent since a timely answer was due.
@@ -58,7 +70,7 @@ impl Window {
     }
 
     pub fn is_open(&self) -> bool {
-        self.weight < self.size
+        self.weight < self.size()
     }
 
     /// An attempt that has begun sends all its messages, even to a shut window: it may hold keys.
