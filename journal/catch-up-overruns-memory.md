@@ -16,3 +16,5 @@ cache of indexes was still filling. That stops at its share of the budget, as th
 thousandth of the data, or 1 GB for each TB. The budget does not count it. This is from reading the code and those runs: no larger run was made.
 
 **Who tried to break it.** An independent check read it, and found nothing. In its runs under faults, no node took over 329 MB.
+
+A later independent check had a follower catch up on 1.5 GB with syncs of 400 ms, killed it twice on the way, and then killed the leader. It caught up, and took at most 326 MB of its 1,073.

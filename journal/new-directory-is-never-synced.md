@@ -9,4 +9,4 @@ synced nothing, so a power cut could take a replica's whole directory.
 
 **Cost.** A few syncs at each start.
 
-**Who tried to break it.** No independent check has tried it yet.
+**Who tried to break it.** An independent check traced real starts on a new path, on one that a killed start had left, and through a symbolic link. Each synced every directory from the replica's own to the root. It cut no real power, and ran only as root.

@@ -13,4 +13,4 @@
 
 **Tried and dropped.** Writing the keys under another name and renaming them. The cluster file is a second rename, so a crash could still fall between the two.
 
-**Checked.** An independent check read the change, ran nothing against it, and found nothing.
+**Checked.** An independent check killed `rekey` at each of its 43 syncs, and made each fail in turn. The cluster file was never replaced before every key, `keys/` and its parent had been synced, and no failure was reported as success. It cut no real power.

@@ -16,3 +16,5 @@ A copy that is already on its way to a leader is not called back, so [the leader
 **Tried and dropped.** Checking again only when the body is whole, which leaves a minute in the queues. Limiting every timeout to the lease, which would cut short the requests of tokens in force.
 
 **Checked.** An independent check raced 2,500 commits over HTTP with five revocations, one with the shard paused for 11 s, and with SIGTERM, and audited the store. Nothing that was refused had taken effect, and nothing committed late or unanswered. It only read the code for gRPC.
+
+A later independent check raced 1,300 commits over gRPC, on streams and singly, with five revocations. Some lacked only their last byte, and once the shard was paused for 11 s beyond the revocation. Only those that were answered as committed took effect, and none that was sent after `revoke` had returned.

@@ -14,3 +14,5 @@ place would have done the same harm, so each part's checksum is also mixed with 
 **Who tried to break it.** An independent check read it, and found nothing.
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.
+
+A later independent check exchanged a leader's runs by name and by content, stopped and running, gave it a peer's run, and exchanged two pages and two log files. None of 8,000 reads was wrong. It rebuilt itself in four of the six cases. The runs differed a little in size, except in the case of the pages.

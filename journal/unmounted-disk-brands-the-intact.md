@@ -13,4 +13,4 @@ One empty directory in a healthy group does, and the intact disk then catches up
 
 **Cost.** None that we know of.
 
-**Who tried to break it.** No independent check has tried it yet.
+**Who tried to break it.** An independent check started a minority, a majority or all of a group's nodes on empty directories under load, once or twice, with and without reboots, and put the disks back together or in turn. In 65 rounds on groups of three and five, every group became sound with no operator, no answer was wrong, and none of 10,000 sales was lost.

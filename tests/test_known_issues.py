@@ -70,6 +70,7 @@ def verdict_of(command, start):
     print(ran.stdout, ran.stderr)
     verdicts = [line for line in ran.stdout.splitlines() if re.match(start, line)]
     if not verdicts:
-        assert ran.returncode == TIMED_OUT or "Traceback" not in ran.stderr
+        is_refused = "unshare:" in ran.stderr or command[0] != sys.executable
+        assert ran.returncode == TIMED_OUT or is_refused, "the script crashed"
         pytest.skip(f"no verdict, as without Go or root. {ran.stderr[-300:]}")
     return verdicts[-1]

@@ -4,6 +4,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::{fs, path::Path};
 
+use ledgerline_local::LocalCluster;
 use ledgerline_model::NodeId;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::json;
@@ -66,6 +67,25 @@ async fn a_start_that_is_refused_makes_no_directory() {
     assert_eq!(names(), before);
     cluster.start_node(node).unwrap();
     cluster.wait_ready().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has() {
+    let theirs = Cluster::start("seats=2").await;
+    let owner = theirs.group("seats-1").members[0];
+    theirs.until_sound(theirs.group("seats-1"), owner).await;
+    theirs.kill(owner);
+    let ours = LocalCluster::prepare(BINARY.as_ref(), None, &"small".parse().unwrap()).unwrap();
+    let mut start = Command::new("timeout");
+    start.args(["60", BINARY, "node", "--name", "seats-0a", "--cluster"]).arg(ours.cluster_file());
+    let refused = start.arg("--data-dir").arg(theirs.data_dir(owner)).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("another node's"), "{refused:?}");
+
+    // Its own directory under another name, as an operator may leave it, is no obstacle.
+    let data = theirs.data_dir(owner);
+    fs::rename(data.join("seats-1"), data.join("seats-1.old")).unwrap();
+    theirs.start_node(owner).unwrap();
+    theirs.until_sound(theirs.group("seats-1"), owner).await;
 }
 
 /// As if the last start had been killed just after it made them.

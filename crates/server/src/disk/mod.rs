@@ -42,6 +42,15 @@ impl DataDir {
             let name = &group.name;
             ensure!(!path.join(name).exists(), "it holds {name}, so it is another node's");
         }
+        // Another cluster's groups may have other names. A directory that has been renamed is in nobody's way.
+        for entry in fs::read_dir(&path)? {
+            let name = entry?.file_name().display().to_string();
+            let identity = fs::read(path.join(&name).join(directory::IDENTITY)).unwrap_or_default();
+            let owner = directory::owner_in(&identity).unwrap_or_default();
+            let is_own = topology.groups_of(me).any(|group| group.name == name);
+            let is_in_place = owner.split(' ').next() == Some(&name);
+            ensure!(is_own || !is_in_place, "it holds {owner}, so it is another node's");
+        }
 
         let witnesses = witness_directory(&topology.file().id)?;
         let mut replicas = BTreeMap::new();
