@@ -777,3 +777,10 @@ An independent check compared `old-disks.rs` with `rejoin-of-five.rs` and with t
 It **matches the code but for one undisclosed point**: with generations it asks in three rounds, and the code in two. Changed to the code's order, the two cases of a replaced machine that were rerun still hold.
 
 The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and `rejoin-on-two-answers` plant the same mistakes, and their tests were seen to catch them, as was `news-lost-in-a-restart`. `lost-replica-answers` is a blunter mistake than before, and three scripted tests catch it; its 1,000 seeds were not run. `rejoin-in-one-round` is **weaker**: it is caught only with all three edits, and no scripted test notices the loss of the same-life condition alone.
+
+## Replicas that compare their histories
+
+| change | why | as strict? |
+|---|---|---|
+| `a_table_from_before_an_accepted_loss_outlives…` tells the simulator that the returning replica may stop. | It now [gives up a log of the other history](old-majority-reuses-a-term.md) at once, by a restart. | It demands the same files. |
+| `a_replica_that_is_being_rebuilt_holds_up_nobody…` keeps the copy stalled after the power cut. | The copy could end without a leader, so its planted bug was missed. | Stricter. |

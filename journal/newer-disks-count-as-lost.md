@@ -1,14 +1,20 @@
-# Newer disks that are put back one at a time can all count as lost
+# Newer disks that were put back one at a time could all count as lost
 
-**This is open.** Every coordinator is restored from a backup by mistake, and the newer disks are then put back one at a time, while one link is cut. In two of an independent check's three runs,
-`status` ended with "catalog waits: every replica has lost its disk. Restore one of them.", and no command, though each disk held everything. The same steps on a shard passed.
+**How it showed.** Every coordinator was restored from a backup by mistake, and the newer disks were then put back one at a time, while one link was cut. `status` ended with "catalog waits: every replica
+has lost its disk. Restore one of them.", though each disk held everything.
 
-**Likely cause.** The old disks claim [generations](old-disks.md), which are ignored only if their history is seen to have forked. The catalog's log is short, so its fork
-[uses a term again](old-majority-reuses-a-term.md) or passes the mark. Its generations then count against the newer disks.
+**Causes, and fixes.** The old disks had served nobody, but had left three things that counted against the newer ones. A quiet log that holds only elections need not contradict the true one, so [no fork shows](old-majority-reuses-a-term.md).
 
-**Way out.** None is known. A plain `vouch` on two nodes did not end it, and `--even-if-behind` was not tried. [Recovery](../docs/recovery.md#a-whole-group-on-old-disks) says to stop all
-of the group's nodes before putting any disk back, which these runs did not do.
+| the old disks had | now |
+|---|---|
+| Taken [generations](old-disks.md). | A replica that is suspect anyway does not become lost by that. It begins its inquiry again, and takes a later one. |
+| Marked the entries of their elections. | A leader raises no marks until its group serves. |
+| Halted, and told the newer disks so. Their leader then halted too. | A replica takes that news only from the leader that it follows. |
 
-**Test.** [The script](../testing/defects/newer-disks-count-as-lost.py), which is expected to fail. It can pass by luck, and failed in three runs of seven.
+If every replica does count as lost, `status` now names the one with the longest log, and the command.
 
-**Tried.** No fix has been, beyond the one that mended this for a shard.
+**Tests.** `forks::newer_disks_that_are_put_back_one_at_a_time_need_no_operator`, in 36 cases, and the model. [The script](../testing/defects/newer-disks-count-as-lost.py) shows it on real processes.
+
+**Cost.** A rebooted disk that is old only by its generation is no longer proved old. It still takes no part before it has caught up.
+
+**Who tried to break it.** No independent check has yet.

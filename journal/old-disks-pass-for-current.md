@@ -13,6 +13,4 @@ A witness that was copied back shows that by its change time, and is then no evi
 [One case provably remains](unseen-snapshot.md). [The rule's page](old-disks.md) has the attempts that failed, and what an independent check found.
 
 A third independent check combined partitions with one old, empty or rebooted disk at a time, on groups of three and five. In 57 rounds and 18,000 sales nothing was lost or wrong.
-It found that a majority of old disks which uses a term again [is not seen to have forked](old-majority-reuses-a-term.md): the group then stays down, and `status` says that it is
-electing a leader, until those replicas' files are moved away. Putting newer disks back one at a time, with a link cut, left every replica of the catalog [marked as
-lost](newer-disks-count-as-lost.md) in two runs of three.
+It found two recoveries that stuck, both since fixed: [a term that is used again](old-majority-reuses-a-term.md), and [newer disks that count as lost](newer-disks-count-as-lost.md).

@@ -16,14 +16,14 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 
 | | part | planted bug | model without it |
 |---|---|---|---|
-| 1 | An answer is *verified* if its giver is sound, or is catching up with no known loss and passes on its floor. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect` | loses |
+| 1 | An answer is *verified* if its giver is sound, or is catching up and passes on its floor. One that has lost data must have had that floor from verified answers itself. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect`, `rebooted-vouch-through-the-lost` | loses |
 | 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `exposed-disk-counts-as-empty` | loses |
 | 3 | The last round counts only members that answered an earlier one in the same life. | `rejoin-in-one-round` | loses |
 | 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word` | loses |
-| 5 | **Marks.** The leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
+| 5 | **Marks.** Once its group serves, the leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
 | 6 | A replica that lacks anybody's marked entry neither stands nor leads. | `candidate-ignores-marks` | loses |
-| 7 | **Generations.** A replica that rejoins takes its seat's next generation, which those that answer log first. Whoever holds an earlier one has lost data. | `generation-never-claimed`, `copy-takes-no-generation`, `generation-not-logged` | loses |
-| 8 | Entries are named by checksum too, and a replica has lost data if it is echoed a tick which it has not reached, or leads without an entry of its own term. | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `resumed-leader-ignores-its-followers-logs`, `old-majority-outruns-the-marks` | not modelled |
+| 7 | **Generations.** A replica that rejoins takes its seat's next generation, which those that answer log first. Whoever takes part with an earlier one has lost data. | `generation-never-claimed`, `copy-takes-no-generation`, `generation-not-logged` | loses |
+| 8 | Entries are named by checksum too, and a replica has lost data if it is echoed a tick which it has not reached, or leads without an entry of its own term. Replicas [compare their histories](old-majority-reuses-a-term.md). | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `resumed-leader-ignores-its-followers-logs`, `old-majority-outruns-the-marks`, `histories-not-compared` | not modelled |
 | 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. And [any node that has heard from a process](brief-snapshot-forgets-a-vote.md) since its snapshot exposes it. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps`, `clock-jump-ignored`, `gone-back-keeps-its-witness` | not modelled |
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
 | 11 | Until a group has served since all its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
@@ -47,7 +47,8 @@ every election. Parts 5 to 12 only add suspicion.
 - After a whole decision group has rebooted, a shard without a majority of its replicas holds up every outcome, until it is back or an operator vouches.
 - After all of the catalog's machines have rebooted, nothing is read or committed until a decision group has served and none is halted, and for up to 1.5 s more if one is down.
 - A replica that rejoins, after a reboot too, waits for a sync of its own and one on a majority. So a stalled disk elsewhere holds it up.
-- Two old disks of three are exposed by the third, and the group then waits for an operator. `714682b` went on by itself if all three were there.
+- Two old disks of three are exposed by the third, and the group then waits for one `vouch`. `714682b` went on by itself if all three were there, which is not safe: the two may have
+  committed a sale that the third missed. Every disk then holds the same bytes as if they had not, and the group knows that a majority is bad.
 - Two live machines for one seat keep displacing each other, and the seat counts for nothing meanwhile.
 - A log that falls quiet writes one more frame, 100 ms later. Every entry is checksummed once more on each replica, and messages and frames are longer by the marks.
 - A shard's leader defers votes and reads for one round trip to its followers whenever any node connects to it.
@@ -88,13 +89,11 @@ flight escaped them (6); ending a roll call by hand switched it off for good; an
 A second check attacked the code with real processes: 150 rounds of kills, pauses and power cuts with a minority of old, empty and shortened disks, and 480 scripted resumptions. It sold a seat twice
 in two ways, with a successor on a copied disk (part 7) and with a shard's leader resumed before any mark had gone out (8). It had set-aside files deleted by ending a roll call, got cut and
 overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too,
-as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back. That last fix [is incomplete for the catalog](newer-disks-count-as-lost.md).
+as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back. That last fix [was incomplete](newer-disks-count-as-lost.md).
 
 One finding is left as it is: a shard's leader that has just been deposed can still [end a roll call with an answer that is too low](stale-answer-ends-roll-call.md). That needs a restored decision group as well.
 
 **The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).
 
 A third independent check combined partitions with one old, empty or rebooted disk at a time, on groups of three and five. In 57 rounds and 18,000 sales nothing was lost or wrong.
-It found that a majority of old disks which uses a term again [is not seen to have forked](old-majority-reuses-a-term.md): the group then stays down, and `status` says that it is
-electing a leader, until those replicas' files are moved away. Putting newer disks back one at a time, with a link cut, left every replica of the catalog [marked as
-lost](newer-disks-count-as-lost.md) in two runs of three.
+It found two recoveries that stuck, both since fixed: [a term that is used again](old-majority-reuses-a-term.md), and [newer disks that count as lost](newer-disks-count-as-lost.md).

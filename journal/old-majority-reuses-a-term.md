@@ -1,13 +1,21 @@
-# A majority of old disks that uses a term again stays down
+# A majority of old disks that used a term again stayed down
 
-**This is open.** Two replicas of three come back on backups while the third is away, and are vouched for. They elect a leader in a term that the true history also has. When the third returns,
-and the operator has run each `vouch` that `status` offers, one replica stays "catching up". `status` says that the group is electing a leader, and names no command.
-An independent check saw this on a shard and a decision group, and apparently on the catalog. Every run that used a term again stuck, and those that reached a later term recovered.
+**How it showed.** Two replicas of three came back on backups while the third was away, and were vouched for. They elected a leader in a term that the true history also has. When the third returned,
+and the operator had run each `vouch` that `status` offered, one replica stayed "catching up" for good.
 
-**Cause.** `Terms::replacing` and `has_forked` know a fork only by a *later* term. So the old replicas keep a false entry that they have applied, and Raft cannot replace it.
+**Cause.** A fork was known only by a mark of an *earlier* term at an index where a later one had begun. Here the marks were of the same term, or of later ones. So the old replicas kept a false entry that they had
+applied, which Raft cannot replace. If they had gone further than the third, their marks would even have accused it.
 
-**Way out.** Stop the two old nodes, move their group's files away, start them, and vouch as `status` says. That was tried on a shard, and nothing was missing.
+**Fix.** Every message has an outline of its sender's history: the first and last entry that it has applied in each of its latest 16 terms (`crates/replica/src/terms.rs`). Two replicas whose outlines contradict each other
+take nothing from each other's messages, marks and generations included. The one that first began a term too early gives up its log if it has served nobody, and otherwise stops for an operator.
+Once an operator has chosen a history, whoever has the other gives up its log, and its files are kept.
 
-**Test.** [The script](../testing/defects/old-majority-reuses-a-term.py), which is expected to fail, and did in three runs of three.
+A sibling: an old disk whose false entry was not yet applied was ignored by the others, and never found out. It now gives up its log too.
 
-**Tried.** No fix has been. *Argued, not built:* discard the log when a leader names another term, earlier or later, at an index that the replica has committed.
+**Tests.** `forks::old_disks_that_have_used_a_term_again_give_way_to_the_third`, in 36 cases: each kind of group, with up to three elections in either history. [The script](../testing/defects/old-majority-reuses-a-term.py) shows it on real processes.
+
+**Cost.** Up to about 130 bytes in each message between replicas. The log's frames and the peer protocol changed, and their numbers did not.
+
+**Limits.** Two histories that began the same term at the same index have the same outline. They differ only in checksums, which marks carry for a few entries.
+
+**Who tried to break it.** No independent check has yet.

@@ -30,8 +30,10 @@ The first two both deleted their files to make room for a copy from the third. T
 It counts for a majority meanwhile, until [the log is full](../docs/guarantees.md#known-shortfalls). There are four new messages.
 
 **Who tried to break it.** An independent check read it and found two faults, both now fixed and tested. The source's check began again with each new offer, so under load
-it might never end. And two old disks in a halted group counted as keepers. Two smaller findings stand. The source checks the files that it has open, so one that has been deleted
-under it passes until its scrub comes by. And a replica that returns after an accepted loss keeps its table, but not its log.
+it might never end. And two old disks in a halted group counted as keepers. One smaller finding stands. The source checks the files that it has open, so one that has been deleted
+under it passes until its scrub comes by. Another is fixed: a replica that returned after an accepted loss kept its table, but not its log. If it had applied entries that
+the new history lacks, it now sets all its files aside. Other entries that it drops go to a file that is kept with those, as a list of term, index and data. No command imports it.
+The test is `forks::a_replica_that_returns_after_an_accepted_loss_keeps_its_log`.
 
 **What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that.
 

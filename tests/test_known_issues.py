@@ -15,9 +15,7 @@ pytestmark = pytest.mark.script
 TIMED_OUT = 124
 
 OPEN = [
-    "newer-disks-count-as-lost",
     "offers-jam-a-link",
-    "old-majority-reuses-a-term",
     "shard-waits-for-unrelated-group",
 ]
 

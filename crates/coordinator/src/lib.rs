@@ -301,7 +301,9 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::Halted(group, halt), None) => {
-                find(&mut self.deciders, group).into_iter().for_each(|it| it.handle_halted(halt));
+                find(&mut self.deciders, group)
+                    .into_iter()
+                    .for_each(|it| it.handle_halted(from, halt));
                 self.catalog.iter_mut().for_each(|catalog| catalog.handle_halted(group));
             }
             (ToCoordinator::Ping { group, count }, None) => {

@@ -7,10 +7,11 @@
 //! gives up its log and is rebuilt.
 //!
 //! A majority of old disks forks the log in another way: it begins a later term too early. [`Terms`]
-//! lets it see that when a mark from the first history turns up, however long it has gone on since.
+//! lets it see that when a replica or a mark from the first history turns up, however long it has gone on.
 //! If it has served nobody, it gives up its log. Otherwise it stops, and an operator must choose.
+//! Whoever then has the other history gives up its log, and the files are kept.
 
-use std::collections::VecDeque;
+use std::cmp::Ordering;
 
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Fault, Job, Lane, checksum, directory};
@@ -19,10 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::marks::Marks;
 use crate::message::Message;
+use crate::terms::{Fork, Terms};
 use crate::{Finished, Position, Replica, Seat};
-
-/// How many terms back a replica can see that it has forked (guessed). Each frame has them.
-const TERMS: usize = 16;
 
 /// Names an entry beyond doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,38 +34,6 @@ impl Print {
     pub fn of(entry: &eraftpb::Entry) -> Self {
         let position = Position { term: entry.term, index: entry.index };
         Self { position, checksum: checksum(&entry.data) }
-    }
-}
-
-/// The first entry that the replica has applied in each of the latest terms.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Terms {
-    firsts: VecDeque<Position>,
-    /// The latest of them in which the group is known to have served.
-    served: u64,
-    /// One of those began too early. Only an operator can choose between the two histories.
-    pub is_forked: bool,
-}
-
-impl Terms {
-    pub fn note_applied(&mut self, position: Position, is_in_use: bool) {
-        if self.firsts.back().is_none_or(|last| last.term < position.term) {
-            self.firsts.push_back(position);
-            self.firsts.drain(..self.firsts.len().saturating_sub(TERMS));
-        }
-        if is_in_use {
-            self.served = self.served.max(position.term);
-        }
-    }
-
-    pub fn note_in_use(&mut self) {
-        self.served = self.firsts.back().map_or(0, |last| last.term);
-    }
-
-    /// A later term that had begun by this entry's index.
-    pub fn replacing(&self, entry: Position) -> Option<u64> {
-        let first = self.firsts.iter().find(|it| it.term > entry.term && it.index <= entry.index);
-        first.map(|it| it.term)
     }
 }
 
@@ -127,9 +94,24 @@ impl Replica {
         }
     }
 
+    /// Whether the sender has another history, so that nothing which it says counts in this one.
+    pub(crate) fn compare_histories(&mut self, theirs: &Terms, their_marks: &Marks) -> bool {
+        let Some(fork) = self.terms.fork_with(theirs) else { return false };
+        let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
+        match (self.terms.era.cmp(&theirs.era), fork) {
+            (Ordering::Less, _) => self.discard_log(),
+            (Ordering::Greater, _) => {}
+            // An operator has spoken, and these two have yet to find out for which history.
+            (Ordering::Equal, _) if is_undecided => return false,
+            (Ordering::Equal, Fork::Mine(term)) => self.handle_fork(term),
+            (Ordering::Equal, Fork::Theirs) => {}
+        }
+        true
+    }
+
     /// This replica began that term without entries that had been replicated.
     pub(crate) fn handle_fork(&mut self, term: u64) {
-        if self.terms.served < term {
+        if !self.terms.has_served_in(term) {
             // Nobody has been told anything from it, so the first history can simply go on.
             self.discard_log();
         } else if !std::mem::replace(&mut self.terms.is_forked, true) {

@@ -5,12 +5,13 @@
 //! has vouched for a replica that had lost data. The group's history may have a hole from then on,
 //! and the tables and set-aside files that its replicas had at that time may be the only way to find out what was in it.
 //!
-//! So a replica that hears of such a loss deletes neither what is set aside nor its old table. Once it has
-//! caught up with the history that follows, it has those files [kept](directory::Kept) for an operator, and
+//! So a replica that hears of such a loss deletes neither what is set aside, nor its old table, nor
+//! entries that the new history replaces. Once it has caught up with the history that follows, it has those files [kept](directory::Kept) for an operator, and
 //! the loss is *settled*. What it sets aside later is from that history, and is removed as usual.
 
 use std::io;
 
+use ledgerline_protocol::codec;
 use ledgerline_storage::{Disk, Job, Lane, directory};
 
 use crate::{Finished, Replica};
@@ -70,6 +71,22 @@ impl Replica {
     /// The group goes on by an operator's word, which may be wrong.
     pub fn keep_set_aside(&mut self) {
         self.set_aside.accept_loss(self.unix_ms);
+    }
+
+    /// The entries from this index on are about to leave the log. After an accepted loss they may be the last
+    /// copy of a commit. The job goes before the frame that drops them.
+    pub(crate) fn set_entries_aside(&mut self, from: u64) {
+        let log = self.raft.store();
+        if self.set_aside.is_settled() || from > log.end().index {
+            return;
+        }
+        let entries =
+            (from.max(log.base().index + 1)..=log.end().index).filter_map(|it| log.entry(it));
+        let entries = Vec::from_iter(entries.map(|it| (it.term, it.index, it.data.clone())));
+        self.set_aside.note_more(entries.iter().map(|it| it.2.len() as u64).sum());
+        let disk = self.disk.clone();
+        let write = move || directory::write_aside(&*disk, "entries", &codec::encode(&entries));
+        self.spawn(Job::new(Lane::Log, write), |()| Finished::Chore);
     }
 
     /// It waits until this replica has, on its own disk, all that the group has replicated.

@@ -108,9 +108,7 @@ fn any_majority_of_the_coordinators_gives_outcomes_with_groups_of_five() {
 }
 
 /// The leader runs throughout, and no chunk of the table that is being copied arrives.
-// Known issue: reboot-waits-for-a-copy
 #[test]
-#[should_panic(expected = "it takes part again")]
 fn a_replica_that_reboots_beside_one_that_is_being_rebuilt_does_not_wait_for_the_copy() {
     each(false, &[true], |reboots| {
         let mut script = Script::forgetful(60);

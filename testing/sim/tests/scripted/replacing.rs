@@ -234,6 +234,8 @@ fn a_table_from_before_an_accepted_loss_outlives_its_replacement_and_later_repai
         script.cluster.start(node);
         script.commit(C0, put(100, 1))?;
     }
+    // It finds that it has the other history, and sets its files aside.
+    script.expect_exposure(&[AWAY], seats);
     script.cluster.start(AWAY);
     let mut kept = None;
     for _ in 0..2 {

@@ -1,0 +1,236 @@
+//! A majority of old disks has gone on by itself, and then the newer ones come back.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_protocol::Admin;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::{Cluster, Doubt, platter::Directory};
+use ledgerline_sim::{ms, recovery};
+
+use crate::{C0, LOST_TRACK, SEATS, Script};
+
+const GROUPS: [GroupId; 3] = [Topology::CATALOG, GroupId(1), GroupId(2)];
+
+impl Script {
+    fn members(&self, group: GroupId) -> [NodeId; 3] {
+        self.setup.topology.group(group).members.three()
+    }
+
+    /// Whoever has been elected restarts, whether or not it serves.
+    fn hold_elections(&mut self, group: GroupId, count: usize) -> Result<()> {
+        for _ in 0..count {
+            let members = self.members(group);
+            let leads = |it: &mut Self, node| {
+                it.cluster.replica(node, group)?.leader.filter(|&it| it == node)
+            };
+            let leader = members.into_iter().find_map(|node| leads(self, node));
+            self.restart(&[leader.context(LOST_TRACK)?]);
+            self.run_for(ms(1_500));
+        }
+        Ok(())
+    }
+
+    /// Returns the backups. The last sale is of seat 2.
+    fn sell_after_a_backup(
+        &mut self,
+        group: GroupId,
+        elections: usize,
+        sells_first: bool,
+    ) -> Result<[Directory; 3]> {
+        let backups = self.back_up(group);
+        if sells_first {
+            self.sell_seat("1")?;
+            // So that the catalog too logs something.
+            self.hold_elections(GroupId(3), 1)?;
+        }
+        self.hold_elections(group, elections)?;
+        self.hold_elections(GroupId(3), 1)?;
+        self.sell_seat("2")?;
+        self.run_for(ms(300));
+        self.cluster.has_lost_data = true;
+        Ok(backups)
+    }
+
+    fn boot_from(&mut self, node: NodeId, group: GroupId, files: Directory) {
+        self.cluster.cut_power(node);
+        self.cluster.swap_files(node, group, files);
+        self.cluster.start(node);
+    }
+
+    /// The simulator must not take them for repaired while they call themselves sound.
+    pub fn expect_exposure(&mut self, nodes: &[NodeId], group: GroupId) {
+        for &node in nodes {
+            self.cluster.host(node).doubt(group, Doubt::Harmed);
+            self.cluster.host(node).gone_back.insert(group, u32::MAX);
+        }
+    }
+
+    fn all_become_sound(&mut self, group: GroupId) -> Result<()> {
+        let members = self.members(group);
+        self.wait(ms(5_000), |sim| {
+            let standings = members.map(|it| sim.cluster.replica(it, group).map(|it| it.standing));
+            ensure!(standings.iter().all(|it| *it == Some(Standing::Sound)), "{standings:?}");
+            sim.cluster.leader(group).context("nobody serves")
+        })?;
+        self.finds_sold(&["2"])?;
+        recovery::converges(self)
+    }
+}
+
+/// For each kind of group: with how many elections after the backup, how many on the old disks, and
+/// whether anything was logged before the first of those.
+fn in_every_case(run: impl Fn(GroupId, [usize; 2], bool) -> Result<()>) -> Result<()> {
+    let mut failed = Vec::new();
+    for group in GROUPS {
+        for elections in [[0, 0], [1, 0], [1, 1], [3, 0], [3, 1], [1, 3]] {
+            for sells_first in [false, true] {
+                let case = format!("group {group}, {elections:?}, sells first: {sells_first}");
+                failed.extend(
+                    run(group, elections, sells_first).err().map(|it| format!("{case}: {it:#}")),
+                );
+            }
+        }
+    }
+    ensure!(failed.is_empty(), "{}", failed.join("\n"));
+    Ok(())
+}
+
+#[test]
+fn old_disks_that_have_used_a_term_again_give_way_to_the_third() -> Result<()> {
+    in_every_case(|group, [newer, older], sells_first| {
+        let mut script = Script::new();
+        let ([a, b, c], backups) =
+            (script.members(group), script.sell_after_a_backup(group, newer, sells_first)?);
+        script.cluster.cut_power(c);
+        for (node, files) in [a, b].into_iter().zip(backups) {
+            script.boot_from(node, group, files);
+        }
+        script.run_for(ms(100));
+        script.vouch_for_rebooted(&[a, b]);
+        script.run_for(ms(2_000));
+        script.hold_elections(group, older)?;
+        script.expect_exposure(&[a, b], group);
+        script.cluster.start(c);
+        script.run_for(ms(2_000));
+
+        // As `status` says. If the old disks have served, the operator keeps the earlier history.
+        for node in [a, b] {
+            if script.cluster.replica(node, group).is_some_and(|it| it.storage.is_forked) {
+                script.boot_from(node, group, Directory::default());
+            }
+        }
+        script.run_for(ms(1_000));
+        for node in [c, a] {
+            let standing = script.cluster.replica(node, group).map(|it| it.standing);
+            if let Some(Standing::Suspect { .. }) = standing {
+                script.cluster.admin(node, Admin::Vouch(group));
+            }
+            script.run_for(ms(1_000));
+        }
+        script.all_become_sound(group)
+    })
+}
+
+/// The first and the third cannot reach each other meanwhile.
+#[test]
+fn newer_disks_that_are_put_back_one_at_a_time_need_no_operator() -> Result<()> {
+    in_every_case(|group, [newer, older], sells_first| {
+        let mut script = Script::new();
+        // The catalog is restored with the decision group, which halts. So it does not serve either.
+        let companion =
+            (group == Topology::CATALOG).then(|| (GroupId(1), script.back_up(GroupId(1))));
+        let backups = (group, script.sell_after_a_backup(group, newer, sells_first)?);
+        let swap = |(group, files)| (group, script.swap(group, files, Cluster::cut_power));
+        let mut newer = Vec::from_iter(companion.into_iter().chain([backups]).map(swap));
+        script.run_for(ms(2_000));
+        script.hold_elections(group, older)?;
+
+        let members = script.members(group);
+        script.cut(&members[..1], &members[2..]);
+        for node in members {
+            script.cluster.cut_power(node);
+            for (group, files) in &mut newer {
+                let seat =
+                    script.members(*group).iter().position(|&it| it == node).context(LOST_TRACK)?;
+                script.expect_exposure(&members, *group);
+                script.cluster.swap_files(node, *group, std::mem::take(&mut files[seat]));
+            }
+            script.cluster.start(node);
+            script.run_for(ms(1_500));
+        }
+        script.cluster.heal();
+        script.all_become_sound(group)
+    })
+}
+
+/// Their disks are whole, but the third has proved them old. They may have had commits that it lacks.
+#[test]
+fn two_old_disks_beside_a_current_one_need_one_word() -> Result<()> {
+    for group in GROUPS {
+        let mut script = Script::new();
+        let ([a, b, c], backups) =
+            (script.members(group), script.sell_after_a_backup(group, 0, true)?);
+        [a, b, c].into_iter().for_each(|node| script.cluster.cut_power(node));
+        script.cluster.start(c);
+        for (node, files) in [a, b].into_iter().zip(backups) {
+            script.boot_from(node, group, files);
+        }
+        script.run_for(ms(3_000));
+        ensure!(script.cluster.leader(group).is_none(), "group {group} has not waited");
+        script.cluster.admin(a, Admin::Vouch(group));
+        script.all_become_sound(group).with_context(|| format!("group {group}"))?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// Those two know no more than they would with the third away.
+#[test]
+fn a_lost_disk_does_not_verify_the_rebooted_ones_that_gave_it_its_floor() -> Result<()> {
+    let (mut script, seats) = (Script::new(), GroupId(2));
+    script.sell_seat("2")?;
+    SEATS.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.boot_from(SEATS[2], seats, Directory::default());
+    SEATS.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    ensure!(script.cluster.leader(seats).is_none(), "it has not waited");
+    script.finish()
+}
+
+/// The sale is in its log alone, and not in its table. It may not even know that it was replicated.
+#[test]
+fn a_replica_that_returns_after_an_accepted_loss_keeps_its_log() -> Result<()> {
+    for has_applied_it in [false, true] {
+        let (mut script, seats) = (Script::new(), GroupId(2));
+        let [a, b, c] = SEATS;
+        let backups = script.back_up(seats);
+        script.commit_unlogged(C0, vec![ops::take("block", "1", "the lost buyer")])?;
+        script.await_entry(c)?;
+        script.run_for(ms(if has_applied_it { 500 } else { 0 }));
+        script.cluster.crash(c);
+        script.run_for(ms(500));
+        script.cluster.has_lost_data = true;
+        [a, b].into_iter().for_each(|node| script.cluster.crash(node));
+        for (node, files) in [a, b].into_iter().zip(backups) {
+            script.cluster.swap_files(node, seats, files);
+            script.cluster.start(node);
+        }
+        // The second word ends the halt of whichever is elected.
+        for _ in 0..2 {
+            [a, b].into_iter().for_each(|it| drop(script.cluster.admin(it, Admin::Vouch(seats))));
+            script.run_for(ms(2_000));
+        }
+        script.sell_seat("2")?;
+        script.expect_exposure(&[c], seats);
+        script.cluster.start(c);
+        script.all_become_sound(seats)?;
+        script.run_for(ms(2_000));
+        let has_it = |file: &Vec<u8>| file.windows(10).any(|it| it == b"lost buyer");
+        ensure!(
+            script.contents(c, "damaged-").iter().any(has_it),
+            "the sale is gone; applied: {has_applied_it}"
+        );
+    }
+    Ok(())
+}
