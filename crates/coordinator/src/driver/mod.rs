@@ -124,7 +124,7 @@ impl Driver {
             apps: BTreeSet::new(),
             parked: 0,
             attempts: BTreeMap::new(),
-            next_sequence: 1,
+            next_sequence: first_sequence(shared.clock.unix_ms),
             timers: Timers::default(),
             rerouting: Walk::default(),
             fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
@@ -492,6 +492,13 @@ impl Driver {
 
 const CANCELLED: Outcome = Outcome::Aborted { reason: Reason::Cancelled, op: None };
 const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
+
+/// A group on old disks has its terms again, and a shard may still hold a vote for an attempt of the first
+/// leader that had this one. So the numbers begin with the date, and leave room for 65,536 in each millisecond.
+/// Any date will do but that leader's own.
+fn first_sequence(unix_ms: u64) -> u64 {
+    ((unix_ms % (1 << 44)) << 16) + 1
+}
 
 fn shed(cause: Unavailable, cx: &mut Context) -> Response {
     probe!("a decision group sheds a request");
