@@ -14,4 +14,4 @@ A commit of such an id is then cancelled, whoever sends it. Lookups ignore that 
 
 **Cost.** One seek in the table for each such `resolve`, and a second record if it cancels. On a secure cluster, one more lookup for each commit. The root token's own `resolve` is refused if an application has committed the same id and root has not. The peer protocol has one more request.
 
-**Checked.** An independent check had the root token resolve 100 finished sales, also after a restart, and 20 that were under way. Each got 403. By reading, it found only the commit that has yet to arrive. No independent check has tried the fix for that.
+**Checked.** An independent check had the root token resolve 100 finished sales, also after a restart, and 20 that were under way. Each got 403. By reading, it found only the commit that has yet to arrive. A second check read the fix for that, and found that it was skipped if the named application had the same id under way. That is mended, and has a test.

@@ -13,4 +13,4 @@ It is behind by the outage at most, so the id has not expired, and is ahead of n
 
 **Considered.** The later of the two clocks. If that is the wrong one, outcomes are kept for as much longer, and `resolve` refuses the id once the third is back.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found nothing.

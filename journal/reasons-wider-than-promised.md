@@ -12,4 +12,4 @@ An attempt that has its votes and cannot commit frees its keys as before, but lo
 
 **Cost.** While the catalog is down, the first commits are "unknown" where they had a final abort, so their callers need a `resolve` to be sure. A long transaction that does end in `busy` holds its keys in other stores for up to two seconds.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found nothing.

@@ -21,4 +21,4 @@ nothing new, since [each shard needs every group](shard-waits-for-unrelated-grou
 **Considered.** A silent group's replicas could name the newest commit in their logs. That helps only while a majority of them are up and wait for a `vouch` anyway, and they may have been restored with the catalog.
 The shards do not know of a commit that they had yet to log, and a store that lied could use up the catalog's terms.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it. It found only that a `vouch` is forgotten if the catalog changes its leader within a second. A restored catalog now has its election as soon as any group answers; after any other, the operator must repeat the command.

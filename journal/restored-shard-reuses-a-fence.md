@@ -12,4 +12,4 @@ A page bears the nonce too, so one that was meant for the forgotten leader is ig
 
 **Cost.** About 18 more bytes in a fence, a page, and each feed in a checkpoint. Such a shard has one more election before it halts.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found nothing.

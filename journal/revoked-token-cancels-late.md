@@ -16,4 +16,4 @@ An operator's other orders (`vouch`, `drain`, `bootstrap`) cross no link. The no
 
 **Cost.** About ten more bytes in a forwarded `resolve`, and a name in the catalog's log entries.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found nothing.

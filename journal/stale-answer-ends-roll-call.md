@@ -14,4 +14,4 @@ It reports the furthest commit that it has heard of, logged or not.
 
 **Cost.** A roll call takes one more round trip, within the shard. Only the first leader after a start waits for it. The peer protocol has two more messages.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found nothing.

@@ -10,12 +10,19 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::NodeId;
+use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::{Detour, Message, Request, ToCoordinator, codec, probe};
 
 /// A link counts as cut once this node has sent more reminders than this with no sign of it. They are
 /// counted rather than timed, so that a node that was stalled blames no link for it.
 const SILENT_ROUNDS: u64 = 3;
+/// A relayed read is remembered for longer than a shard keeps it.
+const RELAYED_ROUNDS: u64 = 8;
+/// Any more are dropped, and sent again to the next helper.
+const RELAYED_READS: usize = 16_384;
+
+/// The gateway, its number for the read, and the shard.
+type RelayedRead = (NodeId, u64, GroupId);
 
 pub struct Detours {
     me: NodeId,
@@ -23,6 +30,9 @@ pub struct Detours {
     peers: BTreeMap<NodeId, Peer>,
     /// For each node that is reached only through another. As a rule it is empty.
     via: BTreeMap<NodeId, NodeId>,
+    /// With the round in which it was last passed on. A store could otherwise fill the coordinators'
+    /// links to each other with answers that nobody has asked for.
+    relayed: BTreeMap<RelayedRead, u64>,
 }
 
 #[derive(Default)]
@@ -35,7 +45,13 @@ struct Peer {
 
 impl Detours {
     pub fn new(me: NodeId) -> Self {
-        Self { me, round: 0, peers: BTreeMap::new(), via: BTreeMap::new() }
+        Self {
+            me,
+            round: 0,
+            peers: BTreeMap::new(),
+            via: BTreeMap::new(),
+            relayed: BTreeMap::new(),
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, hears_me: bool, reaches: Vec<NodeId>) {
@@ -63,6 +79,7 @@ impl Detours {
     /// Those who could pass messages on take turns, since one of them may be slow.
     pub fn begin_round(&mut self) {
         self.round += 1;
+        self.relayed.retain(|_, round| self.round - *round <= RELAYED_ROUNDS);
         let (reached, mut ways) = (self.reaches(), BTreeMap::<_, Vec<_>>::new());
         for &helper in &reached {
             let beyond = self.peers[&helper].reaches.iter();
@@ -81,6 +98,18 @@ impl Detours {
         Some(reached[turn as usize])
     }
 
+    /// Returns false if there is no room for it.
+    pub fn begin_relay(&mut self, read: RelayedRead) -> bool {
+        let has_room = self.relayed.len() < RELAYED_READS || self.relayed.contains_key(&read);
+        self.relayed.extend(has_room.then_some((read, self.round)));
+        has_room
+    }
+
+    /// Returns whether an answer to it was awaited.
+    pub fn end_relay(&mut self, read: RelayedRead) -> bool {
+        self.relayed.remove(&read).is_some()
+    }
+
     /// Whom to send what, so that this message gets there.
     pub fn route(&self, to: NodeId, message: Message) -> (NodeId, Message) {
         match (self.via.get(&to), &message) {
@@ -90,7 +119,13 @@ impl Detours {
             }
             (Some(&helper), _) => {
                 probe!("a message goes round a cut link");
-                let is_bulk = matches!(message, Message::Request(_, Request::Commit(_), _));
+                let is_bulk = matches!(
+                    message,
+                    Message::Request(_, Request::Commit(_), _)
+                        | Message::Coordinator(
+                            ToCoordinator::RelayRead(..) | ToCoordinator::RelayedReadings { .. }
+                        )
+                );
                 let body = codec::encode(&message).into();
                 (helper, Message::Detour(Detour { from: self.me, to, is_bulk, body }))
             }

@@ -259,14 +259,16 @@ impl Coordinator {
             | (ToCoordinator::RelayedReadings { shard, read, result }, None) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
             }
-            (ToCoordinator::Readings { read, origin: Some(to), result }, Some(shard))
-                if self.shared.detours.hears(to) =>
-            {
-                self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
+            (ToCoordinator::Readings { read, origin: Some(to), result }, Some(shard)) => {
+                if self.shared.detours.end_relay((to, read, shard)) {
+                    self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
+                }
             }
             (ToCoordinator::RelayRead(shard, read), None) => {
                 self.shared.directory.doubt(shard);
-                if let Some(leader) = self.shared.directory.leader_of(shard) {
+                if let Some(leader) = self.shared.directory.leader_of(shard)
+                    && self.shared.detours.begin_relay((from, read.number, shard))
+                {
                     let read = ShardRead { origin: Some(from), ..read };
                     self.shared.send(leader.node, ToShard::Read(read));
                 }

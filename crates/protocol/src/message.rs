@@ -29,7 +29,7 @@ pub enum Message {
 pub struct Detour {
     pub from: NodeId,
     pub to: NodeId,
-    /// It is a request to commit, of which clients can cause any amount.
+    /// It is a request to commit, or a relayed read or its answer, of which clients can cause any amount.
     pub is_bulk: bool,
     /// An encoded [`Message`], so that no sender can make decoding recurse.
     pub body: Bytes,

@@ -107,6 +107,7 @@ struct Pending {
     is_outdated: bool,
     is_parked: bool,
     came_to_be_cancelled: bool,
+    is_cancelled: bool,
     /// When its outcome was put among the proposals. From then on nothing can change it.
     proposed: Option<Moment>,
 }
@@ -205,7 +206,10 @@ impl Driver {
             }
             (own @ (None | Some(Response::Decided(CANCELLED))), Request::ResolveAsAdmin(..))
                 if !is_barred
-                    && self.pending.get(&txn).is_none_or(|it| it.came_to_be_cancelled) =>
+                    && self
+                        .pending
+                        .get(&txn)
+                        .is_none_or(|it| it.proposed.is_none() || it.is_cancelled) =>
             {
                 // The answer waits for the second record, and so for both.
                 let first = own.map_or_else(|| self.cancel(None, txn, cx), |_| Ok(()));
@@ -431,9 +435,11 @@ impl Driver {
             }
             self.take_on(txn, asker, 0, cx.now);
         }
-        let pending = &self.pending[&txn];
+        let pending = self.pending.get_mut(&txn).expect("it was taken on");
         if pending.proposed.is_none() {
-            self.end_attempt(pending.sequence, None, cx);
+            pending.is_cancelled = true;
+            let sequence = pending.sequence;
+            self.end_attempt(sequence, None, cx);
             self.propose(txn, None, CANCELLED, cx);
         }
         Ok(())
@@ -463,6 +469,7 @@ impl Driver {
             is_outdated: false,
             is_parked: false,
             came_to_be_cancelled,
+            is_cancelled: false,
             proposed: None,
         };
         self.pending.insert(txn, pending);

@@ -109,6 +109,23 @@ fn an_administrator_who_names_the_wrong_application_stops_a_sale_that_has_yet_to
 }
 
 #[test]
+fn and_though_the_application_that_was_named_has_the_same_id_under_way() -> Result<()> {
+    let mut script = Script::new();
+    let sale = script.sale_by_the_shop()?;
+    let key = TxnKey { app: RIVAL, ..sale.key };
+    script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    let rivals = Request::Commit(CommitPlan { key, ..sale.clone() });
+    ensure!(script.submit(C0, rivals, 50).is_none(), LOST_TRACK);
+    let told =
+        [script.submit(C1, Request::ResolveAsAdmin(key, None), 500), script.next_response(500)];
+    ensure!(told.iter().all(|it| it.is_some() && !is_committed(it)), "{told:?}");
+    script.release();
+    let told = script.submit(C0, Request::Commit(sale), 1_000);
+    ensure!(matches!(told, Some(Response::Decided(Outcome::Aborted { .. }))), "{told:?}");
+    Ok(())
+}
+
+#[test]
 fn a_commit_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> {
     for (is_revoked, is_leader_told) in [(false, true), (true, true), (true, false)] {
         let mut script = Script::new();

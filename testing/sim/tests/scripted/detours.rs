@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, ReadRequest};
-use ledgerline_protocol::Response;
+use ledgerline_node::Message;
+use ledgerline_protocol::{ReadFailure, Response, ToCoordinator, codec};
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::{C0, C1, C2, SEATS, Script};
@@ -63,4 +64,17 @@ fn reads_go_round_a_cut_for_as_long_as_it_lasts() -> Result<()> {
     ensure!(script.cluster.held.is_empty(), "the detour outlasts the cut");
     script.cluster.hold = None;
     script.finish()
+}
+
+#[test]
+fn an_answer_that_nobody_has_asked_for_is_not_relayed() -> Result<()> {
+    let mut script = Script::new();
+    script.run_for(ms(1_000));
+    script.hold(|_, message| message.contains("RelayedReadings"));
+    let answer =
+        ToCoordinator::Readings { read: 1, origin: Some(C2), result: Err(ReadFailure::Overloaded) };
+    script.cluster.release((SEATS[0], C1), codec::encode(&Message::Protocol(answer.into())));
+    script.run_for(ms(100));
+    ensure!(script.cluster.held.is_empty(), "a store can fill the link between two coordinators");
+    Ok(())
 }
