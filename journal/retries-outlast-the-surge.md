@@ -11,10 +11,11 @@
 
 **Fix.**
 
-1. On a [crowded](../docs/api.md#grpc) node a window is a limit, and the excess is turned away before it is decoded (`crates/api/src/channel/window.rs`). Calls on no stream share one window.
+1. On a [crowded](../docs/api.md#grpc) node a window is a limit, and the excess is turned away before it is decoded (`crates/api/src/channel/window.rs`).
    A client that goes beyond its window is named half of it, which keeps its calls under the 400 ms after which every step sends them again.
 2. An attempt whose shards are answering others, and that waits for no key, has one more second. The same id, sent again, finds its outcome.
-3. While calls are being turned away, a connection is served every 20 ms (`crates/api/src/batched.rs`).
+   This is all that HTTP needs, since few of its calls can be open at once.
+3. While its calls are being turned away, a connection is served every 20 ms (`crates/api/src/batched.rs`).
 
 **Tests.** `tests::crowds` in `crates/api`, and the simulator's `overload::work_that_is_in_line_at_a_busy_shard_is_finished_but_not_if_the_shard_is_silent`.
 
@@ -28,11 +29,13 @@
 
 Without the fix, the same cores committed 500 to 6,000 a second under a like crowd.
 
-**Cost.** A client that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
-While any are turned away, every call can take 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.
+**Cost.** A stream that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
+Its calls that are stuck on an absent shard each keep a place for half a second, as the Rust client's do, and its connection's calls take up to 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.
 Turning a call away still takes about 3 µs on a stream, and far more over HTTP. So a cluster that has almost no capacity to spare, and whose API shares its cores with the stores, is slow to clear a crowd.
 
 **Attempts that failed.** Limits alone left 40% of the attempts to be aborted. An earlier one had a shard's answer free only its own place in the admission window, and gave every attempt
 more time. It failed eight tests, since a busy key or a silent shard then held up others.
+At first all HTTP calls shared one window, and every connection paused. An independent check found that 2,000 readers of an absent shard then had two thirds of a buyer's commits refused on an idle cluster,
+and that a read of 3 MB took 3 s. Both were taken out.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check tried an absent shard and large transfers, and found those two faults.

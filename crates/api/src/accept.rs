@@ -134,7 +134,7 @@ impl Door {
             pending().await
         };
         let service = async {
-            let socket = Batched::new(socket, self.api.node.clone());
+            let socket = Batched::new(socket, standing.excess.clone());
             match &self.tls {
                 None => self.serve(socket, &standing).await,
                 Some(tls) => {
@@ -220,6 +220,7 @@ impl Door {
             Err(status) => return ready(status.into_response()).boxed(),
         };
         request.extensions_mut().insert(standing.inflow.clone());
+        request.extensions_mut().insert(standing.excess.clone());
         let meter = |body| collection.meter(holding(body, move |_| place.clone()), account);
         self.router.clone().oneshot(request).map(|Ok(response)| response.map(meter)).boxed()
     }

@@ -1,9 +1,11 @@
-//! While a node turns calls away for want of a window, a connection is read and written only now and then.
+//! While a connection's calls are turned away for want of a window, it is served only now and then.
 //!
 //! A crowd's calls arrive one by one, and to wake for each costs more than all the rest of turning it
 //! away. Beside the wait of a crowded node the pauses are short, and they leave its cores to the calls
 //! that it has taken on.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::{io, io::IoSlice, mem, pin::Pin, time::Duration};
 
@@ -11,19 +13,26 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use crate::{NodeHandle, channel::Shed};
-
 const PAUSE: Duration = Duration::from_millis(20);
-/// So much is a batch already, so large requests and answers are not slowed.
-const BATCH_BYTES: usize = 64 << 10;
+/// So much is a batch already. It is less than the HTTP library writes between two flushes when it has
+/// more, so large answers are not slowed.
+const BATCH_BYTES: usize = 8 << 10;
 
 pub struct Batched {
     state: State,
-    node: NodeHandle,
-    /// Read and written since the last batch ended.
-    bytes: usize,
-    /// How many calls the node had turned away by then.
-    turned_away: u64,
+    excess: Excess,
+    /// Since the last flush.
+    written: usize,
+}
+
+/// How a connection's streams tell it that they have turned calls away.
+#[derive(Clone, Default)]
+pub struct Excess(Arc<AtomicBool>);
+
+impl Excess {
+    pub fn note(&self) {
+        self.0.store(true, Relaxed);
+    }
 }
 
 enum State {
@@ -34,9 +43,8 @@ enum State {
 }
 
 impl Batched {
-    pub fn new(socket: TcpStream, node: NodeHandle) -> Self {
-        let turned_away = node.count_of(Shed::BeyondWindow);
-        Self { state: State::Awake(socket), node, bytes: 0, turned_away }
+    pub fn new(socket: TcpStream, excess: Excess) -> Self {
+        Self { state: State::Awake(socket), excess, written: 0 }
     }
 
     fn poll_socket(&mut self, context: &mut Context) -> Poll<io::Result<Pin<&mut TcpStream>>> {
@@ -59,10 +67,7 @@ impl AsyncRead for Batched {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let room = buffer.remaining();
-        ready!(ready!(self.poll_socket(context))?.poll_read(context, buffer))?;
-        self.bytes += room - buffer.remaining();
-        Poll::Ready(Ok(()))
+        ready!(self.poll_socket(context))?.poll_read(context, buffer)
     }
 }
 
@@ -82,7 +87,7 @@ impl AsyncWrite for Batched {
     ) -> Poll<io::Result<usize>> {
         let socket = ready!(self.poll_socket(context))?;
         let written = ready!(socket.poll_write_vectored(context, slices))?;
-        self.bytes += written;
+        self.written += written;
         Poll::Ready(Ok(written))
     }
 
@@ -92,11 +97,8 @@ impl AsyncWrite for Batched {
 
     /// The HTTP library flushes when it has done all that it can, so this is where a batch ends.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let (bytes, turned_away) =
-            (mem::take(&mut self.bytes), self.node.count_of(Shed::BeyondWindow));
-        if bytes > 0
-            && mem::replace(&mut self.turned_away, turned_away) < turned_away
-            && bytes < BATCH_BYTES
+        if (1..BATCH_BYTES).contains(&mem::take(&mut self.written))
+            && self.excess.0.swap(false, Relaxed)
             && let State::Awake(socket) = mem::replace(&mut self.state, State::Failed)
         {
             self.state = State::Paused(socket.into_std()?, Box::pin(sleep(PAUSE)));
@@ -119,23 +121,24 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_connection_pauses_only_while_calls_are_turned_away_and_loses_nothing() {
-        let (listener, node) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), crate::channel(|| ()).0);
+    async fn a_connection_pauses_only_after_a_small_write_while_its_calls_are_turned_away() {
+        let (listener, excess) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), Excess::default());
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut server = Batched::new(listener.accept().await.unwrap().0, node.clone());
-        for (byte, is_turning_away) in (0..).zip([false, true, true, false]) {
-            if is_turning_away {
-                node.turn_away(0, Shed::BeyondWindow);
+        let mut server = Batched::new(listener.accept().await.unwrap().0, excess.clone());
+        // HTTP/2's smallest limit on a frame is 16 KiB.
+        for (bytes, has_excess) in [(1, false), (2, true), (3, false), (16 << 10, true)] {
+            if has_excess {
+                excess.note();
             }
-            let began = Instant::now();
-            server.write_u8(byte).await.unwrap();
+            let (began, pauses) = (Instant::now(), has_excess && bytes < 100);
+            server.write_all(&vec![7; bytes]).await.unwrap();
             server.flush().await.unwrap();
-            assert_eq!(matches!(server.state, State::Paused(..)), is_turning_away);
-            let echo = client.read_u8().await.unwrap();
-            client.write_u8(echo).await.unwrap();
-            assert_eq!(server.read_u8().await.unwrap(), byte);
-            assert!(!is_turning_away || began.elapsed() >= PAUSE);
+            assert_eq!(matches!(server.state, State::Paused(..)), pauses);
+            client.read_exact(&mut vec![0; bytes]).await.unwrap();
+            client.write_u64(bytes as u64).await.unwrap();
+            assert_eq!(server.read_u64().await.unwrap(), bytes as u64);
+            assert!(!pauses || began.elapsed() >= PAUSE);
         }
     }
 }

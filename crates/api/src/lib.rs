@@ -8,7 +8,7 @@
 //!
 //! Budgets bound what callers can make a node hold: `unread` and `uploads` for requests that are still
 //! arriving, `costly` for large ones that are being decoded, and `answers` for what is on its way out.
-//! A client's window bounds its calls under overload, and connections are then `batched`.
+//! A stream's window bounds its calls under overload, and one that ignores it is `batched`.
 //! At every step a request asks its token's `lease` whether it may go on.
 
 mod accept;

@@ -16,7 +16,7 @@ use ledgerline_security::APP_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::{lease::Lease, unread::Inflow};
+use crate::{batched::Excess, lease::Lease, unread::Inflow};
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
@@ -43,12 +43,14 @@ pub struct Standing {
     welcomed: Notify,
     places: Arc<Semaphore>,
     pub inflow: Arc<Inflow>,
+    pub excess: Excess,
 }
 
 impl Default for Standing {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
-        Self { welcome: OnceLock::new(), welcomed: Notify::new(), places, inflow: Arc::default() }
+        let (welcome, welcomed, inflow, excess) = Default::default();
+        Self { welcome, welcomed, places, inflow, excess }
     }
 }
 

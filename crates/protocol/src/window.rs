@@ -46,8 +46,6 @@ pub struct ClientWindow {
     unanswered: usize,
     /// The times that it has gone beyond its limit.
     excess: Counts,
-    /// It stands for callers who cannot be told their windows, and may always have half of the whole.
-    is_many: bool,
     /// Its latest window.
     named: usize,
 }
@@ -82,7 +80,6 @@ impl ClientWindows {
         }
         let part = if client.excess.add(0, now) > 0 { 2 } else { 1 };
         let clients = self.clients + usize::from(unanswered == 0);
-        let clients = if client.is_many { clients.min(2) } else { clients };
         let share = (best / part).max(LEAST_TOTAL) / clients;
         // A little less, so that under overload a client with more than its share gives some back.
         let own = client.served.add(served, now) * 7 / 8 / part;
@@ -110,10 +107,6 @@ impl ClientWindows {
 }
 
 impl ClientWindow {
-    pub fn of_many() -> Self {
-        Self { is_many: true, ..Self::default() }
-    }
-
     /// Its window is then halved for a while. A client that keeps it full whatever happens has calls
     /// that wait for so long that they are sent again, at every step.
     pub fn note_excess(&mut self, now: Moment) {

@@ -8,7 +8,7 @@
 //! transactions under way, which need several turns each, would crawl. What does not fit waits in
 //! the `queue`, is turned away there, or times out there, at no cost to the node.
 //!
-//! On a crowded node, a request is let into the queue only if its client's `window` has room.
+//! On a crowded node, a stream's request is let into the queue only if its `window` has room.
 //!
 //! A request needs its `warrant` as it leaves the queue, and for as long as the node works on it.
 
@@ -33,7 +33,7 @@ use tokio::time::{Instant, sleep};
 
 use self::queue::{Queue, Waiting};
 use self::warrant::{Phase, Warrant};
-use self::window::{Counted, LoneCall, Window};
+use self::window::Counted;
 use crate::answers::{self, Account, Charge};
 use crate::lease::Lease;
 
@@ -54,7 +54,6 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         last_turn: Mutex::new(Instant::now()),
         date: Mutex::default(),
         windows: Mutex::default(),
-        lone_calls: Mutex::new(Window::of_lone_calls()),
         began: Instant::now(),
         answers: Account::default(),
         shed: Default::default(),
@@ -81,8 +80,6 @@ struct Shared {
     /// The date as the node last knew it, and when that was.
     date: Mutex<Option<(u64, Instant)>>,
     windows: Mutex<ClientWindows>,
-    /// Locked before `windows`.
-    lone_calls: Mutex<Window>,
     began: Instant,
     /// What all clients have yet to collect.
     answers: Account,
@@ -244,23 +241,9 @@ impl NodeHandle {
         self.exchange(request, timeout).await.response
     }
 
-    /// Lone calls share one window. Their questions need none: so few calls can be open that they
-    /// cannot fill the node, and a flood of them would keep out other callers' questions.
     pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
-        if !matches!(request, Request::Commit(_) | Request::Read(_)) {
-            return self.await_response(Letter::new(0, request, timeout)).await;
-        }
-        let (mut call, counted) = LoneCall::begin(self);
-        let Some(counted) = counted else { return self.turn_away(0, Shed::BeyondWindow) };
-        let delivery = self.await_response(Letter { tag: 0, request, timeout, counted }).await;
-        call.is_served = window::is_served(&delivery.response);
-        delivery
-    }
-
-    async fn await_response(&self, letter: Letter) -> Delivery {
         let (mailbox, mut deliveries) = (self.mailbox(), VecDeque::new());
-        let timeout = letter.timeout;
-        self.submit(&mailbox, [letter]);
+        self.submit(&mailbox, [Letter::new(0, request, timeout)]);
         let arrival = poll_fn(|context| mailbox.poll_take(context, &mut deliveries));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
             Ok(()) => deliveries.pop_front().expect("it has arrived"),

@@ -1,8 +1,11 @@
-//! Holds a client to its [window](ledgerline_protocol::ClientWindows) while the node is crowded.
+//! Holds a stream to its [window](ledgerline_protocol::ClientWindows) while the node is crowded.
 //!
 //! Calls are counted as the client is asked to count them, so one that keeps to its window notices
 //! nothing. The excess of any other is turned away before it is decoded. What the node takes on is then
 //! answered in time, and one client's flood leaves the others their shares.
+//!
+//! Lone calls have no window. Few can be open, and they are decoded already, so they are left to admission,
+//! which knows which shard each is waiting for.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,11 +49,6 @@ pub struct Room<'a> {
 pub struct Counted(Option<Arc<AtomicUsize>>);
 
 impl Window {
-    /// For all the calls that come on no stream.
-    pub fn of_lone_calls() -> Self {
-        Self { client: ClientWindow::of_many(), counts: Default::default() }
-    }
-
     pub fn unanswered(&self) -> usize {
         self.client.unanswered()
     }
@@ -103,29 +101,6 @@ impl Counted {
 impl Drop for Counted {
     fn drop(&mut self) {
         self.0.iter().for_each(|count| _ = count.fetch_sub(1, Relaxed));
-    }
-}
-
-/// A commit or a read that came on no stream, from its arrival to its response.
-pub struct LoneCall<'a> {
-    node: &'a NodeHandle,
-    pub is_served: bool,
-}
-
-impl<'a> LoneCall<'a> {
-    pub fn begin(node: &'a NodeHandle) -> (Self, Option<Counted>) {
-        let mut window = lock(&node.shared.lone_calls);
-        let unanswered = window.unanswered() + 1;
-        window.update(node, unanswered, 0);
-        (Self { node, is_served: false }, window.room(node).take(Kind::Work))
-    }
-}
-
-impl Drop for LoneCall<'_> {
-    fn drop(&mut self) {
-        let mut window = lock(&self.node.shared.lone_calls);
-        let unanswered = window.unanswered() - 1;
-        window.update(self.node, unanswered, self.is_served.into());
     }
 }
 

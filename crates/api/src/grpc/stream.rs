@@ -32,7 +32,7 @@ use crate::caller::{Caller, Denial};
 use crate::channel::window::{Counted, Kind, Window, is_served};
 use crate::channel::{Delivery, Letter, Mailbox, OwnMailbox, Shed};
 use crate::costly::{Costly, is_costly};
-use crate::{Api, UNDECIDED, answers::Charge, uploads::PREFIX_BYTES};
+use crate::{Api, UNDECIDED, answers::Charge, batched::Excess, uploads::PREFIX_BYTES};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
@@ -51,6 +51,7 @@ struct Session {
     ending: Option<Status>,
     mailbox: OwnMailbox,
     window: Window,
+    excess: Excess,
     /// The calls that have been served since the window was last named.
     served: usize,
     /// Responses that have yet to be sent.
@@ -71,6 +72,7 @@ enum SetAside {
 pub async fn open(
     api: Api,
     Extension(caller): Extension<Caller>,
+    excess: Option<Extension<Excess>>,
     calls: Body,
 ) -> response::Response {
     if let Err(status) = api.takes_calls() {
@@ -78,8 +80,19 @@ pub async fn open(
     }
     let (mailbox, (ending, window, served, ready, aside)) =
         (api.node.mailbox(), Default::default());
-    let session =
-        Session { api, caller, calls: Some(calls), ending, mailbox, window, served, ready, aside };
+    let Extension(excess) = excess.unwrap_or_default();
+    let session = Session {
+        api,
+        caller,
+        calls: Some(calls),
+        ending,
+        mailbox,
+        window,
+        excess,
+        served,
+        ready,
+        aside,
+    };
     ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
 }
 
@@ -121,6 +134,7 @@ impl Session {
                 Some(Encoded::Leaders(_)) | None => Some(Counted::default()),
             };
             let Some(counted) = counted else {
+                self.excess.note();
                 self.ready.push_back(node.turn_away(tag, Shed::BeyondWindow));
                 continue;
             };

@@ -138,14 +138,16 @@ async fn a_stream_that_ignores_its_window_is_served_at_the_full_rate_and_in_time
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_are_calls_that_come_on_no_stream() {
-    let mut node = Node::new();
-    let handle = node.handle.clone();
-    let call = || {
-        let (handle, plan) = (handle.clone(), ReadPlan { snapshot: None, parts: Vec::new() });
-        tokio::spawn(async move { handle.exchange(Request::Read(plan), 100 * TICK).await });
-    };
-    assert_busy_and_timely(node.run(6, || (0..3 * CAPACITY).for_each(|_| call())).await);
+async fn lone_calls_that_are_stuck_keep_out_no_others() {
+    let (handle, mut inbox) = channel(|| ());
+    for _ in 0..3 * SECOND {
+        for _ in 0..CAPACITY {
+            let (handle, plan) = (handle.clone(), ReadPlan { snapshot: None, parts: Vec::new() });
+            tokio::spawn(async move { handle.exchange(Request::Read(plan), 100 * TICK).await });
+        }
+        sleep(TICK).await;
+        assert_eq!(inbox.drain().count(), CAPACITY);
+    }
 }
 
 #[tokio::test(start_paused = true)]
