@@ -324,7 +324,7 @@ impl Replica {
     }
 
     pub(crate) fn room_for_log(&self) -> u64 {
-        self.room.space.free_bytes + self.log.reusable_bytes()
+        self.room.space.free_bytes.saturating_add(self.log.reusable_bytes())
     }
 
     fn has_plenty_of_room(&self) -> bool {
