@@ -746,8 +746,8 @@ exit with 0, as told, before it had printed its refusal. The input now stays ope
 
 | change | why | as strict? |
 |---|---|---|
-| The test of `unavailable` in `reasons.rs` is split, and its half about a late timestamp demands 503 | It demanded a reason that [blames a store for the catalog's silence](reasons-wider-than-promised.md). | The same times. It now also demands that the keys are held until the deadline and freed after it, and that the same id can then commit. |
-| `a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted` is now `..._takes_no_effect` | The same reason. | It demands 503, and then that `resolve` finds no commit. |
+| The test of `unavailable` in `reasons.rs` is split, and its half about a late timestamp demands "unknown" | It demanded a reason that [blames a store for the catalog's silence](reasons-wider-than-promised.md). | The same times. It now also demands that the keys are held until the deadline and freed after it, and that the same id can then commit. |
+| `a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted` is now `..._takes_no_effect` | The same reason. | It demands "unknown", and then that `resolve` finds no commit. |
 ## A starved leader that succeeds itself
 
 `a_replica_that_was_slow_only_while_it_led_stays_the_next_time` gave its replica no successor, and so demanded [the defect](starved-winner-keeps-its-groups.md). It now gives it one that

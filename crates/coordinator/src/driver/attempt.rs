@@ -485,7 +485,7 @@ impl Driver {
             return self.abort(sequence, Reason::Unavailable, None, cx);
         }
         let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
-        self.turn_away(plan.key, Unavailable::Stalled, cx);
+        self.turn_away(plan.key, Unavailable::TimedOut, cx);
     }
 
     fn restart(&mut self, sequence: u64, cx: &mut Context) {
