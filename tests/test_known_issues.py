@@ -15,7 +15,6 @@ pytestmark = pytest.mark.script
 TIMED_OUT = 124
 
 OPEN = [
-    "offers-jam-a-link",
     "shard-waits-for-unrelated-group",
 ]
 

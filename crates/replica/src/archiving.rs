@@ -13,7 +13,7 @@ use ledgerline_protocol::probe;
 use ledgerline_storage::{Archive, Excerpt, Fault};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, Seat, entries::weight, message::Message};
+use crate::{Finished, Position, Replica, Seat, entries::weight, message::Message, pacing::Large};
 
 /// A batch is this share of what memory holds for a peer, which makes 4 MiB by default (guessed).
 const BATCHES_IN_MEMORY: usize = 16;
@@ -74,15 +74,17 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_fetch_log(&mut self, to: Seat, index: u64, offset: u64) {
-        if self.archiving.is_reading[to.0] {
+    pub(crate) fn handle_fetch_log(&mut self, to: Seat, index: u64, offset: u64, most: usize) {
+        if self.archiving.is_reading[to.0]
+            || self.has_just_answered(to, Large::LogChunk { index, offset })
+        {
             return;
         }
         let is_kept = self.kept_for(to).is_some_and(|after| after < index);
         if is_kept && index <= self.replicated_index() {
             self.archive_through(index);
         }
-        match self.archiving.archive.read(index, offset, self.tuning.chunk_bytes) {
+        match self.archiving.archive.read(index, offset, most.min(self.tuning.chunk_bytes)) {
             Some(read) => {
                 self.archiving.is_reading[to.0] = true;
                 let finished = move |excerpt| Finished::ArchiveRead { to, index, offset, excerpt };
@@ -100,13 +102,11 @@ impl Replica {
         excerpt: Option<Excerpt>,
     ) {
         self.archiving.is_reading[to.0] = false;
-        let message = match excerpt {
-            Some(Excerpt { bytes, batch_bytes }) => {
-                Message::LogChunk { index, offset, batch_bytes, bytes: bytes.into() }
-            }
-            None => Message::NotKept { index },
+        let Some(Excerpt { bytes, batch_bytes }) = excerpt else {
+            return self.send(to, Message::NotKept { index });
         };
-        self.send(to, message);
+        let chunk = Message::LogChunk { index, offset, batch_bytes, bytes: bytes.into() };
+        self.send_answer(to, Large::LogChunk { index, offset }, chunk);
     }
 
     /// The index of the peer's checkpoint, if this replica has every entry that follows it.

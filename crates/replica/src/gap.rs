@@ -13,7 +13,7 @@ use ledgerline_protocol::probe;
 use ledgerline_storage::{Archive, Table};
 
 use crate::transfer::{ABANDON_TICKS, REPEAT_TICKS, SILENCE_TICKS};
-use crate::{Position, Replica, Seat, archiving::Batch, message::Message};
+use crate::{Position, Replica, Seat, archiving::Batch, message::Message, pacing::Pace};
 
 #[derive(Default)]
 pub struct Gap {
@@ -27,6 +27,7 @@ pub struct Gap {
     /// Since the next chunk was first asked for, if it has been.
     idle_ticks: Option<u32>,
     has_progressed: bool,
+    pace: Pace,
 }
 
 impl Gap {
@@ -98,10 +99,11 @@ impl Replica {
             return;
         };
         self.stats.snapshot_bytes_received += bytes.len() as u64;
-        if gap.add_chunk(from, offset, &bytes)
-            && gap.file.len() as u64 >= batch_bytes
-            && !gap.open_batch(self.applied)
-        {
+        if !gap.add_chunk(from, offset, &bytes) {
+            return;
+        }
+        gap.pace.note_piece(bytes.len(), self.ticks);
+        if gap.file.len() as u64 >= batch_bytes && !gap.open_batch(self.applied) {
             gap.rule_out(from);
         }
     }
@@ -145,10 +147,12 @@ impl Replica {
     }
 
     fn fetch_log(&mut self) {
-        let Some(Gap { source, file, is_of_no_use, .. }) = &self.gap else { return };
-        let fetch = Message::FetchLog { index: self.applied.index + 1, offset: file.len() as u64 };
+        let peers = self.peers();
+        let Some(Gap { source, file, is_of_no_use, pace, .. }) = &mut self.gap else { return };
+        let (index, offset) = (self.applied.index + 1, file.len() as u64);
+        let fetch = Message::FetchLog { index, offset, most: pace.ask(self.ticks) };
         let is_asked = |peer: &Seat| source.is_none_or(|it| it == *peer) && !is_of_no_use[peer.0];
-        for peer in Vec::from_iter(self.peers().filter(is_asked)) {
+        for peer in Vec::from_iter(peers.filter(is_asked)) {
             self.send(peer, fetch.clone());
         }
     }

@@ -15,16 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::forks::Print;
 use crate::message::{Message, RaftMessage};
+use crate::pacing::{Large, Pace};
 use crate::{Position, Replica, Seat};
 
 /// A piece is at most this many chunks, and an entry of up to one piece is sent whole. Three such entries are
 /// under way at most, and take 250 ms at 100 Mbit/s (calculated).
 const PIECE_CHUNKS: usize = 2;
-/// This takes 52 ms at 10 Mbit/s.
-const FIRST_PIECE_BYTES: usize = 64 << 10;
-/// The next piece is twice or half as large if the last took so much longer than the quickest.
-const GROW_BELOW_TICKS: u64 = 2;
-const SHRINK_ABOVE_TICKS: u64 = 4;
 /// A piece that has not come after this long is asked for again (guessed).
 const RETRY_TICKS: u64 = 10;
 
@@ -41,26 +37,17 @@ pub struct Assembly {
     announcement: Announcement,
     data: Vec<u8>,
     asked_tick: u64,
-    piece_bytes: usize,
-    quickest_ticks: u64,
+    pace: Pace,
 }
 
 impl Assembly {
     fn new(announcement: Announcement) -> Self {
-        let (piece_bytes, quickest_ticks) = (FIRST_PIECE_BYTES, u64::MAX);
-        Self { announcement, data: Vec::new(), asked_tick: 0, piece_bytes, quickest_ticks }
+        Self { announcement, data: Vec::new(), asked_tick: 0, pace: Pace::default() }
     }
 
     fn add(&mut self, piece: &[u8], tick: u64) {
         self.data.extend_from_slice(piece);
-        let ticks = tick - self.asked_tick;
-        self.quickest_ticks = self.quickest_ticks.min(ticks);
-        self.piece_bytes = match ticks - self.quickest_ticks {
-            ..GROW_BELOW_TICKS => 2 * piece.len(),
-            GROW_BELOW_TICKS..=SHRINK_ABOVE_TICKS => piece.len(),
-            _ => piece.len() / 2,
-        }
-        .max(FIRST_PIECE_BYTES);
+        self.pace.note_piece(piece.len(), tick);
     }
 }
 
@@ -106,10 +93,14 @@ impl Replica {
     }
 
     pub(crate) fn send_piece(&mut self, to: Seat, entry: Position, offset: usize, most: usize) {
+        let answer = Large::Piece { entry, offset };
+        if self.has_just_answered(to, answer) {
+            return;
+        }
         let held = self.raft.store().entry(entry.index).filter(|it| it.term == entry.term);
         if let Some(Entry { data, .. }) = held.filter(|it| offset < it.data.len()) {
             let bytes = data.slice(offset..data.len().min(offset + most.min(self.piece_bytes())));
-            self.send(to, Message::Piece { entry, offset, bytes });
+            self.send_answer(to, answer, Message::Piece { entry, offset, bytes });
         }
     }
 
@@ -146,7 +137,7 @@ impl Replica {
         let assembly = self.links[leader.0].assembly.as_mut().expect("it has begun");
         assembly.asked_tick = self.ticks;
         let (entry, offset) = (assembly.announcement.entry.position, assembly.data.len());
-        let most = assembly.piece_bytes;
+        let most = assembly.pace.ask(self.ticks);
         self.send(leader, Message::WantPiece { entry, offset, most });
     }
 }

@@ -18,6 +18,8 @@ use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Manifest};
+use crate::large_state::{LargeState, StateInfo};
+use crate::pacing::{FIRST_PIECE_BYTES, Large, Pace};
 use crate::{Finished, Position, Replica, Seat, message::Message};
 
 /// Ticks without progress after which a request is repeated.
@@ -36,6 +38,9 @@ pub struct Transfers {
     too_large_offers: u64,
     pub source: Seat,
     offer: Option<Manifest>,
+    /// The offer's, if it came without. It is fetched last, since a newer offer would have another.
+    state: Option<LargeState>,
+    pace: Pace,
     idle_ticks: u32,
     /// For how long this source has been delivering.
     invested_ticks: u32,
@@ -54,6 +59,7 @@ pub struct Progress {
 
 pub struct Upload {
     pub checkpoint: Checkpoint,
+    large_state: Option<StateInfo>,
     pub idle_ticks: u32,
     /// Repeated fetches must not pile up behind a slow disk.
     is_reading: bool,
@@ -84,6 +90,8 @@ impl Transfers {
             too_large_offers: 0,
             source,
             offer: None,
+            state: None,
+            pace: Pace::default(),
             idle_ticks: 0,
             invested_ticks: 0,
             copy,
@@ -155,27 +163,36 @@ impl Replica {
         let upload = &mut self.transfers.uploads[to.0];
         if !upload.as_ref().is_some_and(|upload| suffices(&upload.checkpoint)) {
             let checkpoint = Some(self.checkpoints.latest.clone()).filter(suffices);
-            *upload = checkpoint.map(|checkpoint| Upload {
-                checkpoint,
-                idle_ticks: 0,
-                is_reading: false,
-            });
+            let small_bytes = FIRST_PIECE_BYTES.min(self.tuning.chunk_bytes);
+            *upload = checkpoint.map(|checkpoint| Upload::new(checkpoint, small_bytes));
         }
-        if let Some(manifest) = upload.as_ref().map(|it| it.checkpoint.manifest.clone()) {
-            self.send(to, Message::Offer(manifest));
+        if let Some(upload) = upload {
+            let (answer, offer) = (Large::Offer { position: upload.position() }, upload.offer());
+            if !self.has_just_answered(to, answer) {
+                self.send_answer(to, answer, offer);
+            }
         } else if index <= self.applied.index {
             probe!("a checkpoint is taken for a hollow replica");
             self.checkpoints.wanted_index = self.checkpoints.wanted_index.max(index);
         }
     }
 
-    pub(crate) fn handle_fetch(&mut self, to: Seat, hash: u64, offset: u64) {
+    pub(crate) fn handle_fetch(&mut self, to: Seat, hash: u64, offset: u64, most: usize) {
+        let is_repeated = self.has_just_answered(to, Large::Chunk { run: hash, offset });
         let Some(upload) = &mut self.transfers.uploads[to.0] else { return };
         (upload.idle_ticks, self.transfers.too_large_offers) = (0, 0);
-        let Some(run) = upload.run(hash).filter(|_| !upload.is_reading) else { return };
+        if is_repeated || upload.is_reading {
+            return;
+        }
+        let most = most.min(self.tuning.chunk_bytes);
+        if upload.large_state.is_some_and(|it| it.hash() == hash) {
+            let state = &upload.checkpoint.manifest.state;
+            let rest = state.slice(state.len().min(offset as usize)..);
+            return self.handle_chunk_read(to, hash, offset, rest.slice(..most.min(rest.len())));
+        }
+        let Some(run) = upload.run(hash) else { return };
         upload.is_reading = true;
-        let chunk_bytes = self.tuning.chunk_bytes;
-        let read = Job::new(Lane::Copy, move || run.read_raw(run.info.start + offset, chunk_bytes));
+        let read = Job::new(Lane::Copy, move || run.read_raw(run.info.start + offset, most));
         self.spawn(read, move |bytes| Finished::ChunkRead {
             to,
             run: hash,
@@ -187,7 +204,11 @@ impl Replica {
     pub(crate) fn handle_chunk_read(&mut self, to: Seat, run: u64, offset: u64, bytes: Bytes) {
         if let Some(upload) = &mut self.transfers.uploads[to.0] {
             upload.is_reading = false;
-            self.send(to, Message::Chunk { run, offset, bytes });
+            self.send_answer(
+                to,
+                Large::Chunk { run, offset },
+                Message::Chunk { run, offset, bytes },
+            );
         }
     }
 
@@ -200,10 +221,17 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_offer(&mut self, from: Seat, manifest: Manifest) {
+    pub(crate) fn handle_offer(
+        &mut self,
+        from: Seat,
+        manifest: Manifest,
+        state: Option<StateInfo>,
+    ) {
+        let own_state = self.transfers.state.as_ref().map(|it| it.info);
         let is_news = self.transfers.offer.as_ref().is_none_or(|offer| {
             offer.position <= manifest.position
-                && (offer.position, &offer.runs) != (manifest.position, &manifest.runs)
+                && (offer.position, &offer.runs, own_state)
+                    != (manifest.position, &manifest.runs, state)
         });
         if from != self.transfers.source || !self.is_copying() {
             return;
@@ -211,6 +239,9 @@ impl Replica {
         if is_news {
             self.discard_copies_except(&manifest.runs);
             self.transfers.offer = Some(manifest);
+            if state != own_state {
+                self.transfers.state = state.map(LargeState::new);
+            }
             self.make_room_for_copy();
             if !self.replacing.is_waiting() {
                 self.note_progress();
@@ -222,10 +253,16 @@ impl Replica {
     pub(crate) fn handle_chunk(&mut self, hash: u64, offset: u64, bytes: Bytes) {
         let wanted = matches!(&self.transfers.copy, Copy::Fetching(partial)
             if (partial.info.hash, partial.offset) == (hash, offset));
-        if !wanted {
+        let state = self.transfers.state.as_mut().filter(|it| it.wanted() == Some((hash, offset)));
+        if !wanted && state.is_none() {
             return;
         }
         self.stats.snapshot_bytes_received += bytes.len() as u64;
+        self.transfers.pace.note_piece(bytes.len(), self.ticks);
+        if let Some(state) = state {
+            state.add(&bytes);
+            return self.note_progress();
+        }
         let Copy::Fetching(mut partial) = mem::replace(
             &mut self.transfers.copy,
             Copy::Writing(hash, offset + bytes.len() as u64),
@@ -282,7 +319,7 @@ impl Replica {
             probe!("a hollow replica turns to its other peer");
             let next = source.others(self.links.len()).find(|&peer| peer != self.me);
             (*source, *offer) = (next.expect("a third member"), None);
-            (*idle_ticks, *invested_ticks) = (0, 0);
+            (*idle_ticks, *invested_ticks, self.transfers.pace) = Default::default();
             self.ask_for_offer();
         } else if *idle_ticks % REPEAT_TICKS == 0
             && self.replacing.is_offer_due(self.ticks, REPEAT_TICKS)
@@ -300,12 +337,16 @@ impl Replica {
         };
         let logged = self.raft.store().base().index..=self.replicated_index();
         if logged.contains(&offer.position.index)
+            && self.transfers.state.as_ref().is_none_or(|it| it.wanted().is_none())
             && let Ok(runs) = match_copies(&offer.runs, copied, self.table.runs())
         {
             self.transfers.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
             self.discard_copies_except(&[]);
             self.transfers.invested_ticks = 0;
-            let manifest = self.transfers.offer.take().expect("it was just here");
+            let mut manifest = self.transfers.offer.take().expect("it was just here");
+            if let Some(state) = self.transfers.state.take() {
+                manifest.state = state.into_bytes();
+            }
             self.install(Checkpoint { manifest, runs });
         }
     }
@@ -368,7 +409,9 @@ impl Replica {
         self.measure_room();
         let missing = self.missing_bytes().map_or(0, |(bytes, _)| bytes);
         let has_room = self.room.for_catching_up(0) >= missing.min(self.tuning.chunk_bytes as u64);
-        let Transfers { source, offer: Some(offer), copy, copied, .. } = &mut self.transfers else {
+        let Transfers { source, offer: Some(offer), copy, copied, state, pace, .. } =
+            &mut self.transfers
+        else {
             return;
         };
         if !self.replacing.may_fetch() || !has_room {
@@ -380,9 +423,14 @@ impl Replica {
             info.name = self.table.new_name();
             *copy = Copy::Fetching(Partial { info, file: None, offset: 0 });
         }
-        if let Copy::Fetching(Partial { info, offset, .. }) = copy {
-            let (source, fetch) = (*source, Message::Fetch { run: info.hash, offset: *offset });
-            self.send(source, fetch);
+        let wanted = match copy {
+            Copy::Fetching(Partial { info, offset, .. }) => Some((info.hash, *offset)),
+            Copy::None => state.as_ref().and_then(LargeState::wanted),
+            Copy::Writing(..) => None,
+        };
+        if let Some((run, offset)) = wanted {
+            let (source, most) = (*source, pace.ask(self.ticks));
+            self.send(source, Message::Fetch { run, offset, most });
         }
     }
 
@@ -405,6 +453,20 @@ impl Replica {
 }
 
 impl Upload {
+    fn new(checkpoint: Checkpoint, small_bytes: usize) -> Self {
+        let state = &checkpoint.manifest.state;
+        let large_state = (state.len() > small_bytes).then(|| StateInfo::of(state));
+        Self { checkpoint, large_state, idle_ticks: 0, is_reading: false }
+    }
+
+    fn offer(&self) -> Message {
+        let mut manifest = self.checkpoint.manifest.clone();
+        if self.large_state.is_some() {
+            manifest.state.clear();
+        }
+        Message::Offer(manifest, self.large_state)
+    }
+
     pub fn position(&self) -> Position {
         self.checkpoint.manifest.position
     }
