@@ -9,6 +9,6 @@ for 10 s at a time. A node refuses to start with a limit that is too low for its
 
 **Test.** `connections::leaked_connections_leave_a_node_its_own_files_and_let_newcomers_in`.
 
-**Cost.** Below a limit of about 33,000, a node takes fewer than 16,384 connections. Its own files are not counted: a table that needs more than the rest [still stops it](tables-use-up-files.md).
+**Cost.** Below a limit of about 33,000, a node takes fewer than 16,384 connections. Its own files [keep to the rest](tables-use-up-files.md).
 
 **Checked.** An independent check gave a coordinator 256 files, with and without TLS, leaked 276 connections, and flooded both ports with silent ones during 150 commits of 1 MB. Every commit succeeded, newcomers got `status`, and the node never had more than 212 files open.

@@ -784,3 +784,6 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 |---|---|---|
 | `a_table_from_before_an_accepted_loss_outlives…` tells the simulator that the returning replica may stop. | It now [gives up a log of the other history](old-majority-reuses-a-term.md) at once, by a restart. | It demands the same files. |
 | `a_replica_that_is_being_rebuilt_holds_up_nobody…` keeps the copy stalled after the power cut. | The copy could end without a leader, so its planted bug was missed. | Stricter. |
+## Open files
+
+`a_table_keeps_few_files_open_however_many_runs_it_has` is no longer expected to fail. It opens its table through the limit that a node now puts on its disks, has the same runs and the same bound, and also reads every row.

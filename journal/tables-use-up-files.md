@@ -1,11 +1,18 @@
-# A table that outgrows its share of open files stops the node
+# A table that outgrew its share of open files stopped the node
 
-**Open.** No data is lost, and the node starts again under a higher limit.
+**How it showed.** It was found by reading. A table kept each of its runs open, and a run has about 32 MiB. [Clients and strangers](connections-use-up-files.md) may take five eighths of the limit on open files.
+So with a limit of 4,096, a node with more than about 45 GiB could fail to open its next file, and exit. A group's replicas are alike in size, so they might all do so.
 
-**How it shows.** It was found by reading. A table keeps each of its runs open, and a run has about 32 MiB. [Clients and strangers](connections-use-up-files.md) may take five eighths of the limit on open files.
-So with the 65,536 that the systemd unit sets, about 750 GiB of tables are safe, and with 4,096 about 45 GiB. Beyond that a node can fail to open its next file, and exits. A group's replicas are alike in size, so they may all do so.
+**Fix.** A node's logs and tables share a fixed number of descriptors, a little over a quarter of the limit (`crates/storage/src/open_files.rs`). Beyond that, the files that have not been used lately are closed,
+and opened again by name. Two things had stood in the way.
 
-**What was considered.** Nothing was built. Runs could be closed and opened again on demand. But a digest, a merge and a copy go on reading runs that have been deleted meanwhile, which works only while those stay open.
-And the core thread would have to open files, which can wait for the disk.
+- The core thread must not wait for the disk. So a lookup in a closed file is a miss, and the job that fetches it opens the file.
+- A digest, a merge and a copy go on reading runs that have been removed. Such a file is kept open, or, if too many are, renamed to `removed-N` until its last reader is done. A start removes any that are left.
 
-**Test.** `table::tests::files::a_table_keeps_few_files_open_however_many_runs_it_has`, an expected failure. It counts open files, and stops no real node.
+A file with unsynced writes is never closed, since its sync must see any error.
+
+**Tests.** `crates/storage/src/table/tests/files.rs`.
+
+**Cost.** One uncontended lock for each read. With more files than descriptors, some lookups wait for a fetch.
+
+**Who tried to break it.** No independent check has yet.

@@ -81,7 +81,7 @@ pub fn run(config: Config) -> Result<()> {
     }
     let files = Files::share(os::raise_open_file_limit(), topology.nodes().len())?;
     seed_hash_maps_at_random();
-    let data = DataDir::open(&data_dir, &topology, me)
+    let data = DataDir::open(&data_dir, &topology, me, files.stored)
         .with_context(|| format!("data directory {}", data_dir.display()))?;
     let peers = listen(&listen_peer)?;
     let clients = listen(&listen_api)?;

@@ -10,6 +10,7 @@ mod disk;
 mod log;
 #[cfg(any(test, feature = "memory-disk"))]
 mod memory_disk;
+mod open_files;
 pub mod table;
 
 pub use archive::{Archive, Excerpt};
@@ -17,6 +18,7 @@ pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
 pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::MemoryDisk;
+pub use open_files::OpenFiles;
 pub use table::{Miss, Pins, Table};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();

@@ -14,7 +14,7 @@ use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology};
-use ledgerline_storage::{Access, Disk, File, Space, directory};
+use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory};
 
 pub use file::stand_back_as;
 pub use witness::witness_directory;
@@ -24,11 +24,11 @@ use self::witness::Witness;
 use crate::outwait_predecessor;
 
 pub struct DataDir {
-    replicas: BTreeMap<GroupId, Arc<ReplicaDir>>,
+    replicas: BTreeMap<GroupId, Arc<dyn Disk>>,
 }
 
 impl DataDir {
-    pub fn open(path: &Path, topology: &Topology, me: NodeId) -> Result<Self> {
+    pub fn open(path: &Path, topology: &Topology, me: NodeId, most_files: usize) -> Result<Self> {
         let path = path::absolute(path)?;
         create_durably(&path)?;
         let lock = fs::File::open(&path)?;
@@ -69,7 +69,9 @@ impl DataDir {
         // Witnesses last as long as the boot, and so does the page cache.
         let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
         warm::warm(cold.map(|replica| replica.path.clone()).collect())?;
-        Ok(Self { replicas })
+        let files = OpenFiles::new(most_files);
+        let shared = replicas.into_iter().map(|(group, disk)| Ok((group, files.share(disk)?)));
+        Ok(Self { replicas: shared.collect::<Result<_>>()? })
     }
 
     pub fn disk(&self, group: GroupId) -> Arc<dyn Disk> {
