@@ -30,7 +30,7 @@ Its one run of 15 minutes, on disks of 1,500 MB, had 63 faults and 24,469 commit
 
 **Who tried to break it.** An independent check ran overwrites and faults on real disks of 220 to 250 MB, and three runs of three failed within a minute. A follower that was behind took a
 burst larger than its reserve on one reading of the free space, and its flush then took the last byte. Leaders also handed over several times a second, for waits of a moment.
-Both were mended, and the first has a test, but a replica's own writes [could still take the last byte](own-writes-fill-small-disks.md).
+Both were mended, and have tests, but a replica's own writes [could still take the last byte](own-writes-fill-small-disks.md).
 Runs became smaller still, and a group that refuses writes now gives up its spare log too. Four of five shorter runs then passed, on 220 to 400 MB.
 In the fifth a replica took over 30 s to recover. In one run before that last change, a leader still filled its disk while neither of the others was up to date with a table.
 

@@ -12,11 +12,10 @@ entries and its checkpoint again, in another file, and then removes the bad one.
 
 **Tests.** `testing/sim/tests/scripted/scrub.rs` harms all three replicas at once, in four ways, and then cuts the power. `crates/storage/src/log/upkeep.rs` has the cases in one file.
 
-**Cost.** The scrub reads up to 1 MiB a second while it is in the log. To write a long log again takes as much memory again for a moment, which may exceed the budget if
-the log is near its bound. The log's record of the scrub has changed.
+**Cost.** The scrub reads up to 1 MiB a second while it is in the log. The log is written again [a file at a time](own-writes-fill-small-disks.md).
+The log's record of the scrub has changed.
 
 **Who tried to break it.** An independent check found that after a restart, a file that was being reused passed for damaged. It also found that a long log was never written
-again and stopped the scrub, that a deleted identity cost a rebuild, and that an unreadable file among those set aside condemned a good directory. All four are fixed. The second
-and the last have no test.
+again and stopped the scrub, that a deleted identity cost a rebuild, and that an unreadable file among those set aside condemned a good directory. All four are fixed, and have tests.
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -25,4 +25,4 @@ cannot be dropped before the next, which needs room for the rows in memory: up t
 
 **Tried before.** Letting merges take more of the reserve, and giving up the log's spare files. Both are kept, and were not enough.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check brought the old fault about on disks of 800 MB, by restarting replicas in turn under overwrites. With the fix, its script ends with writes going on. None has attacked the fix yet.

@@ -30,8 +30,8 @@ The first two both deleted their files to make room for a copy from the third. T
 It counts for a majority meanwhile, until [the log is full](../docs/guarantees.md#known-shortfalls). There are four new messages.
 
 **Who tried to break it.** An independent check read it and found two faults, both now fixed and tested. The source's check began again with each new offer, so under load
-it might never end. And two old disks in a halted group counted as keepers. One smaller finding stands. The source checks the files that it has open, so one that has been deleted
-under it passes until its scrub comes by. Another is fixed: a replica that returned after an accepted loss kept its table, but not its log. If it had applied entries that
+it might never end. And two old disks in a halted group counted as keepers. Three smaller findings are fixed and tested too. The source checked the files that it had open, so one that had been deleted
+or swapped under it passed: it now reads each by its name. `vouch --name` for a disk that looked only rebooted did not make the others keep what they had set aside. And a replica that returned after an accepted loss kept its table, but not its log. If it had applied entries that
 the new history lacks, it now sets all its files aside. Other entries that it drops go to a file that is kept with those, as a list of term, index and data. No command imports it.
 The test is `forks::a_replica_that_returns_after_an_accepted_loss_keeps_its_log`.
 

@@ -6,7 +6,7 @@
 //! - A majority of the group, without this replica, has just said that it *keeps* a table. For its own
 //!   table to go, those must be whole. For what it has set aside, which is damaged or incomplete, an old
 //!   table counts too. So when two need room, the one with the worse files goes first, and the other waits.
-//! - Since then, its source has *checked* all that it offers, by reading it from the device.
+//! - Since then, its source has *checked* all that it offers, by reading each file by its name, and from the device.
 //!
 //! Nor does it delete anything for a copy that would not fit even then. While it waits it goes on logging,
 //! and *declines* each offer, so that its source is free to merge.
@@ -15,8 +15,8 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
-use ledgerline_storage::table::{Run, Verification};
-use ledgerline_storage::{Fault, Job, Lane};
+use ledgerline_storage::table::{Run, RunInfo, Verification};
+use ledgerline_storage::{Disk, Fault, Job, Lane};
 use serde::{Deserialize, Serialize};
 
 use crate::transfer::SILENCE_TICKS;
@@ -68,6 +68,8 @@ pub struct Check {
     /// The names of those that have been found intact.
     good: BTreeSet<u64>,
     unfinished: Option<Verification>,
+    /// The file of this name is not the run, or not intact. That is no damage if the run has left the table.
+    failure: Option<(RunInfo, Fault)>,
 }
 
 #[derive(Default)]
@@ -103,12 +105,25 @@ impl Replacing {
 }
 
 impl Check {
-    fn advance(&mut self, unread: &[Arc<Run>], most_bytes: usize) -> Result<(), Fault> {
+    /// With each run comes whether the table has it. If not, it has no name, and lasts only as long as the offer.
+    fn advance(
+        &mut self,
+        disk: &dyn Disk,
+        unread: &[(Arc<Run>, bool)],
+        most_bytes: usize,
+    ) -> Result<(), Fault> {
         let mut left = most_bytes;
-        for run in unread {
+        for (run, is_named) in unread {
             let unfinished = self.unfinished.take().filter(|it| it.run() == run.info);
             let mut verification = unfinished.unwrap_or_else(|| Verification::of(run.info));
-            verification.advance(run, left)?;
+            if !is_named {
+                verification.advance(run, left)?;
+            } else if let Err(fault) =
+                Run::open(disk, run.info).and_then(|it| verification.advance(&it, left))
+            {
+                self.failure = Some((run.info, fault));
+                break;
+            }
             if verification.is_complete() {
                 self.good.insert(run.info.name);
             } else {
@@ -159,12 +174,26 @@ impl Replica {
         let check = match mem::replace(&mut self.replacing.checkers[from.0], Checker::Reading) {
             Checker::Reading => return,
             Checker::Paused(check) if check.request == request => check,
-            _ => Box::new(Check { peer: from, request, good: BTreeSet::new(), unfinished: None }),
+            _ => Box::new(Check {
+                peer: from,
+                request,
+                good: BTreeSet::new(),
+                unfinished: None,
+                failure: None,
+            }),
         };
         self.continue_check(check);
     }
 
-    pub(crate) fn continue_check(&mut self, mut check: Box<Check>) {
+    pub(crate) fn handle_checked(&mut self, mut check: Box<Check>) -> Result<(), Fault> {
+        if let Some((info, fault)) = check.failure.take() {
+            self.blame_run(info, fault)?;
+        }
+        self.continue_check(check);
+        Ok(())
+    }
+
+    fn continue_check(&mut self, mut check: Box<Check>) {
         let (peer, request) = (check.peer, check.request);
         let upload = self.transfers.upload(peer).filter(|it| it.position().index >= request.index);
         let is_unread = |run: &&Arc<Run>| !check.good.contains(&run.info.name);
@@ -178,7 +207,13 @@ impl Replica {
             return;
         };
         let bytes = CHECKED_CHUNKS * self.tuning.chunk_bytes;
-        let read = Job::new(Lane::Copy, move || check.advance(&unread, bytes).map(|()| check));
+        let named =
+            BTreeSet::from_iter(self.table.runs().map(|run| (run.info.name, run.info.hash)));
+        let is_named = |run: &Run| named.contains(&(run.info.name, run.info.hash));
+        let unread = Vec::from_iter(unread.iter().map(|run| (run.clone(), is_named(run))));
+        let disk = self.disk.clone();
+        let read =
+            Job::new(Lane::Copy, move || check.advance(&*disk, &unread, bytes).map(|()| check));
         self.spawn(read, Finished::Checked);
     }
 

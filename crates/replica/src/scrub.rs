@@ -151,12 +151,7 @@ impl Replica {
                 self.scrub.progress.runs.start = run.name + 1;
                 self.scrub.unrecorded_bytes += run.bytes;
             }
-            Scrubbed::Run(info, Err(fault)) => match self.table.runs().find(|it| it.info == info) {
-                Some(run) => return Err(run.note(fault)),
-                // It has been merged away meanwhile, and its file may be gone.
-                None if matches!(fault, Fault::Damaged(_)) => {}
-                None => return Err(fault),
-            },
+            Scrubbed::Run(info, Err(fault)) => self.blame_run(info, fault)?,
             Scrubbed::Segment(inspection) => {
                 if self.log.handle_inspected(&inspection) {
                     tracing::error!(group, inspection.name, "a file of the log is damaged");
@@ -171,6 +166,16 @@ impl Replica {
             self.log_vows();
         }
         Ok(())
+    }
+
+    /// A job could not read a run by its name.
+    pub(crate) fn blame_run(&self, info: RunInfo, fault: Fault) -> Result<(), Fault> {
+        match self.table.runs().find(|it| it.info == info) {
+            Some(run) => Err(run.note(fault)),
+            // It has been merged away or trimmed meanwhile, and its file may be gone.
+            None if matches!(fault, Fault::Damaged(_)) => Ok(()),
+            None => Err(fault),
+        }
     }
 
     fn scrub_next(

@@ -231,6 +231,16 @@ mod tests {
         assert!(!file.read_if_cached(1, &mut read).unwrap_or(false));
     }
 
+    /// An error would have the start set the good files aside too, and then fail again.
+    #[test]
+    fn a_file_that_was_set_aside_and_cannot_be_opened_counts_as_empty() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = replica_in(dir.path());
+        fs::write(disk.path.join("damaged-1-run-0"), "rows").unwrap();
+        std::os::unix::fs::symlink("nowhere", disk.path.join("damaged-1-run-1")).unwrap();
+        assert_eq!(directory::survey_set_aside(&disk).unwrap().other_bytes, Some(4));
+    }
+
     #[test]
     fn a_replaced_file_stays_readable_and_everything_is_private() {
         let dir = tempfile::tempdir().unwrap();

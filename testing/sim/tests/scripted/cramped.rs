@@ -277,6 +277,27 @@ fn merges_do_not_fill_the_disk_with_their_own_records() -> Result<()> {
     script.finish_in_health()
 }
 
+/// Each change of leader costs a takeover, and on a tight disk such waits come several times a second.
+#[test]
+fn a_leader_hands_over_for_lack_of_room_only_if_that_lasts() -> Result<()> {
+    let (mut script, leader) = (with_small_disks(60), SEATS[0]);
+    let seats = script.group_of(leader);
+    script.fill(leader, 50, 0)?;
+    script.run_for(ms(1_000));
+    for (lasts_ms, stays) in [(250, true), (2_000, false)] {
+        let term = |script: &mut Script| script.cluster.replica(leader, seats).map(|it| it.term);
+        let before = term(&mut script);
+        script.leave_free(leader, 32 << 10);
+        script.cluster.stall(leader, &[Lane::Cleanup]);
+        script.run_for(ms(lasts_ms));
+        script.limit_disks(&[leader], DISK_BYTES);
+        script.cluster.stall(leader, &[]);
+        script.run_for(ms(1_000));
+        ensure!((term(&mut script) == before) == stays, "after {lasts_ms} ms without room");
+    }
+    script.finish_in_health()
+}
+
 /// Overwrites and deletions, while replicas are killed, wiped and held up.
 fn churn(seed: u64) -> Result<()> {
     println!("seed {seed}");

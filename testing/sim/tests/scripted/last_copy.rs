@@ -102,6 +102,26 @@ fn a_vouch_for_an_empty_disk_deletes_nothing_on_any_replica() -> Result<()> {
     Ok(())
 }
 
+/// They know of no loss, but an operator who does not say that they were only rebooted may have restored them.
+#[test]
+fn nor_does_a_vouch_for_disks_that_look_intact() -> Result<()> {
+    let (mut script, [a, b, c]) = (with_a_table()?, SEATS);
+    let seats = script.group_of(a);
+    script.cluster.has_lost_data = true;
+    SEATS.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.delete(c, |name| name == "identity");
+    [a, b].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(500));
+    for node in [a, b] {
+        script.cluster.admin(node, Admin::Vouch(seats));
+    }
+    script.cluster.start(c);
+    script.await_all_sound()?;
+    script.run_for(ms(2_000));
+    ensure!(script.storage(c)?.set_aside_bytes > 0, "it has deleted what it had set aside");
+    Ok(())
+}
+
 /// No witness is left, and what remains of each log may pass for a whole one.
 #[test]
 fn a_missing_file_of_the_log_is_noticed_after_a_reboot() -> Result<()> {

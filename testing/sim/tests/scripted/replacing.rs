@@ -91,6 +91,29 @@ fn nothing_is_deleted_for_a_copy_from_a_source_that_is_damaged() -> Result<()> {
     script.still_has(THIRD, &set_aside)
 }
 
+/// The source still has the file open and can read it, but would not find it after a restart.
+#[test]
+fn nor_for_one_from_a_source_whose_file_has_been_taken_away() -> Result<()> {
+    let mut script = with_small_files();
+    let old = script.leave_behind()?;
+    for node in [SOURCE, THIRD] {
+        script.cluster.stall(node, &[Lane::Merge]);
+        script.harm(node, |directory| {
+            let runs = directory.files.iter().filter(|(name, _)| name.starts_with("run-"));
+            let (name, run) = runs.max_by_key(|it| it.1.content().bytes.len()).expect(LOST_TRACK);
+            // The simulator expects a node to stop only for a file that it knows to be rotten.
+            run.content().spoil(|_| {});
+            let add = Some(("elsewhere".into(), run.clone()));
+            directory.edit(Edit { remove: Some(name.clone()), add });
+        });
+    }
+    script.cluster.start(AWAY);
+    script.run_for(ms(15_000));
+    let has_noticed = |node| !script.contents(node, "damaged-").is_empty();
+    ensure!([SOURCE, THIRD].into_iter().any(has_noticed), "neither has missed its file");
+    script.still_has(AWAY, &old)
+}
+
 #[test]
 fn of_two_that_need_room_one_keeps_its_table_until_the_other_has_a_new_one() -> Result<()> {
     let mut script = with_small_files();

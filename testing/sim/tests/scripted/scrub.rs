@@ -8,6 +8,7 @@ use ledgerline_sim::cluster::platter::{Directory, Edit};
 use ledgerline_sim::ms;
 
 use crate::last_copy::with_a_table;
+use crate::room::{put, with_small_files};
 use crate::{C0, LOST_TRACK, SEATS, Script};
 
 impl Script {
@@ -59,6 +60,52 @@ fn a_log_that_is_deleted_under_its_replica_is_written_again() -> Result<()> {
             directory.edit(Edit { remove: Some(name), add: None });
         }
     })
+}
+
+/// One peer is away and the other has no table, so this log cannot be cut, and may be the last that is whole.
+#[test]
+fn a_long_log_is_written_again_a_file_at_a_time() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    setup.tuning.log_bytes = 1 << 20;
+    let (mut script, [leader, hollow, away]) = (Script::with(setup), SEATS);
+    (0..20).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.hold(|_, message| message.contains("Fetch {"));
+    script.condemn(hollow);
+    script.cluster.start(hollow);
+    script.run_for(ms(2_000));
+    script.cluster.crash(away);
+    script.commit(C0, vec![ops::take("block", "1", "the oldest entry")])?;
+    (0..50).try_for_each(|key| script.commit(C0, put(key, 1)))?;
+    ensure!(script.storage(leader)?.log_memory_bytes > 300 << 10, "{LOST_TRACK}");
+
+    let is_bad = |directory: &Directory, name: &String| {
+        let has = |text: &[u8; 16]| text == b"The oldest entry";
+        directory.files[name].content().bytes.array_windows().any(has)
+    };
+    script.harm(leader, |directory| {
+        for (_, log) in directory.files.iter().filter(|(name, _)| name.starts_with("log-")) {
+            let mut log = log.content();
+            let found = log.bytes.array_windows().position(|it| it == b"the oldest entry");
+            found.into_iter().for_each(|at| log.flip_bit(at, 5));
+        }
+    });
+    let is_mended = |script: &mut Script| {
+        let directory = script.seats_directory(leader);
+        !directory.files.keys().any(|name| is_bad(&directory, name))
+    };
+    ensure!(!is_mended(&mut script), "{LOST_TRACK}");
+    let deadline = script.now() + ms(200_000);
+    while !is_mended(&mut script) {
+        ensure!(script.now() < deadline, "the log is still damaged");
+        script.run_for(ms(500));
+    }
+    let largest = script.contents(leader, "log-").iter().map(Vec::len).max();
+    ensure!(largest < Some(100 << 10), "a file of the log has {largest:?} bytes");
+    script.cluster.crash(leader);
+    script.cluster.start(leader);
+    ensure!(script.contents(leader, "damaged-").is_empty(), "its log was not whole");
+    script.lose_held();
+    script.finish()
 }
 
 #[test]
