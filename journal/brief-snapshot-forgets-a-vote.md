@@ -27,15 +27,17 @@ the vote, and a count can be made up. The same held for all that is promised fro
 What is left is [a snapshot that nobody present saw go further](unseen-snapshot.md).
 
 **Tests.** `gone_back::a_shards_leader_that_is_resumed_just_after_a_vote_does_not_sell_the_seat_again` is the first case, and `testing/sim/tests/scripted/resumed.rs` has the others. The simulator
-models the receipts. The real ones have unit tests, and `a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more` runs them on sockets. No real machine has been resumed.
+models the receipts. The real ones have unit tests, and `a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more` runs them on sockets. 
 In about one storm in seven, random seeds now try to take a machine back by 0.5 ms to 1 s. The snapshot comes from a second run of the seed.
 
 **Cost.** About 45 bytes and a checksum for each write between nodes, and up to 16 KB for each peer. A node that dials waits one round trip before it sends. A clock that is stepped ahead, or a virtual machine that
-was suspended, costs the node's groups an election. A clock that keeps jumping is ignored. The peer protocol changed, and is still 6.
+was suspended, costs the node's groups an election. A jump within 30 s of another is ignored. The peer protocol changed, and is still 6.
 
 **Considered and dropped.**
 
 - *A new term after every new connection.* Each restart of any node would cost elections everywhere, and a hostile store could depose coordinators at will.
 - *Having a follower confirm each vote.* It adds a round trip to every commit, and does not close the gap: one follower can confirm the first vote, and the other the second.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check took real processes back 59 times, with their memory and files, by 3 to 300 ms and with no hint from the clock. Each was exposed within about 20 ms,
+and of 3,246 sales none was lost or made twice. It found three faults, which are fixed. After a jump of its clock a node dialled idle peers too late. A second, idle connection survived a resumption, and was used without a
+new receipt. And a clock that was stepped every second kept a group from serving for a third of the time.

@@ -8,7 +8,8 @@ Only the hypervisor can tell the two apart. A node that is merely slow to speak 
 
 **What narrows it.**
 
-- A resumed process is [exposed by any node](brief-snapshot-forgets-a-vote.md) of the cluster that has heard from it since the snapshot, and has not restarted.
+- A resumed process is [exposed by any node](brief-snapshot-forgets-a-vote.md) of the cluster that has heard from it since the snapshot, and has not restarted. Such a node can still reach it through a third, by a detour
+  or a follower that passes messages on. And only its last 4,096 writes to each peer are remembered.
 - If its wall clock shows the time that it has lost, it gives up all that it promised as leader, and waits 250 ms for those nodes.
 - [Marks](old-disks.md) in its own group's logs expose it after restarts too, its own included. They trail by 150 ms or so.
 - A witness that is copied back as a file is recognised, and then the group waits for A.

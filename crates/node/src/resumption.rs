@@ -14,7 +14,7 @@ use crate::Node;
 /// Reading and rounding the two clocks can put them a millisecond or two apart.
 const LEAST_JUMP_US: i64 = 5_000;
 /// A wall clock that keeps jumping is simply wrong, and must not keep the node from serving.
-const STEADY_FOR: Duration = Duration::from_secs(1);
+const STEADY_FOR: Duration = Duration::from_secs(30);
 
 pub struct ClockWatch {
     /// How far the wall clock was ahead of the monotonic one in the last turn.
@@ -66,7 +66,7 @@ mod tests {
     fn only_a_jump_ahead_of_a_steady_clock_counts() {
         let at = |ms: u64, unix_ms| Clock { now: Moment(1_000 * ms), unix_ms, ..Clock::default() };
         let mut watch = ClockWatch::new(at(0, 9_000));
-        let turns = [(500, 9_501), (510, 1_000), (520, 1_020), (530, 1_040), (1_600, 2_200)];
+        let turns = [(500, 9_501), (510, 1_000), (520, 1_020), (530, 1_040), (30_600, 31_200)];
         let jumps = turns.map(|(ms, unix_ms)| watch.has_jumped(at(ms, unix_ms)));
         assert_eq!(jumps, [false, false, true, false, true]);
     }

@@ -7,7 +7,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use tracing::info;
 
 use super::connection::{Closed, State};
-use super::{Arrival, Network, frame, hello::Hello, outsider::are_colleagues, stream::Stream};
+use super::{
+    Arrival, Network, frame, hello::Hello, outsider::are_colleagues, peer::Peer, stream::Stream,
+};
 
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +35,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn handle_hello(&mut self, key: usize, node: NodeId) {
         let peer = &mut self.peers[usize::from(node.0)];
         peer.reset_backoff();
+        peer.is_asked = false;
         let was_dialled = self.connections[key].peer.replace(node).is_some();
         if was_dialled {
             return;
@@ -50,9 +53,12 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Each peer that can be reached then gives a receipt at once. A connection that has lost its
     /// place in the stream would take seconds to time out.
     pub fn reconnect(&mut self) {
-        for key in Vec::from_iter(self.connections.iter().map(|(key, _)| key)) {
+        self.peers.iter_mut().for_each(Peer::ask_for_receipt);
+        let known = self.connections.iter().filter(|(_, it)| it.peer.is_some());
+        for key in Vec::from_iter(known.map(|(key, _)| key)) {
             self.close(key, &io::Error::from(io::ErrorKind::ConnectionAborted).into());
         }
+        self.timers_due = self.now;
     }
 
     pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {

@@ -33,7 +33,7 @@ use slab::Slab;
 use tracing::{info, warn};
 
 use self::connection::{Closed, Connection, Content, State};
-use self::receipts::GoneBack;
+use self::receipts::{GoneBack, Note};
 use self::{bulk::PIECE_BYTES, intake::Intake};
 pub use self::{bulk::is_bulk, waves::Urgency};
 use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
@@ -330,6 +330,13 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             self.to_flush.extend(peer);
         }
         connection.chain = chain;
+        // A peer that asks without reading must not fill the buffer.
+        if let Some(node) = peer
+            && connection.unwritten_bytes() < PIECE_BYTES
+            && mem::take(&mut connection.chain.owes_receipt)
+        {
+            connection.queue(&mut frame::note(&peers[usize::from(node.0)].receipts.receipt()));
+        }
         if let Some((node, hello)) = peer.zip(greeting) {
             self.learn_addresses(node, &hello);
             self.handle_hello(key, node);
@@ -381,7 +388,13 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             peer.try_other_address();
         }
         peer.accepted.take_if(|accepted| *accepted == key);
-        if !peer.is_connected() {
+        if let Some(other) = peer.dialled.or(peer.accepted) {
+            let spare = &mut self.connections[other];
+            if mem::take(&mut spare.chain.is_cleared) {
+                spare.queue(&mut frame::note(&Note::WantReceipt));
+                self.to_flush.push(node);
+            }
+        } else {
             if state == State::Greeted {
                 info!(peer = self.name(node), %why, "disconnected");
             }

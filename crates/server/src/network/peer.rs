@@ -32,6 +32,8 @@ pub struct Peer {
     /// Some of `bulk` was due to be written and was not, so it waits for no further wave.
     pub is_bulk_held_up: bool,
     pub receipts: Receipts,
+    /// Its receipt is wanted at once, though there may be nothing to say to it.
+    pub is_asked: bool,
     backoff: Duration,
     not_before: Moment,
 }
@@ -51,6 +53,7 @@ impl Peer {
             bulk: BulkQueue::default(),
             is_bulk_held_up: false,
             receipts: Receipts::default(),
+            is_asked: false,
             backoff: Duration::ZERO,
             not_before: Moment::default(),
         }
@@ -85,11 +88,15 @@ impl Peer {
     pub fn dial_due(&self) -> Option<Moment> {
         if self.is_connected() {
             None
-        } else if self.queue.is_empty() && self.bulk.is_empty() {
+        } else if self.queue.is_empty() && self.bulk.is_empty() && !self.is_asked {
             self.neighbour.then(|| self.not_before + BACKOFF_IDLE)
         } else {
             Some(self.not_before)
         }
+    }
+
+    pub fn ask_for_receipt(&mut self) {
+        (self.is_asked, self.not_before) = (self.neighbour, Moment::default());
     }
 
     pub fn back_off(&mut self, now: Moment) {

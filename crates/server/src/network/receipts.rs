@@ -26,6 +26,8 @@ const CONNECTIONS: usize = 4;
 pub enum Note {
     /// It follows the hello.
     Receipt(Vec<Serial>),
+    /// The other connection between the two has ended. This one was idle, so it would survive a resumption.
+    WantReceipt,
     /// `follows` is the digest of the last serial on this connection.
     Write { follows: Option<[u8; 4]>, serial: Serial, heard: Option<Serial> },
 }
@@ -53,6 +55,7 @@ pub struct Receipts {
 pub struct Chain {
     /// The peer's receipt has come, and shows nothing wrong.
     pub is_cleared: bool,
+    pub owes_receipt: bool,
     sent: Option<[u8; 4]>,
     heard: Option<[u8; 4]>,
 }
@@ -88,12 +91,14 @@ impl Receipts {
     pub fn check(&mut self, note: Note, chain: &mut Chain) -> Result<(), GoneBack> {
         let (quoted, is_receipt) = match &note {
             Note::Receipt(serials) => (&serials[..], true),
+            Note::WantReceipt => (&[][..], false),
             Note::Write { heard, .. } => (heard.as_slice(), false),
         };
         if quoted.iter().any(|serial| self.has_forgotten(serial)) {
             return Err(GoneBack::Me);
         }
         chain.is_cleared |= is_receipt;
+        chain.owes_receipt |= matches!(note, Note::WantReceipt);
         if let Note::Write { follows, serial, .. } = note {
             if follows != chain.heard {
                 return Err(GoneBack::Peer);
@@ -142,7 +147,7 @@ mod tests {
     }
 
     #[test]
-    fn a_forgotten_write_shows_however_many_others_have_taken_its_place() {
+    fn a_forgotten_write_shows_though_others_have_taken_its_place() {
         for writes in [0, 1, 2, REMEMBERED] {
             let (mut me, mut peer) = <(Receipts, Receipts)>::default();
             let mut resumed = me.snapshot();

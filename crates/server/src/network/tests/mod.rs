@@ -158,6 +158,45 @@ fn a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more(
 }
 
 #[test]
+fn a_process_that_makes_its_connections_anew_dials_at_once_with_nothing_to_say() {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+    a.network.send(B, &"ann has it".into(), Urgency::Now);
+    run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
+    a.network.reconnect();
+    // The clock all but stands still.
+    a.network.flush(a.network.now + Duration::from_millis(50));
+    assert!(a.network.peers[1].dialled.is_some());
+}
+
+/// Both ends have dialled at once. The second connection is idle, so it survives a resumption.
+#[test]
+fn a_spare_connection_does_not_hide_that_a_process_has_gone_back() {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+    for (end, to) in [(&mut a, B), (&mut b, A)] {
+        // They are dated far ahead, so that neither end takes its first connection for a dead one.
+        end.network.now = Moment(u64::MAX / 2);
+        end.network.dial_if_due(to);
+    }
+    let has_two =
+        |end: &End| end.network.connections.iter().filter(|it| it.1.chain.is_cleared).count() == 2;
+    run_until([&mut a, &mut b], |[a, b]| has_two(a) && has_two(b));
+    let snapshot = a.network.peers[1].receipts.snapshot();
+    a.network.send(B, &"ann has it".into(), Urgency::Now);
+    run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
+
+    a.network.peers[1].receipts = snapshot;
+    let used = a.network.link(B).unwrap();
+    a.network.close(used, &io::Error::from(io::ErrorKind::ConnectionReset).into());
+    a.network.send(B, &"eve has it".into(), Urgency::Now);
+    run_until([&mut a, &mut b], |[a, b]| {
+        a.arrivals.contains(&Arrival::GoneBack) || b.heard_from(A).len() > 1
+    });
+    assert_eq!(b.heard_from(A), ["ann has it"]);
+}
+
+#[test]
 fn two_nodes_that_moved_find_each_other_through_a_third() {
     let (file, [a, old @ ..]) = cluster();
     drop(old);
