@@ -14,3 +14,7 @@ seat has lost data: part 7 of [the rule](old-disks.md).
 An independent check sold a seat twice with a successor on a *copy* of the disk, which at first took no generation. See also [the rule](old-disks.md).
 
 An independent check ran its cases again after the last fixes, with empty and copied disks, on a shard and a coordinator. No seat was sold twice.
+
+**A leader that was stopped in mid-write.** A random seed found one more case. A follower acknowledges an entry that the leader has yet to sync. The leader is replaced by a copy of its disk, and the follower loses its own
+and is repaired. The original then finishes its write, counts the old acknowledgment, and calls the entry replicated. So a leader that has been stopped for 250 ms with a write under way has its followers acknowledge again.
+If neither of its clocks shows the pause, it cannot know. The copy was then a second old disk, so random seeds leave that case out. The test is `gone_back::a_replaced_leader_that_finishes_its_write_counts_no_old_acknowledgment`.

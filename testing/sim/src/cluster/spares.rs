@@ -5,12 +5,12 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use ledgerline_model::status::Standing;
+use ledgerline_model::status::{ReplicaStatus, Standing};
 use ledgerline_model::{GroupId, NodeId};
 
 use super::platter::Directory;
 use super::{Cluster, Doubt, Host};
-use crate::trace;
+use crate::{Time, ms, trace};
 
 /// A replica's files, with its witness.
 pub struct Snapshot {
@@ -25,6 +25,8 @@ pub struct Original {
     node: NodeId,
     host: Host,
     generations: BTreeMap<GroupId, u32>,
+    /// When it was paused, if it led with entries that the copy of its disk may lack.
+    was_writing_at: Option<Time>,
 }
 
 impl Cluster {
@@ -84,7 +86,10 @@ impl Cluster {
         }
         self.start(node);
         let generations = replicas.iter().map(|it| (it.group, it.storage.generation)).collect();
-        Some(Original { node, host: original, generations })
+        let is_writing =
+            |it: &ReplicaStatus| it.leader == Some(node) && it.applied_index < it.last_index;
+        let was_writing_at = (!is_empty && replicas.iter().any(is_writing)).then_some(self.now);
+        Some(Original { node, host: original, generations, was_writing_at })
     }
 
     /// The successor has caught up. It stops for good, and the original runs again.
@@ -97,7 +102,9 @@ impl Cluster {
                 && self.doubt(node, group).is_none()
                 && self.can_spare(node, group)
         });
-        if !is_ready {
+        // Its last write makes the copy an old disk, perhaps a second one. Only its clock can tell it so.
+        let unnoticed = if original.was_writing_at.is_some() { Duration::ZERO } else { unnoticed };
+        if !is_ready || original.was_writing_at.is_some_and(|it| self.now < it + ms(300)) {
             return Some(original);
         }
         trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
