@@ -7,7 +7,7 @@ and the operator had run each `vouch` that `status` offered, one replica stayed 
 applied, which Raft cannot replace. If they had gone further than the third, their marks would even have accused it.
 
 **Fix.** Every message has an outline of its sender's history: the first and last entry that it has applied in each of its latest 16 terms (`crates/replica/src/terms.rs`). Two replicas whose outlines contradict each other
-take nothing from each other's messages, marks and generations included. The one that first began a term too early gives up its log if it has served nobody, and otherwise stops for an operator.
+take nothing from each other's messages, marks and generations included. One that has served nobody since they parted gives up its log. If both have served, both stop for an operator.
 Once an operator has chosen a history, whoever has the other gives up its log, and its files are kept.
 
 A sibling: an old disk whose false entry was not yet applied was ignored by the others, and never found out. It now gives up its log too.
@@ -18,4 +18,5 @@ A sibling: an old disk whose false entry was not yet applied was ignored by the 
 
 **Limits.** Two histories that began the same term at the same index have the same outline. They differ only in checksums, which marks carry for a few entries.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check broke the first version, in which the history that began a term first always gave way. A restored group that stays in a term for minutes
+outlasts the true history's term of that number, and the true one was then accused. `forks::a_long_term_on_old_disks_accuses_no_newer_one` has that case.

@@ -13,4 +13,5 @@ An operator's word makes a replica informed too. So [two old disks beside a curr
 
 **Cost.** None.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check found one wait that remains, and rightly. If a leader of three loses power with an entry that only the replica being rebuilt has synced,
+the group waits for the copy: the leader's disk could be an old one, and the entry committed.

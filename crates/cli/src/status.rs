@@ -181,13 +181,10 @@ impl View<'_> {
             _ if down.len() > group.members.minority() => {
                 format!("it has no majority. Start or reconnect {}.", down.join(" or "))
             }
-            _ if let Some(node) = self.members(group).any(|it| it.storage.is_forked) => {
-                let name = self.name(node);
-                format!(
-                    "it has two histories: {name} went on without commits that another replica has. \
-                     Either choice loses some. To keep the earlier, stop {name} and move its files \
-                     away. To keep the later, run `ledgerline vouch --name {name}`."
-                )
+            _ if self.members(group).any(|it| it.storage.is_forked).is_some() => {
+                "it has two histories, since old disks have served clients. Either choice loses some \
+                 commits. Choose a node that has the one to keep, and run `ledgerline vouch --name NAME`."
+                    .into()
             }
             _ if lost.len() == group.members.len() => {
                 "every replica has lost its disk. Restore one of them.".into()

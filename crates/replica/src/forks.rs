@@ -8,7 +8,7 @@
 //!
 //! A majority of old disks forks the log in another way: it begins a later term too early. [`Terms`]
 //! lets it see that when a replica or a mark from the first history turns up, however long it has gone on.
-//! If it has served nobody, it gives up its log. Otherwise it stops, and an operator must choose.
+//! If it has served nobody, it gives up its log. Otherwise both stop, and an operator must choose.
 //! Whoever then has the other history gives up its log, and the files are kept.
 
 use std::cmp::Ordering;
@@ -103,7 +103,8 @@ impl Replica {
             (Ordering::Greater, _) => {}
             // An operator has spoken, and these two have yet to find out for which history.
             (Ordering::Equal, _) if is_undecided => return false,
-            (Ordering::Equal, Fork::Mine(term)) => self.handle_fork(term),
+            (Ordering::Equal, Fork::Mine) => self.discard_log(),
+            (Ordering::Equal, Fork::Both { is_early }) => self.stop_at_fork(is_early),
             (Ordering::Equal, Fork::Theirs) => {}
         }
         true
@@ -114,9 +115,22 @@ impl Replica {
         if !self.terms.has_served_in(term) {
             // Nobody has been told anything from it, so the first history can simply go on.
             self.discard_log();
-        } else if !std::mem::replace(&mut self.terms.is_forked, true) {
-            self.doubt_disk("this replica has served without entries that had been replicated");
+        } else {
+            self.stop_at_fork(true);
         }
+    }
+
+    fn stop_at_fork(&mut self, is_early: bool) {
+        if std::mem::replace(&mut self.terms.is_forked, true) {
+            return;
+        }
+        let why = "this replica and another have served from different histories";
+        if is_early {
+            return self.doubt_disk(why);
+        }
+        tracing::warn!(group = self.group.name, "{why}");
+        self.stand_back();
+        self.log_vows();
     }
 
     /// Whether an entry of an earlier term is replicated here, at that index.

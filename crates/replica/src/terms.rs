@@ -1,7 +1,8 @@
 //! An outline of the history that a replica has applied, by which two replicas can see that theirs differ.
 //!
-//! A majority of old disks begins a term too early, at an index where the true history goes on in an earlier
-//! one. The true history may have used that term too, further on. So no single entry shows the fork.
+//! A majority of old disks uses terms that the true history has too, but begins or ends them at other
+//! indexes. No single entry shows that. Nor do the outlines show which history is the true one, only which
+//! has served since they parted.
 
 use std::collections::VecDeque;
 
@@ -15,7 +16,7 @@ const TERMS: usize = 16;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
     spans: VecDeque<Span>,
-    /// The latest of them in which the group is known to have served.
+    /// The index up to which the group is known to have served.
     served: u64,
     /// The latest era of the [`Marks`](crate::marks::Marks) in which this history is known to be the group's.
     pub era: u64,
@@ -34,9 +35,12 @@ struct Span {
 /// Which of two histories must give way.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Fork {
-    /// From this term on.
-    Mine(u64),
+    Mine,
     Theirs,
+    /// Each has served. Mine is the likelier to be from old disks if it `is_early`.
+    Both {
+        is_early: bool,
+    },
 }
 
 impl Terms {
@@ -48,16 +52,16 @@ impl Terms {
         }
         self.spans.drain(..self.spans.len().saturating_sub(TERMS));
         if is_in_use {
-            self.served = self.served.max(term);
+            self.served = self.served.max(index);
         }
     }
 
     pub fn note_in_use(&mut self) {
-        self.served = self.spans.back().map_or(0, |last| last.term);
+        self.served = self.spans.back().map_or(0, |span| span.last);
     }
 
     pub fn has_served_in(&self, term: u64) -> bool {
-        self.served >= term
+        self.spans.iter().any(|it| it.term >= term && it.first <= self.served)
     }
 
     /// A later term that had begun by this entry's index.
@@ -71,27 +75,22 @@ impl Terms {
     /// Each of two replicas comes to the opposite answer.
     pub fn fork_with(&self, theirs: &Self) -> Option<Fork> {
         let (mine, other) = (self.too_early_for(theirs), theirs.too_early_for(self));
-        let first = |it: Option<(Span, Span)>| it.map_or(u64::MAX, |(early, _)| early.first);
-        let is_mine = first(mine) < first(other);
-        let (early, overtaken) = if is_mine { mine } else { other }?;
-        let (hasty, steady) = if is_mine { (self, theirs) } else { (theirs, self) };
-        // If both began a term at that index, then either may be the one from old disks.
-        let is_reversed = early.first == overtaken.first
-            && hasty.has_served_in(early.term)
-            && !steady.has_served_in(overtaken.term);
-        Some(match (is_mine, is_reversed) {
-            (true, false) => Fork::Mine(early.term),
-            (false, true) => Fork::Mine(overtaken.term),
+        let parted = mine.into_iter().chain(other).min()?;
+        let is_early = mine == Some(parted);
+        Some(match (self.served >= parted, theirs.served >= parted) {
+            (true, true) => Fork::Both { is_early },
+            (false, true) => Fork::Mine,
+            (false, false) if is_early => Fork::Mine,
             _ => Fork::Theirs,
         })
     }
 
-    /// The first of its terms that began where the other history had an earlier one, and that one.
-    fn too_early_for(&self, other: &Self) -> Option<(Span, Span)> {
-        self.spans.iter().find_map(|&mine| {
-            let overtaken = other.spans.iter().find(|it| it.last >= mine.first)?;
-            (overtaken.term < mine.term).then_some((mine, *overtaken))
-        })
+    /// The first index at which it began a term while the other history had an earlier one.
+    fn too_early_for(&self, other: &Self) -> Option<u64> {
+        let is_early = |mine: &&Span| {
+            other.spans.iter().any(|it| it.term < mine.term && it.last >= mine.first)
+        };
+        self.spans.iter().find(is_early).map(|it| it.first)
     }
 }
 
@@ -121,14 +120,20 @@ mod tests {
     }
 
     #[test]
-    fn the_history_that_first_began_a_term_too_early_gives_way_though_the_other_has_it_too() {
-        let (old, newer) = (history(&[1, 2, 2, 2, 2], 2), history(&[1, 1, 2, 3], 3));
-        assert_eq!(verdicts(&old, &newer), [Some(Fork::Mine(2)), Some(Fork::Theirs)]);
+    fn the_history_that_has_not_served_gives_way_whichever_began_a_term_first() {
+        let newer = history(&[1, 1, 2, 3, 3], 3);
+        for old in [&[1, 2, 2, 2][..], &[1, 1, 3], &[1, 1, 2, 2]] {
+            let verdicts = verdicts(&history(old, 1), &newer);
+            assert_eq!(verdicts, [Some(Fork::Mine), Some(Fork::Theirs)], "{old:?}");
+        }
     }
 
     #[test]
-    fn of_two_that_began_a_term_at_one_index_the_one_that_has_served_is_kept() {
-        let (old, newer) = (history(&[1, 2], 1), history(&[1, 3], 3));
-        assert_eq!(verdicts(&old, &newer), [Some(Fork::Mine(2)), Some(Fork::Theirs)]);
+    fn two_that_have_both_served_both_find_out() {
+        let (old, newer) = (history(&[1, 2, 2, 2, 2], 2), history(&[1, 1, 2, 3], 3));
+        assert_eq!(
+            verdicts(&old, &newer),
+            [true, false].map(|is_early| Some(Fork::Both { is_early }))
+        );
     }
 }

@@ -114,11 +114,9 @@ fn old_disks_that_have_used_a_term_again_give_way_to_the_third() -> Result<()> {
         script.cluster.start(c);
         script.run_for(ms(2_000));
 
-        // As `status` says. If the old disks have served, the operator keeps the earlier history.
-        for node in [a, b] {
-            if script.cluster.replica(node, group).is_some_and(|it| it.storage.is_forked) {
-                script.boot_from(node, group, Directory::default());
-            }
+        // As `status` says. If the old disks have served, the operator keeps the third's history.
+        if script.cluster.replica(c, group).is_some_and(|it| it.storage.is_forked) {
+            script.cluster.admin(c, Admin::Vouch(group));
         }
         script.run_for(ms(1_000));
         for node in [c, a] {
@@ -162,6 +160,25 @@ fn newer_disks_that_are_put_back_one_at_a_time_need_no_operator() -> Result<()> 
         script.cluster.heal();
         script.all_become_sound(group)
     })
+}
+
+/// The backup is of a stopped group, so both histories begin a term at one index. The old disks halt,
+/// and log the time for some minutes.
+#[test]
+fn a_long_term_on_old_disks_accuses_no_newer_one() -> Result<()> {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let (backups, members) = (script.back_up(group), script.members(group));
+    script.restart(&members);
+    script.run_for(ms(2_000));
+    script.sell_after_a_backup(group, 1, false)?;
+    let newer = script.swap(group, backups, Cluster::cut_power);
+    script.run_for(ms(360_000));
+    for (node, files) in members.into_iter().zip(newer) {
+        script.expect_exposure(&members, group);
+        script.boot_from(node, group, files);
+        script.run_for(ms(1_500));
+    }
+    script.all_become_sound(group)
 }
 
 /// Their disks are whole, but the third has proved them old. They may have had commits that it lacks.
