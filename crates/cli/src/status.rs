@@ -9,7 +9,7 @@ use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
 use crate::table::table;
-use crate::vouch::rebooted::Members;
+use crate::vouch::{rebooted::Members, visible_loss};
 
 /// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down. Exits with 3 if
 /// some group has no leader, or no majority of it answers
@@ -152,7 +152,8 @@ impl View<'_> {
             } else if self.members(group).any(ReplicaStatus::is_contradicted).is_some() {
                 return Some(format!(
                     "it has forgotten outcomes: a replica of {silent} has commits that it knows nothing \
-                     of. Put back newer disks, or accept the loss with `ledgerline vouch --name {leader}`."
+                     of. Put back newer disks, or accept the loss with \
+                     `ledgerline vouch --name {leader} --accept-loss`."
                 ));
             }
             return Some(format!(
@@ -183,17 +184,26 @@ impl View<'_> {
             }
             _ if self.members(group).any(|it| it.storage.is_forked).is_some() => {
                 "it has two histories, since old disks have served clients. Either choice loses some \
-                 commits. Choose a node that has the one to keep, and run `ledgerline vouch --name NAME`."
+                 commits. Choose a node that has the one to keep, and run `ledgerline vouch --name NAME --accept-loss`."
                     .into()
             }
             _ if lost.len() == group.members.len() => {
-                "every replica has lost its disk. Restore one of them.".into()
+                let end = |node: &NodeId| self.replica(group, *node).map(|it| it.last_index);
+                let furthest = group.members.into_iter().max_by_key(end).expect("it has members");
+                match end(&furthest) {
+                    Some(1..) => format!(
+                        "every replica has lost data. Restore one of them, or accept the loss with `{}`.",
+                        self.vouch(group, self.name(furthest))
+                    ),
+                    _ => "every replica has lost its disk. Restore one of them.".into(),
+                }
             }
             (_, [first, ..], _) if lost.len() > group.members.minority() => format!(
                 "{} have {} lost data, perhaps the only copies of some commits. Restore a disk, or \
-                 accept that risk with `ledgerline vouch --name {first}`.",
+                 accept that risk with `{}`.",
                 lost.join(" and "),
-                if lost.len() == 2 { "both" } else { "all" }
+                if lost.len() == 2 { "both" } else { "all" },
+                self.vouch(group, first)
             ),
             ([down, ..], _, [suspect, ..]) if let Some(cure) = cure => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
@@ -205,7 +215,7 @@ impl View<'_> {
             ),
             ([down, ..], _, [suspect, ..]) => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
-                 {down}, or risk losing commits with `ledgerline vouch --name {suspect}`."
+                 {down}, or risk losing commits with `{}`.", self.vouch(group, suspect)
             ),
             ([], [], [suspect, ..]) if !behind.is_empty() => format!(
                 "{suspect} cannot tell whether its disk is current, and {} has lost data. If this \
@@ -234,8 +244,8 @@ impl View<'_> {
             }
             _ if let Some(node) = self.members(group).stranded() => format!(
                 "its replicas have heard of a commit that none of them has. If this lasts, and no disk \
-                 can be brought back, accept the loss with `ledgerline vouch --name {}`.",
-                self.name(node)
+                 can be brought back, accept the loss with `{}`.",
+                self.vouch(group, self.name(node))
             ),
             _ if !lost.is_empty()
                 && let Some(node) = self.members(group).any(is_only_behind) =>
@@ -248,6 +258,13 @@ impl View<'_> {
             }
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         }
+    }
+
+    /// The command for that member.
+    fn vouch(&self, group: &Group, name: &str) -> String {
+        let replica = self.topology.node_named(name).and_then(|node| self.replica(group, node));
+        let loss = replica.and_then(|it| visible_loss(it, &self.members(group)));
+        format!("ledgerline vouch --name {name}{}", loss.map_or("", |_| " --accept-loss"))
     }
 
     fn why_halted(&self, node: NodeId, halt: Halt) -> String {
@@ -279,7 +296,8 @@ impl View<'_> {
         };
         let name = self.name(node);
         format!(
-            "it has HALTED, because {why}, or accept the loss with `ledgerline vouch --name {name}`."
+            "it has HALTED, because {why}, or accept the loss with \
+             `ledgerline vouch --name {name} --accept-loss`."
         )
     }
 
