@@ -19,7 +19,7 @@ Once the room was gone, there was [none to merge in](no-room-to-merge.md).
 - No entry but a tiny one may take the last of the room, on a leader or a follower. A commit that cannot be logged yet stays in its decision group's feed.
 - A leader refuses new work by what will be free once it has written what it owes.
 
-**Tests.** In `testing/sim/tests/scripted/cramped.rs`: `entries_leave_room_for_a_copy_while_only_one_replica_has_a_table`, `merges_do_not_fill_the_disk_with_their_own_records`, and the three seeds that failed.
+**Tests.** In `testing/sim/tests/scripted/cramped.rs`: `entries_leave_room_for_a_copy_while_only_one_replica_has_a_table`, `merges_do_not_fill_the_disk_with_their_own_records`, and the seeds that failed.
 The simulator asserts there that no replica's own write finds its disk full.
 
 **Cost.** On nearly full disks, writes are refused a little sooner. The log has two new kinds of record, within the unreleased directory format 10.

@@ -13,7 +13,7 @@ use crate::{Finished, Replica, room::LEAST_BYTES};
 /// Enough for a new identity, and the frames that a replica writes before it may delete anything (guessed).
 const START_BYTES: u64 = 256 << 10;
 /// The shortest steps of a merge grow with the table, up to a limit. This is enough for several.
-const TABLE_DIVISOR: u64 = 64;
+const TABLE_DIVISOR: u64 = 256;
 const MOST_MERGE_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]

@@ -19,6 +19,8 @@ pub struct Rewriting {
     moved_frame: u64,
     /// What writing it again did not save of the log's files, beyond their entries.
     least_waste_bytes: u64,
+    /// What it may yet have to write before a file is freed.
+    pub owed_bytes: u64,
 }
 
 impl Replica {
@@ -108,11 +110,15 @@ impl Replica {
     pub(crate) fn rewrite_log(&mut self) {
         if self.rewriting.until_frame.is_some_and(|until| !self.log.needs_frames_before(until)) {
             self.rewriting.least_waste_bytes = self.log_waste_bytes();
-            self.rewriting.until_frame = None;
+            (self.rewriting.until_frame, self.rewriting.owed_bytes) = (None, 0);
             return;
         }
-        if self.rewriting.moved_frame > self.log.synced_frame() || !self.has_room_to_rewrite() {
+        if self.rewriting.moved_frame > self.log.synced_frame() {
             return;
+        }
+        if !self.has_room_to_rewrite() {
+            // Merges may then have what there is.
+            return self.rewriting.owed_bytes = 0;
         }
         let (frame, is_first) = (self.log.open_frame(), self.rewriting.until_frame.is_none());
         let until = *self.rewriting.until_frame.get_or_insert(frame);
@@ -120,6 +126,8 @@ impl Replica {
         let old = entries.filter(|(_, frame)| *frame < until);
         let mut old = Vec::from_iter(old.map(|(it, frame)| (*frame, it.index, weight(it) as u64)));
         old.sort_unstable();
+        let old_bytes: u64 = old.iter().map(|(.., bytes)| bytes).sum();
+        self.rewriting.owed_bytes = old_bytes.min(self.log.largest_needed_segment_bytes());
         // A frame that is larger than a file would make that grow, however many others are free.
         let mut bytes = PAGE_BYTES as u64;
         for (count, (_, index, weight)) in old.into_iter().enumerate() {

@@ -27,7 +27,7 @@
 //! It then compacts, and takes no entries until that ends. The compaction writes small runs, so the next needs less. A follower that
 //! is *stuck* all the same, short and with no room to merge, has its table replaced by a copy.
 
-use ledgerline_model::{Membership, Reason};
+use ledgerline_model::{GroupKind, Membership, Reason};
 use ledgerline_protocol::probe;
 use ledgerline_storage::{PAGE_BYTES, Space};
 use raft::eraftpb::{self, Entry, MessageType};
@@ -312,6 +312,11 @@ impl Replica {
             return true;
         }
         let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        // A shard's commits can wait in their feeds. An undecided transaction holds locks, and adds few rows.
+        let is_shard = matches!(self.group.kind, GroupKind::Shard { .. });
+        if !is_shard && self.log.unsynced_bytes() + stepped + bytes <= self.log.reusable_bytes() {
+            return true;
+        }
         let owed = self.owed_bytes() + self.unapplied_bytes();
         let owed = owed.saturating_sub(self.table.ahead().len() as u64);
         let reused = self.log.reusable_bytes().min(self.tuning.segment_bytes).min(stepped + bytes);
@@ -338,7 +343,7 @@ impl Replica {
     /// What this replica has set out to write, and the free space may not show yet.
     pub(crate) fn owed_bytes(&self) -> u64 {
         let rows = if self.is_copying() { 0 } else { self.table.unwritten_bytes() };
-        rows + self.table.step_bytes() + self.log.unsynced_bytes()
+        rows + self.table.step_bytes() + self.log.unsynced_bytes() + self.rewriting.owed_bytes
     }
 
     /// Entries come in bursts that can be larger than the reserve, and each takes room twice: in the log, and

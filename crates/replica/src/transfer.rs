@@ -281,7 +281,12 @@ impl Replica {
     }
 
     pub(crate) fn handle_chunk_written(&mut self, partial: Partial) {
+        let is_written =
+            matches!(self.transfers.copy, Copy::Writing(_, end) if end == partial.offset);
         self.transfers.copy = Copy::Fetching(partial);
+        if !is_written {
+            self.room.note_full();
+        }
         self.note_progress();
     }
 

@@ -154,14 +154,15 @@ impl SharedDisk {
     fn remove_held(&self, name: &str, location: &Location) -> io::Result<()> {
         let mut place = lock(&location.place);
         let may_keep = Arc::strong_count(&self.files.kept) <= self.files.most / KEPT_DIVISOR;
-        if may_keep && let Ok(file) = self.disk.open(name, location.access) {
-            *place = Place::Kept(Counted { file, _count: self.files.kept.clone() });
-            return self.disk.remove(name);
-        }
         let hidden = format!("{REMOVED}{}", self.removals.fetch_add(1, Relaxed));
-        self.disk.rename(name, &hidden)?;
-        *place = Place::Renamed(hidden);
-        Ok(())
+        // A new name can need room on the disk, which a removal must not.
+        if !may_keep && self.disk.rename(name, &hidden).is_ok() {
+            *place = Place::Renamed(hidden);
+            return Ok(());
+        }
+        let file = self.disk.open(name, location.access)?;
+        *place = Place::Kept(Counted { file, _count: self.files.kept.clone() });
+        self.disk.remove(name)
     }
 
     /// Another file is about to get this name.

@@ -6,12 +6,12 @@ use ledgerline_model::status::Standing;
 use ledgerline_model::{NodeId, Op, Outcome, kv};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::cluster::platter::Directory;
-use ledgerline_sim::{Dice, ms};
+use ledgerline_sim::cluster::platter::{Directory, Inode};
+use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
 use crate::room::{DISK_BYTES, awaits_a_copy, put, with_small_disks};
-use crate::{C0, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 fn cramped(versions_s: u64) -> Script {
     let mut setup = with_small_disks(versions_s).setup.clone();
@@ -240,6 +240,50 @@ fn a_flush_or_a_merge_that_finds_the_disk_full_gives_up_and_is_tried_again() -> 
     Ok(())
 }
 
+#[test]
+fn so_does_a_copy() -> Result<()> {
+    let (mut script, node) = (with_small_disks(60), SEATS[1]);
+    script.fill(node, 20, 0)?;
+    script.condemn(node);
+    script.cluster.start(node);
+    script.cluster.host(node).drive.state().has_no_room_for_runs = true;
+    let is_short = |script: &mut Script| script.storage(node).is_ok_and(|it| it.disk_short);
+    script.until(script.now() + ms(5_000), "it knows that it is full", is_short)?;
+    script.cluster.host(node).drive.state().has_no_room_for_runs = false;
+    script.finish_in_health()
+}
+
+/// Their logs' files were filled ahead of time.
+#[test]
+fn coordinators_decide_what_has_begun_though_another_program_has_filled_their_disks() -> Result<()>
+{
+    // So large a disk and such files that the room which no entry may take is more than the ballast.
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.segment_bytes = 1 << 20;
+    let (mut script, filler) = (Script::with(setup), Inode::default());
+    filler.content().bytes = vec![0; 200 << 20];
+    script.commit(C0, put(0, 0))?;
+    script.hold(|(_, to), message| to == SEATS[0] && message.contains("Stage("));
+    let call = script.begin(C0, (1..4).flat_map(|key| put(key, 0)).collect());
+    let elsewhere = script.group_of(SEATS[0]);
+    for node in [C0, C1, C2] {
+        let drive = &script.cluster.host(node).drive;
+        drive.state().directory(elsewhere).files.insert("filler".into(), filler.clone());
+        script.limit_disks(&[node], 100 * DISK_BYTES);
+        script.leave_free(node, 128 << 10);
+    }
+    script.run_for(ms(150));
+    script.release();
+    script.run_for(ms(1_000));
+    let response = script.response(call);
+    ensure!(
+        matches!(response, Some(Response::Decided(Outcome::Committed(_)))),
+        "it was told {response:?}"
+    );
+    script.limit_disks(&[C0, C1, C2], 100 * DISK_BYTES);
+    script.finish()
+}
+
 /// No log can be cut until one of the two has its copy, and their leader has room for any amount of it.
 #[test]
 fn entries_leave_room_for_a_copy_while_only_one_replica_has_a_table() -> Result<()> {
@@ -356,5 +400,5 @@ fn nothing_stays_full_whatever_happens_to_one_replica_at_a_time() -> Result<()> 
 /// In each of these, two replicas were without a table, and logs that could not be cut took the last room.
 #[test]
 fn nor_does_anything_in_the_runs_that_once_failed() -> Result<()> {
-    [161, 171, 273].into_iter().try_for_each(churn)
+    [161, 171, 273, 1_200].into_iter().try_for_each(churn)
 }

@@ -125,7 +125,8 @@ impl Writer {
         self.output.write()?;
         let Output { file, written: bytes, hash, .. } = self.output;
         file.sync()?;
-        disk.sync()?;
+        // Giving up the run would not make up for this, so it must not pass for a lack of room.
+        disk.sync().map_err(io::Error::other)?;
         let (hash, summary_hash) = (hash.digest(), xxh3_64(&encoded));
         let info = RunInfo { name: self.name, start: 0, bytes, hash, summary_at, summary_hash };
         Ok(Run::new(info, file, summary))
