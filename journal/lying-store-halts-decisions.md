@@ -10,6 +10,15 @@
 resumed with its memory. The successor need share no secret with the first group, since it exists because everything was lost. So whatever evidence it gave the store, a liar can make the like, by playing the successor.
 Other stores are no help: the sales may not have touched them. The group hears the same in both histories. To go on is right in the first, and in the second it answers "aborted" for a paid order. So it must halt in both.
 
+**Nor can it halt in part.** Suppose that it went on with whatever leaves that store alone.
+
+- *A `resolve`* names no store. If the group has no outcome for the id, that may be one of the successor's sales, so it can never say `cancelled`. That alone breaks the five seconds for every store.
+- *A commit in other stores* may repeat an id that the successor aborted. Its buyer has then paid under a new id, and would pay again. No store keeps any trace of an abort.
+- *A new id* cannot be told from an old one. Its date is a client's, and may be three hours ahead. An id that the server makes is new, but its caller could not resolve it.
+- *The store cannot list the ids in question.* It has no record of the aborts, and a liar would list everybody's.
+
+The argument assumes only that the successor can give a store nothing that the first group can check and a liar cannot make. So the one way out is a secret of the coordinators that outlives their disks: see below.
+
 **What was tried.**
 
 - *Receipts.* A group logged a random key when it was formed, and sealed each place in a feed with it. A claim counted only as far as its receipt went. An independent check formed a group anew, sold seats, and put the first disks back. They ignored the receipts of the other key, and called a paid order aborted.

@@ -11,4 +11,4 @@ The next transaction was acknowledged, and the shard applied the earlier one's w
 
 **Cost.** A sequence number takes nine bytes where it took about four. A branch carries two, as does a finish, and a vote and a commit record one each. The effect on throughput was not measured.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found nothing.

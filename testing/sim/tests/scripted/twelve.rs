@@ -110,3 +110,20 @@ fn a_sale_outlasts_five_old_or_empty_disks() -> Result<()> {
     }
     Ok(())
 }
+
+/// With smaller groups, some decision group could be lost with these five, and the shard would wait for it.
+#[test]
+fn a_shard_changes_its_leader_with_any_majority_of_the_coordinators() -> Result<()> {
+    let (mut nodes, mut dice) = (coordinators(), Dice::new(0));
+    for _ in 0..4 {
+        let mut script = Script::of_twelve(4);
+        let (lost, left) = nodes.split_at(5);
+        script.commit_unlogged(left[0], vec![ops::take("block", "1", "ann")])?;
+        let leader = script.setup.topology.shards()[0].members[0];
+        lost.iter().chain([&leader]).for_each(|&node| script.cluster.crash(node));
+        script.sell_via(left[0], "2").with_context(|| format!("without {lost:?}"))?;
+        script.finish()?;
+        dice.shuffle(&mut nodes);
+    }
+    Ok(())
+}
