@@ -23,4 +23,6 @@ For a while a period therefore made up at most half of the retention, which only
 Periods no longer have fixed ends. The horizon goes by the earliest estimate of the last 1.6 to 1.9 periods, and makes up no lag of over half a period unless the estimates go back so far. The state in a checkpoint has a new format.
 The test is `a_period_in_which_the_clock_and_every_id_are_wrong_locks_nobody_out`. An independent check read this, and found nothing.
 
+An election also lost the time since the last tick, up to an eighth of a short retention, and the estimates are too coarse to make that up. A new leader now counts from when it applied that tick.
+
 **What is left.** Two periods of wrong clocks and ids after a restart are the same history as an outage, which has to be made up by then. An idle group makes up nothing, but stores nothing either.

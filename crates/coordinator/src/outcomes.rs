@@ -65,7 +65,7 @@ pub enum Applied {
     /// So many bytes have left the shard's feed.
     Dropped(GroupId, usize),
     Probed(AttemptId),
-    Nothing,
+    Ticked,
 }
 
 /// Saved with each checkpoint of the table.
@@ -133,7 +133,7 @@ impl State {
             Record::Expire(tick) => self.horizon.apply(tick),
             Record::Probe(id) => return Applied::Probed(id),
         }
-        Applied::Nothing
+        Applied::Ticked
     }
 
     pub fn retention(&self) -> Retention {

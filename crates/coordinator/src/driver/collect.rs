@@ -21,16 +21,23 @@ pub struct Collector {
 }
 
 impl Collector {
-    pub fn new(shared: &Shared) -> Self {
+    /// `last_tick` is when this replica applied one, which is no sooner than it was proposed. Counting from
+    /// then, an election leaves the horizon no lag. An outage is still for the ids to make up.
+    pub fn new(last_tick: Moment, shared: &Shared) -> Self {
         let retention = Duration::from_secs(shared.topology.file().retention.outcomes_s);
         let proposed = vec![Place::default(); shared.topology.groups().len()];
+        let most = 2 * period_of(retention).as_micros() as u64;
         Self {
             proposed,
             retention,
-            last_step: shared.clock.now,
+            last_step: last_tick.max(Moment(shared.clock.now.0.saturating_sub(most))),
             surveying: Every::new(SURVEY_PERIOD),
         }
     }
+}
+
+fn period_of(retention: Duration) -> Duration {
+    LONGEST_PERIOD.min(retention / 8)
 }
 
 impl Driver {
@@ -40,7 +47,7 @@ impl Driver {
         let needs_setting = cx.state.horizon.needs_setting(&dates.bounds_ms());
         let date_ms = if needs_setting { dates.bounds_ms() } else { dates.settled_bounds_ms() };
         let is_urgent = needs_setting && self.proposals.is_empty();
-        if elapsed < LONGEST_PERIOD.min(*retention / 8) && !is_urgent {
+        if elapsed < period_of(*retention) && !is_urgent {
             return;
         }
         *last_step = cx.now;

@@ -113,7 +113,13 @@ struct Pending {
 }
 
 impl Driver {
-    pub fn new(group: GroupId, term: Term, state: &State, shared: &Shared) -> Self {
+    pub fn new(
+        group: GroupId,
+        term: Term,
+        state: &State,
+        last_tick: Moment,
+        shared: &Shared,
+    ) -> Self {
         let groups = shared.topology.groups().iter();
         let is_shard = groups.clone().map(|it| matches!(it.kind, GroupKind::Shard { .. }));
         Self {
@@ -137,7 +143,7 @@ impl Driver {
             admission: Admission::new(group, is_shard, shared.tuning.attempts),
             contention: Contention::default(),
             stamping: Stamping::new(shared.topology.groups().len()),
-            collector: collect::Collector::new(shared),
+            collector: collect::Collector::new(last_tick, shared),
             chores: Every::new(Duration::from_millis(20)),
         }
     }
