@@ -14,4 +14,21 @@
 **Tests.** `majorities::a_group_elects_a_leader_on_any_disks_on_which_the_last_one_served` and `two_followers_that_stand_at_the_same_moment_do_not_split_the_vote`.
 The two tests that showed the split and the missed elections are unchanged, seeds included.
 
-**Cost.** None known. No independent check has tried to break this yet.
+**Cost.** None known.
+
+## Groups of five and more
+
+An independent check found that this held only for three. On real processes with syncs of 1.8 s, four of five went through 32 terms in 128 s and never served. A candidate asks for votes only after
+its sync, so the others stood too, and each voted for itself.
+
+A replica whose syncs take 100 ms or more now lets the first candidate go first. It syncs a frame of its own, which takes about as long, and does not stand until a little after that. It does so
+once in a term. And a late vote reopens its election from the first try. With syncs of 1.8 s, in six runs of the simulator each:
+
+| seconds until a leader serves | before | after |
+|---|--:|--:|
+| two of three | 19 to 23 | 6 to 12 |
+| four of five | 10 to over 60 | 8 to 10 |
+| eleven of twelve | 13 to over 60 | 6 to 10 |
+
+The test is `five::four_of_five_elect_a_leader_on_any_disks_on_which_the_last_one_served`. With syncs of 150 ms an election takes up to 0.3 s longer. Eleven of twelve with syncs of 3 s
+still split their votes, and took over 60 s in two runs of six. To give way once to each candidate, not once in a term, was tried and was no better.

@@ -116,6 +116,11 @@ impl ElectionTimer {
         };
     }
 
+    /// Another has stood first.
+    pub fn hold_back(&mut self) {
+        self.ticks_left = self.ticks_left.max(self.rng.usize(FIRST_ELECTION_TICKS));
+    }
+
     /// This replica is in that term, and has voted for nobody: probably its log is longer than the candidate's.
     pub fn note_abstention(&mut self, term: u64) {
         self.abstained_term = Some(term);

@@ -27,6 +27,8 @@ const STALL: Duration = Duration::from_millis(500);
 const HUNG: Duration = Duration::from_secs(3);
 /// A request for a pre-vote that arrives this soon after the replica's own has crossed it.
 const CROSSING_TICKS: u64 = 2;
+/// With syncs this slow, the next followers would stand before the first had asked for votes.
+const SLOW_SYNC: Duration = Duration::from_millis(100);
 
 pub struct Leadership {
     timer: ElectionTimer,
@@ -46,6 +48,8 @@ pub struct Leadership {
     unwanted_term: Option<u64>,
     /// The tick at which it last stood.
     stood: u64,
+    /// The last term in which it has let another go first.
+    ceded_term: u64,
     /// This replica's latest request for a vote.
     vote_request: Option<eraftpb::Message>,
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
@@ -68,6 +72,7 @@ impl Leadership {
             heard_late: None,
             unwanted_term: None,
             stood: 0,
+            ceded_term: 0,
             vote_request: None,
             wanted,
             sent,
@@ -272,7 +277,10 @@ impl Replica {
             return;
         }
         match message.msg_type {
-            MessageType::MsgRequestPreVote => self.note_rival(from, &message),
+            MessageType::MsgRequestPreVote => {
+                self.note_rival(from, &message);
+                self.let_go_first(from, &message);
+            }
             MessageType::MsgRequestPreVoteResponse => {
                 self.links[from.0].is_distant = self.links[from.0].lateness > PROMPT_TICKS;
             }
@@ -283,7 +291,7 @@ impl Replica {
             return;
         }
         let lateness = self.links[from.0].lateness;
-        let is_rival = self.is_rival(from);
+        let is_rival = self.is_rival(from) || self.is_in_courtesy();
         let heard_late = &mut self.leadership.heard_late;
         let raft = &mut self.raft.raft;
         let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);
@@ -331,6 +339,28 @@ impl Replica {
         }
     }
 
+    /// A candidate asks for votes only after its sync. If that is slow, all would stand meanwhile, and vote
+    /// for themselves. So each waits for a sync of its own, which unlike an estimate ends when the disks
+    /// recover. It does so once in a term, since the candidate may be one that can never win.
+    fn let_go_first(&mut self, from: Seat, request: &eraftpb::Message) {
+        let raft = &self.raft.raft;
+        let is_first = match raft.state {
+            StateRole::Follower => raft.raft_log.is_up_to_date(request.index, request.log_term),
+            _ => self.links[from.0].outbid_at == Some(self.ticks),
+        };
+        if is_first
+            && request.term == raft.term + 1
+            && self.leadership.ceded_term < request.term
+            && self.leader().is_none()
+            && self.recent_write() >= SLOW_SYNC
+            && !self.is_syncing_vote()
+        {
+            self.leadership.ceded_term = request.term;
+            self.leadership.timer.hold_back();
+            self.begin_courtesy();
+        }
+    }
+
     /// Whether its request has crossed this replica's. Far apart, any during the round trip has.
     fn is_rival(&self, peer: Seat) -> bool {
         let (link, stood) = (&self.links[peer.0], self.leadership.stood);
@@ -340,13 +370,14 @@ impl Replica {
     }
 
     /// Raft drops a vote that comes after its candidate has begun the next pre-vote. If the voters' syncs
-    /// outlast the longest election, then so does every vote, and a distant voter's may outlast the first.
-    /// It is still good, since the term is the same.
+    /// outlast the longest election, then so does every vote, and where voters are distant or
+    /// disks slow it may outlast the first. It is still good, since the term is the same.
     fn reopen_election(&mut self, from: Seat, vote: &eraftpb::Message) {
+        let is_slow = self.links[from.0].is_distant || self.recent_write() >= SLOW_SYNC;
         let (raft, Leadership { timer, vote_request, won_term, .. }) =
             (&mut self.raft.raft, &self.leadership);
         if raft.state == StateRole::PreCandidate
-            && (timer.is_at_its_limit() || self.links[from.0].is_distant)
+            && (timer.is_at_its_limit() || is_slow)
             && !vote.reject
             && vote.term == raft.term
             && *won_term < raft.term
@@ -417,7 +448,7 @@ impl Replica {
     }
 
     fn tick_as_follower(&mut self) {
-        let is_syncing_vote = self.is_syncing_vote();
+        let is_syncing_vote = self.is_syncing_vote() || self.is_in_courtesy();
         let (raft, timer) = (&mut self.raft.raft, &mut self.leadership.timer);
         // Raft sets this back whenever the leader speaks.
         raft.election_elapsed += 1;
