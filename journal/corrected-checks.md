@@ -789,3 +789,7 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 `a_table_keeps_few_files_open_however_many_runs_it_has` is no longer expected to fail. It opens its table through the limit that a node now puts on its disks, has the same runs and the same bound, and also reads every row.
 | A replaced leader that had a write under way comes back after 300 ms at least, and its monotonic clock shows that. | Its write makes the copy [a second old disk](replaced-machine-returns.md), which the faults' own rule forbids. | It leaves out that case when no clock shows the pause. The case with a clock is fixed. |
 | `a_shard_whose_disks_have_all_gone_back_halts…` vouches with `--accept-loss`. | [That now needs the flag](vouch-needs-no-flag.md). | Stricter: it first demands the refusal. |
+
+## A planted bug that a read's pins would hide
+
+`read-starts-again-after-a-miss` has a second edit, which takes away [a read's pins](cold-cache-stops-checkouts.md). With them, a scan that starts again finds its blocks, and its test would pass. The test is unchanged.

@@ -33,6 +33,8 @@ pub enum Flow {
     /// What branches keep of what they have had fetched. It is never queued. As one flow, it leaves
     /// at least half of the memory to the requests themselves.
     Pins,
+    /// The same for reads, which so cannot leave the branches none.
+    PinsOfReads,
 }
 
 impl Flow {

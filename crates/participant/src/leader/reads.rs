@@ -7,7 +7,7 @@ use ledgerline_model::{NodeId, Query};
 use ledgerline_protocol::timing::READ_LEASE;
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Moment, ReadFailure, Readings, ShardRead, ToCoordinator, codec, probe};
-use ledgerline_storage::Fault;
+use ledgerline_storage::{Fault, Pins};
 
 use super::fairness::{Flow, Share};
 use super::{Context, Leader};
@@ -19,6 +19,8 @@ use crate::{locks::Ticket, view::BYTE_WORK};
 const LONGEST_QUEUEING: Duration = Duration::from_millis(250);
 /// The estimated cost of taking a read in, and of moving it from one state to the next.
 const READ_WORK: Work = 300;
+/// A read keeps its progress, so of what has been fetched for it, it needs only its place in each layer.
+const PINNED_BYTES: usize = 4 << 20;
 
 pub struct Read {
     ticket: Ticket,
@@ -30,6 +32,8 @@ pub struct Read {
     deadline: Moment,
     queries_bytes: usize,
     share: Share,
+    pins: Pins,
+    pins_share: Share,
     state: State,
     inner: SnapshotRead,
 }
@@ -131,6 +135,8 @@ impl Leader {
             deadline,
             queries_bytes: encoded.len(),
             share: Share::empty(flow),
+            pins: Pins::default(),
+            pins_share: Share::empty(Flow::PinsOfReads),
             state: State::Queued(cx.now),
             inner: SnapshotRead::new(queries, snapshot, now, cx.setup.topology.limits()),
         };
@@ -149,7 +155,7 @@ impl Leader {
         let progress = if is_late {
             Progress::Done(Err(ReadFailure::Overloaded))
         } else {
-            self.keys.read(&mut read.inner, cx)?
+            read.pins.lend(|| self.keys.read(&mut read.inner, cx))?
         };
         match progress {
             Progress::Done(result) => self.answer_read(read, result, cx),
@@ -161,9 +167,13 @@ impl Leader {
                 probe!("a read waits for a decision");
                 self.keep_read(read, State::Blocked(blocker), cx);
             }
-            Progress::Missed(miss) => {
+            Progress::Missed(mut miss) => {
                 probe!("a read waits for the disk");
                 let was_running = !matches!(read.state, State::Queued(_));
+                let spare = self.memory.spare(Flow::PinsOfReads);
+                read.pins.add(&mut miss, spare.min(PINNED_BYTES - read.pins.bytes()));
+                let has_room = self.memory.resize(&mut read.pins_share, read.pins.bytes());
+                debug_assert!(has_room, "it has taken only what was spare");
                 self.fetches.wait(read.ticket, miss);
                 self.keep_read(read, State::Fetching { was_running }, cx);
             }
@@ -196,13 +206,21 @@ impl Leader {
         probe!("a shard forgets a read");
         work::charge(READ_WORK);
         self.memory.release(&mut read.share);
+        self.memory.release(&mut read.pins_share);
         self.fetches.forget(read.ticket);
         true
     }
 
     fn keep_read(&mut self, mut read: Read, state: State, cx: &mut Context) {
         let bytes = size_of::<Read>() + read.queries_bytes + read.inner.bytes();
-        if !self.memory.resize(&mut read.share, bytes) {
+        let mut has_room = self.memory.resize(&mut read.share, bytes);
+        if !has_room {
+            // A read that is alone must have room, however large, and it can do without its pins.
+            read.pins = Pins::default();
+            self.memory.release(&mut read.pins_share);
+            has_room = self.memory.resize(&mut read.share, bytes);
+        }
+        if !has_room {
             probe!("a shard has too many reads");
             return self.answer_read(read, Err(ReadFailure::Overloaded), cx);
         }
@@ -224,6 +242,7 @@ impl Leader {
         cx: &mut Context,
     ) {
         self.memory.release(&mut read.share);
+        self.memory.release(&mut read.pins_share);
         self.fetches.forget(read.ticket);
         let (gateway, number) = read.sender;
         let origin = (gateway != read.via).then_some(gateway);

@@ -306,3 +306,28 @@ fn a_leader_whose_reads_hang_hands_over_though_every_replica_has_done_so_before(
     ensure!(leaders.len() >= 7, "in 25 s it has been led only by {leaders:?}");
     Ok(())
 }
+
+/// Whatever is fetched is evicted before the next turn. The scans are older than the checkout, so the disk
+/// serves them first, and together they ask for more than one fetch holds.
+#[test]
+fn reads_end_on_a_cache_that_keeps_nothing_and_leave_the_disk_to_a_checkout() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, block_bytes: 64, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    for block in ["block", "map"] {
+        let seats = (0..200).map(|seat| ops::put(block, &seat.to_string(), "ann"));
+        script.commit(C0, seats.collect())?;
+    }
+    script.run_for(ms(200));
+    squeeze_page_caches(&mut script);
+    let scan = kv::Query::Scan { partition: "map".into(), after: None, limit: 1_000 };
+    let request = ReadRequest { reads: vec![ops::read(Query::Kv(scan))], snapshot: None };
+    let scans = [(); 300].map(|()| script.send(C0, Ask::Read(request.clone()), ms(5_000)));
+    script.run_for(ms(100));
+    script.commit(C0, pass_on("ann", "bob"))?;
+    script.run_for(ms(2_000));
+    let is_read = |&&call: &&_| matches!(script.response(call), Some(Response::Read(_)));
+    let read = scans.iter().filter(is_read).count();
+    ensure!(read == scans.len(), "only {read} scans have ended");
+    relax_and_finish(script)
+}
