@@ -793,3 +793,4 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 ## A planted bug that a read's pins would hide
 
 `read-starts-again-after-a-miss` has a second edit, which takes away [a read's pins](cold-cache-stops-checkouts.md). With them, a scan that starts again finds its blocks, and its test would pass. The test is unchanged.
+| Two tests in `losses.rs` of a decision group that goes on from old disks vouch a second time, for its halted leader. | The first vouch [no longer switches off the roll call](vouch-needs-no-flag.md). | Stricter: they now demand the halt, and then all that they did. |

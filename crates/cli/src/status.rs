@@ -142,10 +142,16 @@ impl View<'_> {
         if let Some((leader, silent)) = self.members(group).roll_call() {
             let silent = Vec::from_iter(silent.iter().map(|&it| &*self.topology.group(it).name));
             let (silent, leader) = (silent.join(" and "), self.name(leader));
-            if group.id == Topology::CATALOG {
+            let serves = |it: &Group| self.status.groups[usize::from(it.id.0)].leader.is_some();
+            if group.id == Topology::CATALOG && !self.topology.decision_groups().iter().any(serves)
+            {
+                return Some(format!(
+                    "it needs {silent}, to confirm that its disks are not old. Repair {silent}."
+                ));
+            } else if group.id == Topology::CATALOG {
                 return Some(format!(
                     "it needs {silent}, to confirm that its disks are not old. Repair {silent}. Or, if \
-                     another decision group serves and none has halted, risk stale reads with \
+                     no decision group has halted, risk stale reads with \
                      `ledgerline vouch --name {leader} --group {}`.",
                     group.name
                 ));
