@@ -13,7 +13,7 @@ drops any that are on their way to it, and adds the fences in its log. The catal
 
 Meanwhile `status` shows the catalog as waiting, and names the group. `vouch --rebooted --yes`, or `vouch --name LEADER`, excuses the groups that are down. The catalog then goes on as it used to: after a second, if one group has answered and none has halted.
 
-**Tests.** `losses::a_restored_catalog_serves_no_stale_read_while_a_decision_group_is_silent` and the two after it.
+**Tests.** `losses::a_restored_catalog_serves_no_stale_read_while_a_decision_group_is_silent` and the two after it, and `status_says_whom_a_rebooted_catalog_waits_for_and_the_same_command_ends_that`.
 
 **Cost.** After all of the catalog's machines have rebooted, one decision group that is down stops every read and commit until it is back or an operator vouches. Outcomes can still be had. After a power cut of the whole cluster that is
 nothing new, since [each shard needs every group](shard-waits-for-unrelated-group.md) then. The peer protocol has one more message, and the catalog's log entries one more field.
