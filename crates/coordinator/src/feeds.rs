@@ -3,7 +3,7 @@
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
 //! however long that takes. So the leader commits only what there is [`Room`] for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
@@ -32,11 +32,10 @@ pub struct Feed {
     pub end: Place,
     commits: VecDeque<Kept>,
     bytes: usize,
-    /// Where each of `commits` is, sorted by its attempt's term and sequence number. Attempts commit
-    /// in nearly that order, so it changes only near its ends. A commit that has been dropped stays
-    /// here until all those before it have been.
+    /// Where each of `commits` is, by its attempt's term and sequence number. Under a backlog, attempts
+    /// commit far out of that order.
     #[serde(skip)]
-    index: VecDeque<((Term, u64), Place)>,
+    index: BTreeMap<(Term, u64), Place>,
 }
 
 /// A commit, and the attempt that became it, by which a shard would ask about it.
@@ -134,7 +133,6 @@ impl Feeds {
         for feed in &mut self.0 {
             feed.index =
                 feed.commits().map(|it| ((it.term, it.sequence), it.commit.place)).collect();
-            feed.index.make_contiguous().sort();
         }
     }
 
@@ -157,10 +155,8 @@ impl Feed {
         self.bytes += size(&body);
         let commit = Commit { place: self.end, txn, at, body, writes };
         self.commits.push_back(Kept { term, sequence, commit });
-        let attempt = (term, sequence);
-        let later = self.index.iter().rev().take_while(|(other, _)| *other > attempt).count();
-        self.index.insert(self.index.len() - later, (attempt, self.end));
-        work::charge(cost::VISIT + later as u64);
+        self.index.insert((term, sequence), self.end);
+        work::charge(cost::VISIT);
     }
 
     /// Returns how much room that makes.
@@ -168,9 +164,9 @@ impl Feed {
         let before = self.bytes;
         while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
             self.bytes -= size(&kept.commit.body);
+            self.index.remove(&(kept.term, kept.sequence));
             work::charge(cost::VISIT);
         }
-        while self.index.pop_front_if(|(_, place)| *place <= logged).is_some() {}
         before - self.bytes
     }
 
@@ -181,8 +177,7 @@ impl Feed {
     /// The commit that the attempt became, if that is kept.
     pub fn find(&self, term: Term, sequence: u64) -> Option<&Commit> {
         work::charge(cost::VISIT);
-        let at = self.index.binary_search_by_key(&(term, sequence), |(it, _)| *it).ok()?;
-        let (_, place) = self.index[at];
+        let place = self.index.get(&(term, sequence))?;
         Some(&self.commits[place.0.checked_sub(self.start()?.0)? as usize].commit)
     }
 
@@ -245,5 +240,20 @@ mod tests {
             }
             assert!(feed.index.is_empty());
         }
+    }
+
+    /// After a pause, tens of thousands of attempts are under way, and their votes come in any order.
+    #[test]
+    fn a_backlog_costs_no_more_to_keep_for_committing_out_of_order() {
+        let work_of = |sequence: fn(u64) -> u64| {
+            let (mut feed, before) = (Feed::default(), work::spent());
+            for sequence in (0..20_000).map(sequence) {
+                let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
+                feed.push(Term(1), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
+            }
+            work::spent() - before
+        };
+        let (in_order, scattered) = (work_of(|it| it), work_of(|it| it * 7_919 % 20_000));
+        assert!(scattered <= 2 * in_order, "{scattered} against {in_order}");
     }
 }

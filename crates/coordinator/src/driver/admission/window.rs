@@ -81,9 +81,8 @@ impl Window {
         if self.is_open() {
             self.silent_since = now;
         }
-        // Attempts mostly send in the order in which they began, so the search starts from the back.
-        let older = self.unanswered.iter().rposition(|it| it.sequence <= sequence);
-        self.unanswered.insert(older.map_or(0, |at| at + 1), Sent { sequence, weight, at: now });
+        let at = self.unanswered.partition_point(|it| it.sequence <= sequence);
+        self.unanswered.insert(at, Sent { sequence, weight, at: now });
         self.weight += weight;
     }
 
