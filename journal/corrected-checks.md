@@ -794,3 +794,9 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 
 `read-starts-again-after-a-miss` has a second edit, which takes away [a read's pins](cold-cache-stops-checkouts.md). With them, a scan that starts again finds its blocks, and its test would pass. The test is unchanged.
 | Two tests in `losses.rs` of a decision group that goes on from old disks vouch a second time, for its halted leader. | The first vouch [no longer switches off the roll call](vouch-needs-no-flag.md). | Stricter: they now demand the halt, and then all that they did. |
+
+## A catalog that waits for a group that waits for an operator
+
+| change | why | as strict? |
+|---|---|---|
+| The simulator counts the catalog as stuck if its leader awaits only decision groups that need an operator | [It now has to wait for those](restored-catalog-outwaits-a-group.md), as a shard's new leader always did. The simulator demanded a commit of it before vouching for them, and a fresh seed failed. | It excuses commits and reads for that wait, which is the fix's recorded cost. Outcomes are demanded as before. The catalog gets no `vouch` of its own, and has five seconds from the group's. `losses::a_rebooted_catalog_goes_on_once_the_group_that_it_waits_for_is_vouched_for` fails without the change. |

@@ -384,7 +384,8 @@ impl Demand {
 }
 
 /// Those that wait for an operator, and the shards whose new leader waits for nothing but those.
-/// It needs every group of coordinators before it can serve, and holds no keys until then.
+/// It needs every group of coordinators before it can serve, and holds no keys until then. Likewise a
+/// catalog whose machines have all rebooted, which needs every decision group.
 fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
     let mut leaderless = sim.setup.topology.groups().to_vec();
     leaderless.retain(|group| sim.cluster.leader(group.id).is_none());
@@ -392,16 +393,18 @@ fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
         leaderless.iter().filter(|it| !awaiting_a_vouch(&mut sim.cluster, it).is_empty());
     let in_doubt = BTreeSet::from_iter(in_doubt.map(|group| group.id));
     leaderless.retain(|it| awaits_only(sim, it.id, &in_doubt));
-    leaderless.iter().map(|shard| shard.id).chain(in_doubt).collect()
+    leaderless.iter().map(|group| group.id).chain(in_doubt).collect()
 }
 
-fn awaits_only(sim: &mut Sim, shard: GroupId, groups: &BTreeSet<GroupId>) -> bool {
-    let members = sim.setup.topology.group(shard).members;
-    members.into_iter().any(|node| match sim.cluster.replica(node, shard).map(|it| it.work) {
-        Some(Work::Shard(stats)) if stats.holders + stats.waiters == 0 => {
-            !stats.awaited.is_empty() && stats.awaited.iter().all(|it| groups.contains(it))
-        }
-        _ => false,
+fn awaits_only(sim: &mut Sim, group: GroupId, groups: &BTreeSet<GroupId>) -> bool {
+    let members = sim.setup.topology.group(group).members;
+    members.into_iter().any(|node| {
+        let awaited = match sim.cluster.replica(node, group).map(|it| it.work) {
+            Some(Work::Shard(stats)) if stats.holders + stats.waiters == 0 => stats.awaited,
+            Some(Work::Catalog { awaited, .. }) => awaited,
+            _ => Vec::new(),
+        };
+        !awaited.is_empty() && awaited.iter().all(|it| groups.contains(it))
     })
 }
 
