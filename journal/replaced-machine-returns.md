@@ -17,4 +17,4 @@ An independent check ran its cases again after the last fixes, with empty and co
 
 **A leader that was stopped in mid-write.** A random seed found one more case. A follower acknowledges an entry that the leader has yet to sync. The leader is replaced by a copy of its disk, and the follower loses its own
 and is repaired. The original then finishes its write, counts the old acknowledgment, and calls the entry replicated. So a leader that has been stopped for 250 ms with a write under way has its followers acknowledge again.
-If neither of its clocks shows the pause, it cannot know. The copy was then a second old disk, so random seeds leave that case out. The test is `gone_back::a_replaced_leader_that_finishes_its_write_counts_no_old_acknowledgment`.
+If neither of its clocks shows the pause, it cannot know, and [that case is open](unseen-snapshot.md). The test is `gone_back::a_replaced_leader_that_finishes_its_write_counts_no_old_acknowledgment`.

@@ -80,7 +80,8 @@ impl Terms {
         Some(match (self.served >= parted, theirs.served >= parted) {
             (true, true) => Fork::Both { is_early },
             (false, true) => Fork::Mine,
-            (false, false) if is_early => Fork::Mine,
+            // They may have parted earlier than shows.
+            (false, false) if (self.served, !is_early) < (theirs.served, is_early) => Fork::Mine,
             _ => Fork::Theirs,
         })
     }
@@ -126,6 +127,12 @@ mod tests {
             let verdicts = verdicts(&history(old, 1), &newer);
             assert_eq!(verdicts, [Some(Fork::Mine), Some(Fork::Theirs)], "{old:?}");
         }
+    }
+
+    #[test]
+    fn if_neither_has_served_since_they_are_seen_to_part_the_one_that_served_longer_is_kept() {
+        let (old, newer) = (history(&[1, 2, 2, 2], 1), history(&[1, 2, 2, 3], 2));
+        assert_eq!(verdicts(&old, &newer), [Some(Fork::Mine), Some(Fork::Theirs)]);
     }
 
     #[test]

@@ -26,7 +26,8 @@ pub struct Original {
     host: Host,
     generations: BTreeMap<GroupId, u32>,
     /// When it was paused, if it led with entries that the copy of its disk may lack.
-    was_writing_at: Option<Time>,
+    /// Only its clock can then keep it from counting old acknowledgments.
+    pub was_writing_at: Option<Time>,
 }
 
 impl Cluster {
@@ -102,8 +103,6 @@ impl Cluster {
                 && self.doubt(node, group).is_none()
                 && self.can_spare(node, group)
         });
-        // Its last write makes the copy an old disk, perhaps a second one. Only its clock can tell it so.
-        let unnoticed = if original.was_writing_at.is_some() { Duration::ZERO } else { unnoticed };
         if !is_ready || original.was_writing_at.is_some_and(|it| self.now < it + ms(300)) {
             return Some(original);
         }

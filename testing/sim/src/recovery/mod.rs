@@ -167,7 +167,12 @@ fn awaiting_a_vouch(cluster: &mut Cluster, group: &Group) -> Vec<NodeId> {
 }
 
 fn vouch_if_in_doubt(cluster: &mut Cluster, group: &Group) {
-    for node in awaiting_a_vouch(cluster, group) {
+    let nodes = awaiting_a_vouch(cluster, group);
+    // A group that serves needs no operator.
+    if nodes.is_empty() || cluster.leader(group.id).is_some() {
+        return;
+    }
+    for node in nodes {
         cluster.admin(node, Admin::Vouch(group.id));
     }
 }

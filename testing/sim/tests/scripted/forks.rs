@@ -215,6 +215,23 @@ fn a_lost_disk_does_not_verify_the_rebooted_ones_that_gave_it_its_floor() -> Res
     script.finish()
 }
 
+/// The rebuilt one had its floor from the rebooted one, so it can verify that only once a leader has
+/// brought it there. No chunk of its table arrives.
+#[test]
+fn a_replica_that_reboots_as_another_loses_its_disk_does_not_wait_for_the_copy() -> Result<()> {
+    let (mut script, [_, rebooted, rebuilt]) = (Script::forgetful(60), SEATS);
+    script.sell_seat("1")?;
+    script.run_for(ms(300));
+    script.cluster.cut_power(rebooted);
+    script.hold(|_, message| message.contains("Chunk"));
+    script.boot_from(rebuilt, GroupId(2), Directory::default());
+    script.cluster.start(rebooted);
+    let is_back = |it: &mut Script| it.standing(rebooted) == Some(Standing::Sound);
+    script.until(script.now() + ms(5_000), "it takes part again", is_back)?;
+    script.release();
+    script.finish()
+}
+
 /// The sale is in its log alone, and not in its table. It may not even know that it was replicated.
 #[test]
 fn a_replica_that_returns_after_an_accepted_loss_keeps_its_log() -> Result<()> {
