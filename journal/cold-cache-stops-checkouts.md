@@ -19,4 +19,4 @@ That takes a disk that is slow enough, which explains why only long runs on a bu
 **Cost.** Reads may hold up to half of what is free of a shard's 128 MiB for requests. One that finds no room depends on the page cache, as before.
 Each cold checkout still waits for the disk, behind older reads.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check read it, and found no fault in the accounting or the wake-ups. It ran nothing.

@@ -791,6 +791,9 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 ## Open files
 
 `a_table_keeps_few_files_open_however_many_runs_it_has` is no longer expected to fail. It opens its table through the limit that a node now puts on its disks, has the same runs and the same bound, and also reads every row.
+| A replaced leader that had a write under way comes back after 300 ms at least, and its monotonic clock shows that. | Its write makes the copy [a second old disk](replaced-machine-returns.md), which the faults' own rule forbids. | It leaves out that case when no clock shows the pause. The case with a clock is fixed. |
+| `a_shard_whose_disks_have_all_gone_back_halts…` vouches with `--accept-loss`. | [That now needs the flag](vouch-needs-no-flag.md). | Stricter: it first demands the refusal. |
+| Two tests in `losses.rs` of a decision group that goes on from old disks vouch a second time, for its halted leader. | The first vouch [no longer switches off the roll call](vouch-needs-no-flag.md). | Stricter: they now demand the halt, and then all that they did. |
 
 ## A planted bug that a read's pins would hide
 
@@ -802,3 +805,12 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 | change | why | as strict? |
 |---|---|---|
 | The simulator counts the catalog as stuck if its leader awaits only decision groups that need an operator | [It now has to wait for those](restored-catalog-outwaits-a-group.md), as a shard's new leader always did. The simulator demanded a commit of it before vouching for them, and a fresh seed failed. | It excuses commits and reads for that wait, which is the fix's recorded cost. Outcomes are demanded as before. The catalog gets no `vouch` of its own, and has five seconds from the group's. `losses::a_rebooted_catalog_goes_on_once_the_group_that_it_waits_for_is_vouched_for` fails without the change. |
+With [a read's pins](cold-cache-stops-checkouts.md), a scan that starts again finds its blocks, so `read-starts-again-after-a-miss` would go unseen. Its test now runs a second time, with no memory for pins.
+An independent check asked for that, in place of a second edit to the planted bug. The test's demands are unchanged.
+
+## Two tests of overload that had been eased
+
+| test | now |
+|---|---|
+| Admission's overloaded shard was [given 3 s for 1](#the-clients-gate-and-two-changes-that-had-missed-their-review) | The original is back beside it, as [an expected failure](overload-is-noticed-late.md). |
+| Overloaded windows needed only 90% of an equal share | It demands exactly equal ones again. |

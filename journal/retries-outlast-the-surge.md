@@ -38,4 +38,5 @@ more time. It failed eight tests, since a busy key or a silent shard then held u
 At first all HTTP calls shared one window, and every connection paused. An independent check found that 2,000 readers of an absent shard then had two thirds of a buyer's commits refused on an idle cluster,
 and that a read of 3 MB took 3 s. Both were taken out.
 
-**Checked.** An independent check tried an absent shard and large transfers, and found those two faults.
+**Checked.** An independent check tried an absent shard and large transfers, and found those two faults, and later that they were gone. Under a surge of HTTP buyers at five times the capacity, its sales stayed
+near capacity with no aborts, but its machine was too noisy to time the recovery. By reading, it found no false answer and no key held beyond the five seconds.

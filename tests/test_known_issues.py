@@ -34,7 +34,6 @@ def test_script(name):
 
 # The recorder's settings, and its checks that the bug fails.
 RECORDED = {
-    "short-pause-jams-commits": ("RATE=0.5 FAULTS=^pause:everything", "resumes|unlock-5s"),
     "slow-start-at-the-peak": (
         "RATE=1.0 SHAPE=brambleway REPLICAS=5 LAYOUT=init DISK=20G FAULTS=^power:",
         "outcome-5s|unlock-5s|resend-5s",

@@ -192,8 +192,7 @@ mod tests {
         let mut model = Model::default();
         for capacity in [200, 20, 100] {
             let (rates, wait_ms) = model.run(&[1_000; 4], capacity, 10);
-            assert!(rates.iter().sum::<usize>() >= capacity, "{rates:?}");
-            assert!(rates.iter().all(|rate| 4 * rate >= capacity * 9 / 10), "{rates:?}");
+            assert_eq!(rates, [capacity / 4; 4]);
             assert!((200..=300).contains(&wait_ms), "{wait_ms} ms at {capacity} a millisecond");
         }
     }

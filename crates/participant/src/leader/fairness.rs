@@ -30,8 +30,8 @@ pub enum Flow {
     LongReads(u64),
     /// The one [long branch](super::long_branches) that is being evaluated.
     LongBranch,
-    /// What branches keep of what they have had fetched. It is never queued. As one flow, it leaves
-    /// at least half of the memory to the requests themselves.
+    /// What branches keep of what they have had fetched. It is never queued. As one flow, it takes
+    /// at most half of the memory that is free.
     Pins,
     /// The same for reads, which so cannot leave the branches none.
     PinsOfReads,

@@ -91,7 +91,13 @@ fn a_long_read_ends_though_its_first_blocks_are_evicted_before_its_last_are_read
 /// Reading ahead fetches the scan above in so few rounds that it could start again after each.
 #[test]
 fn a_read_of_more_blocks_than_it_can_fetch_between_two_evictions_ends() -> Result<()> {
-    let setup = Setup::steady(Shape::default());
+    // The second leaves the shard no memory for pins.
+    [Tuning::default().backlog_bytes, 1].into_iter().try_for_each(long_cold_read_ends)
+}
+
+fn long_cold_read_ends(backlog_bytes: usize) -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.backlog_bytes = backlog_bytes;
     let tuning = Tuning { checkpoint_table_bytes: 1, block_bytes: 64, ..setup.tuning };
     let mut script = Script::with(Setup { tuning, ..setup });
     let seats = (0..1_000).map(|seat| ops::put("block", &seat.to_string(), "sold"));

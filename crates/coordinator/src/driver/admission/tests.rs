@@ -130,6 +130,17 @@ fn an_overloaded_shard_works_at_its_full_rate_behind_a_short_queue() {
     assert_eq!((after.turned_away, after.longest_wait), (0, ms(2)));
 }
 
+// Known issue: overload-is-noticed-late
+#[test]
+#[should_panic(expected = "the queue is still long")]
+fn the_queue_is_short_from_the_second_second_of_an_overload() {
+    let mut model = Model::new([20, 20], ms(2));
+    model.run([60, 0], 1_000);
+    let [overloaded, _] = model.run([60, 0], 2_000);
+    assert_eq!(overloaded.served, 20 * 2_000);
+    assert!(overloaded.longest_wait < ms(400), "the queue is still long: {overloaded:?}");
+}
+
 #[test]
 fn a_very_slow_shard_is_sent_no_more_than_it_can_answer_in_time() {
     let mut model = Model::new([1, 1], ms(2));
