@@ -1,13 +1,17 @@
-# Connections' buffers are charged to no budget
+# Connections' buffers were charged to no budget
 
-**Open.** It can cost a node its memory, and so time. It gives no wrong answer.
+**How it showed.** A connection that stopped one byte short of an HTTP/2 frame of 128 KiB held that much, with its buffers for TLS and for writing on top. An application's token could open
+some 16,000 connections to each coordinator, which made gigabytes whatever `--memory-mib` said.
 
-**How it shows.** A connection that stops one byte short of an HTTP/2 frame of 128 KiB holds that much until it fails to answer a ping, with its buffers for TLS and for writing on top. An idle one was measured at 20 KiB. An application's token may open
-some 16,000 connections to each coordinator, which makes gigabytes that `--memory-mib` does not count. Without a token, 512 can be held, for 10 s each.
+**Cause.** The buffers belong to `h2` and `rustls`, which do not report their sizes. Only the number of connections bounded them, and that did not depend on the node's memory.
 
-**Cause.** The buffers belong to `h2` and `rustls`, which do not report their sizes.
+**Fix.** A frame may have 16 KiB. Each connection is reckoned at its worst, an estimated 256 KiB, and a node takes only as many as fit in half of its budget (`crates/server/src/memory.rs`).
+There was a deadline already: a connection that has stalled cannot answer the ping that comes after 60 s, and is closed 20 s later.
 
-**What was considered.** Nothing was built. Frames of 16 KiB would cut the largest part, at a cost to streams that has not been measured, and would charge nothing. To charge each connection its worst case, an estimated 0.5 MiB,
-would leave a node with a budget of 256 MiB only 512 callers, which would shut out ordinary pools of connections. A lower limit on open files does that for an operator who wants it.
+**Tests.** `hostile::a_connection_that_stops_in_the_middle_of_a_frame_holds_little`, and `a_smaller_budget_allows_fewer_connections_but_never_too_few_for_ordinary_pools`.
 
-**Test.** `hostile::a_connection_that_stops_in_the_middle_of_a_frame_holds_little`, an expected failure.
+**Cost.** A node with a budget under 8 GiB takes fewer than 16,384 connections: 4,096 on a store node by default, and never under 1,664. A large batch is cut into more frames, whose cost has not been measured at the peak.
+
+**What stays.** This is a bound and not a count. It comes on top of what the replicas have, and the worst case is an estimate. One token can still take all of the callers' connections.
+
+**Checked.** Nobody else has tried to break it yet.

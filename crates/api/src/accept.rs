@@ -60,8 +60,13 @@ struct Door {
     unread: Semaphore,
 }
 
-pub async fn for_ever(listener: TcpListener, files: usize, tls: Option<TlsAcceptor>, api: Api) {
-    let connections = CONNECTIONS.min(files);
+pub async fn for_ever(
+    listener: TcpListener,
+    connections: usize,
+    tls: Option<TlsAcceptor>,
+    api: Api,
+) {
+    let connections = CONNECTIONS.min(connections);
     let strangers = STRANGERS.min(connections / 4);
     let door = Arc::new(Door {
         router: router(api.clone()),

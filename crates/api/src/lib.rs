@@ -61,10 +61,10 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Accepts connections until the future is dropped. Those that are open are served for as long
 /// as the runtime lives, so a node that is leaving can still answer what it has taken.
-/// They take no more than `files` file descriptors.
+/// No more than `connections` are open at once.
 pub async fn serve(
     listener: TcpListener,
-    files: usize,
+    connections: usize,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
@@ -77,7 +77,7 @@ pub async fn serve(
     tokio::spawn(async move { ids.follow(me, &node).await });
     let Api { keyring, node, .. } = api.clone();
     tokio::spawn(async move { keyring.follow(&node).await });
-    accept::for_ever(listener, files, tls.map(TlsAcceptor::from), api).await;
+    accept::for_ever(listener, connections, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }
 

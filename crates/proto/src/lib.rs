@@ -27,10 +27,11 @@ pub const BATCH_BYTES: usize = 256 << 10;
 pub const BATCH_CALLS: usize = 4_096;
 /// The largest message that a server takes: a batch, ending in the largest request.
 pub const MESSAGE_BYTES: usize = limits::REQUEST_BYTES + 2 * BATCH_BYTES;
-/// HTTP/2 settings for both ends. The defaults, 64 KiB and 16 KiB, would stall a busy stream for
-/// a round trip every hundred checkouts.
+/// HTTP/2 settings for both ends. The default window, 64 KiB, would stall a busy stream for a round
+/// trip every hundred checkouts.
 pub const WINDOW_BYTES: u32 = 8 << 20;
-pub const FRAME_BYTES: u32 = 128 << 10;
+/// The least that HTTP/2 allows. A connection keeps a buffer as large as its largest frame.
+pub const FRAME_BYTES: u32 = 16 << 10;
 
 /// The `Call` of the `.proto` file, with its request left encoded; on the wire they are the same.
 /// A client thus encodes a request once however often it is sent, and a server decodes one

@@ -45,7 +45,7 @@ impl Edge {
 
 pub fn start(
     listener: TcpListener,
-    files: usize,
+    connections: usize,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
@@ -64,7 +64,8 @@ pub fn start(
     });
     let (end, ended) = mpsc::sync_channel(1);
     let unanswered = Arc::<AtomicUsize>::default();
-    let serving = serve_until_signal(listener, files, tls, topology, me, node, unanswered.clone());
+    let serving =
+        serve_until_signal(listener, connections, tls, topology, me, node, unanswered.clone());
     runtime.spawn(async move {
         let _ = end.send(serving.await);
         bell.ring();
@@ -74,7 +75,7 @@ pub fn start(
 
 async fn serve_until_signal(
     listener: TcpListener,
-    files: usize,
+    connections: usize,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
@@ -85,7 +86,7 @@ async fn serve_until_signal(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     tokio::select! {
-        result = ledgerline_api::serve(listener, files, tls, topology, me, node.clone()) => {
+        result = ledgerline_api::serve(listener, connections, tls, topology, me, node.clone()) => {
             return result;
         }
         _ = terminate.recv() => {}

@@ -88,14 +88,16 @@ pub fn run(config: Config) -> Result<()> {
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
     let clock = os::clock(Default::default());
-    let tuning = memory::tuning(config.memory_bytes, topology.groups_of(me).count().max(1));
+    let replicas = topology.groups_of(me).count().max(1);
+    let tuning = memory::tuning(config.memory_bytes, replicas);
+    let connections = files.clients.min(memory::connections(&tuning, replicas));
     let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 
     let sleeper = Sleeper::new()?;
     let api_tls = tls.as_ref().map(|tls| tls.api.clone());
-    let edge = edge::start(clients, files.clients, api_tls, topology.clone(), me, sleeper.bell())?;
+    let edge = edge::start(clients, connections, api_tls, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
         .with_strangers(files.strangers);
     CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;

@@ -4,6 +4,10 @@ use std::{fs, path::Path};
 
 use ledgerline_protocol::Tuning;
 
+/// What the HTTP and TLS libraries can keep for one client, which they do not report: a frame, a request's
+/// head, a record each way, and what waits to be written. Estimated. An idle connection has a tenth of it.
+const CONNECTION_BYTES: usize = 256 << 10;
+
 /// For each of a node's replicas. Without a budget they get the usual amount, unless that would leave less
 /// than half of the machine or container to the page cache.
 pub fn tuning(budget_bytes: Option<usize>, replicas: usize) -> Tuning {
@@ -15,6 +19,11 @@ pub fn tuning(budget_bytes: Option<usize>, replicas: usize) -> Tuning {
         tracing::warn!(budget_bytes, least_bytes, "a backlog could exceed the memory budget");
     }
     Tuning::within(budget_bytes / replicas)
+}
+
+/// How many clients' connections fit, at their worst, in half as much again as the replicas have.
+pub fn connections(tuning: &Tuning, replicas: usize) -> usize {
+    tuning.memory_bytes.max(Tuning::LEAST_MEMORY_BYTES) * replicas / 2 / CONNECTION_BYTES
 }
 
 /// The machine's memory, or the lowest limit of this process's control groups. Only Linux says.
@@ -38,6 +47,12 @@ fn available(root: &Path) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_smaller_budget_allows_fewer_connections_but_never_too_few_for_ordinary_pools() {
+        let within = |mib: usize| connections(&tuning(Some(mib << 20), 2), 2);
+        assert_eq!([256, 2_048, 4_096].map(within), [3_328, 4_096, 8_192]);
+    }
 
     #[test]
     fn the_lowest_limit_of_any_enclosing_group_counts() {

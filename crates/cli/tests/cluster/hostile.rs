@@ -343,10 +343,8 @@ async fn a_web_page_from_elsewhere_cannot_use_a_local_cluster() {
     assert_eq!(wire.call("GET /v1/status", &own, "").0, 200);
 }
 
-// Known issue: connections-hold-buffers
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "half-sent frames took")]
 async fn a_connection_that_stops_in_the_middle_of_a_frame_holds_little() {
     const CONNECTIONS: u64 = 400;
     let cluster = Cluster::small().await;
