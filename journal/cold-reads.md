@@ -16,7 +16,7 @@ reads under way, and we need no pool of threads: one lane waits for them, 128 at
   They still stopped at the end of a run, and each further run cost four waits: its index, its filter, its first block and the rest (seed 17086064616).
   The 16 are now counted through the whole layer, and a scan does not ask the filter about a run's last family. In `table/tests/cold.rs`,
   a scan through 74 short runs waited 296 times, and now waits 28 times. That test is the evidence, since the change also alters the seed's history.
-- **A lookup** that misses in one layer asks the older ones too, so it takes three rounds of the disk however many there are. Before that, seed 182
+- **A lookup** that misses in one layer asks the older ones too, [until a filter says yes](cold-cache-stops-checkouts.md), so it takes three rounds of the disk however many there are. Before that, seed 182
   missed the five-second bound: a decision leader with a slow disk read one filter after another.
 - **A replay** must keep its order. While one commit waits, the leader evaluates the later ones and throws the results away.
 - **A request about an old id** is set aside at its decision leader before anything is done for it. A new id reads nothing. This was not timed.

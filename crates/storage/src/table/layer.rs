@@ -58,6 +58,15 @@ impl Layer {
         }
     }
 
+    /// Whether its filter is in memory, and says that it probably has the key.
+    pub fn is_known_to_hold(&self, key: &[u8], hash: u64) -> bool {
+        self.reaching(key).first().is_some_and(|run| {
+            run.filter_line(hash).is_some()
+                && self.start(key) == key
+                && matches!(run.may_hold(key, hash), Ok(true))
+        })
+    }
+
     /// See [`Reader::filter_line`].
     pub fn filter_line(&self, key: &[u8], hash: u64) -> Option<&u8> {
         self.reaching(key).first()?.filter_line(hash)

@@ -229,9 +229,16 @@ impl Table {
             let mut rows = match layer.find(key, hash) {
                 Ok(Some(rows)) => rows,
                 Ok(None) => continue,
-                // The key may be in an older layer, so what those need is read at the same time.
+                // While filters are missing, the key may be in an older layer, so what those need is read
+                // at the same time. But a busy key is in most layers, and only the newest is likely to matter.
                 Err(Fault::Miss(mut miss)) => {
-                    layers.try_for_each(|older| miss.absorb(older.find(key, hash)).map(drop))?;
+                    let mut last = layer;
+                    while !last.is_known_to_hold(key, hash)
+                        && let Some(older) = layers.next()
+                    {
+                        miss.absorb(older.find(key, hash))?;
+                        last = older;
+                    }
                     return Err(Fault::Miss(miss));
                 }
                 Err(fault) => return Err(fault),

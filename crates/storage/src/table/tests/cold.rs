@@ -103,9 +103,13 @@ fn cold_table(has_cache: bool) -> Table {
     while let Some(job) = table.merge(&Retention::everything(), u64::MAX) {
         assert!(table.adopt(job.run().unwrap()));
     }
+    reopen_cold(&table, &tuning, has_cache)
+}
+
+fn reopen_cold(table: &Table, tuning: &Tuning, has_cache: bool) -> Table {
     let runs: Vec<_> = table.runs().map(|run| run.info).collect();
     let layers: Vec<_> = table.layers().collect();
-    Table::open(Arc::new(ColdDisk(table.disk.clone(), has_cache)), &runs, &layers, &tuning).unwrap()
+    Table::open(Arc::new(ColdDisk(table.disk.clone(), has_cache)), &runs, &layers, tuning).unwrap()
 }
 
 /// Reads the rows from `next` on, and counts them off.
@@ -162,4 +166,28 @@ fn lookups_that_start_again_miss_each_piece_once_and_keep_within_their_room() {
     assert_eq!(waits, 3, "for the filters, the indexes and the blocks");
     assert_eq!(look_up_all_at_once(0), None);
     assert!(look_up_all_at_once(bytes - 1).is_some(), "pages that the table has make room");
+}
+
+/// As a busy account is, on a replica that has been a follower and has merged little.
+#[test]
+fn a_key_that_is_in_every_layer_is_fetched_from_the_newest_alone() {
+    const LAYERS: usize = 40;
+    let tuning = Tuning::default();
+    let mut table = empty_table(&tuning);
+    for layer in 0..LAYERS as u8 {
+        table.push(&key(1, 7), |row| row.push(layer));
+        flush(&mut table);
+    }
+    let (table, mut pieces) = (reopen_cold(&table, &tuning, true), Vec::new());
+    let newest = loop {
+        match table.values(&key(1, 7), |row| ControlFlow::Break(row[0])) {
+            Err(Fault::Miss(miss)) => {
+                pieces.push(miss.pieces());
+                miss.fetch(|| ()).run().unwrap();
+            }
+            found => break found.unwrap(),
+        }
+    };
+    // All the filters at once, which are then kept, and one page of an index, and one block.
+    assert_eq!((newest, pieces), (Some(LAYERS as u8 - 1), vec![LAYERS, 1, 1]));
 }
