@@ -632,7 +632,7 @@ An independent check read the change, and found that it only adds a test.
 | Four planted bugs follow renamed code | | They plant the same bugs. |
 
 An independent check read these, but not the planted bugs. It found the checkers stricter, and the replaced test stricter for a minority of clocks but **weaker where most clocks and all ids are wrong**. The script for that case was added in answer, and has had no review.
-The old test has since been put back, and [the code mended](outcomes-after-an-outage.md). It now also begins at every point of a period and after quiet spells, and lets nothing expire early.
+The old test has since been put back, and [the code mended](outcomes-after-an-outage.md). It now also begins at every point of a period and after quiet spells, and lets nothing expire early. An independent check found it stricter.
 
 ## A script that needed a commit after the last checkpoint
 
@@ -708,6 +708,9 @@ Three more changes came of reading every test for such races. None of those test
 |---|---|---|
 | The liar in `a_store_that_claims_commits_which_never_were_halts_no_other` answers each question, where it repeated one claim | [A claim without the question's nonce is now ignored](stale-answer-ends-roll-call.md), so the test would have passed with the bug still there. | The same claim and demand. It still fails, as expected. |
 | `traitor.rs` and the `tangle` story's grudges know the new messages | They were surveys before. | The same. |
+
+An independent check read these, and found them as strict.
+
 ## Clocks that give a suspended machine away
 
 A node now [steps down when its wall clock jumps ahead](brief-snapshot-forgets-a-vote.md). The simulator's suspended machines woke with just such a jump, so tests of a leader that does not know it is deposed no longer had one.
@@ -737,6 +740,9 @@ where they had one. The test that no distance brings elections goes on to round 
 | change | why | as strict? |
 |---|---|---|
 | `an_administrator_cancels_an_id_for_no_other_application` is replaced by `an_administrator_who_names_the_wrong_application_stops_a_sale_that_has_yet_to_arrive` | It demanded that a sale commit after an administrator had been told `cancelled`, which is [the bug](admin-calls-a-sale-cancelled.md). | Its reason was that no other application may learn of the id. The new test demands that directly. The refusal after a commit is demanded by the test before it, which now catches `admin-sees-one-application`. |
+
+An independent check agreed that the old test demanded the bug, and found the new one stricter.
+
 ## A node that was told to exit
 
 `mishaps::a_cluster_file_that_cannot_work_is_refused_before_anything_changes` failed in three runs of three on crowded cores. It started nodes with `--exit-with-stdin` and no input, so a node could
@@ -748,6 +754,9 @@ exit with 0, as told, before it had printed its refusal. The input now stays ope
 |---|---|---|
 | The test of `unavailable` in `reasons.rs` is split, and its half about a late timestamp demands "unknown" | It demanded a reason that [blames a store for the catalog's silence](reasons-wider-than-promised.md). | The same times. It now also demands that the keys are held until the deadline and freed after it, and that the same id can then commit. |
 | `a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_is_aborted` is now `..._takes_no_effect` | The same reason. | It demands "unknown", and then that `resolve` finds no commit. |
+
+An independent check agreed that the old tests demanded an untrue reason, and that the new ones ask more.
+
 ## A starved leader that succeeds itself
 
 `a_replica_that_was_slow_only_while_it_led_stays_the_next_time` gave its replica no successor, and so demanded [the defect](starved-winner-keeps-its-groups.md). It now gives it one that
