@@ -13,5 +13,5 @@ A slow read causes no detour, since the questions do not queue behind reads. The
 
 **Cost.** The first read after a cut waits for up to 1.6 s, and later ones take one more hop. A helper that is cut off too costs a resend, 0.4 s. The peer protocol has two more messages.
 
-**Checked.** An independent check had a store send answers of 19 MB that nobody had asked for. At first they were all passed on, and commits to other stores fell by three quarters. A helper now remembers what it has relayed.
+**Checked.** An independent check had a store send answers of 19 MB that nobody had asked for. At first they were all passed on, and commits to other stores fell by three quarters. A helper now remembers what it has relayed, and the same attack then cost nothing.
 A store that lies can still answer a real read with a large frame.

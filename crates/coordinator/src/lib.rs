@@ -259,10 +259,10 @@ impl Coordinator {
             | (ToCoordinator::RelayedReadings { shard, read, result }, None) => {
                 self.gateway.handle_readings(read, shard, result, &mut self.shared);
             }
-            (ToCoordinator::Readings { read, origin: Some(to), result }, Some(shard)) => {
-                if self.shared.detours.end_relay((to, read, shard)) {
-                    self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
-                }
+            (ToCoordinator::Readings { read, origin: Some(to), result }, Some(shard))
+                if self.shared.detours.end_relay((to, read, shard)) =>
+            {
+                self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
             }
             (ToCoordinator::RelayRead(shard, read), None) => {
                 self.shared.directory.doubt(shard);

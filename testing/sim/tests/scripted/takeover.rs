@@ -84,7 +84,7 @@ fn a_leader_keeps_its_shard_while_commits_of_megabytes_cross_slow_links() -> Res
     script.hold(|(from, _), message| from == ORDERS[0] && message.contains("Announce"));
     for commit in 0..3 {
         let put = |key: u64| {
-            let body = Json(format!(r#""{}""#, noise(250_000, 12 * commit + key)).into());
+            let body = Json(format!(r#""{}""#, noise(250_000, 12 * commit + key)));
             ops::doc(&commit.to_string(), &key.to_string(), doc::Change::Put(body), None)
         };
         script.commit_unlogged(C2, (0..12).map(put).collect())?;
