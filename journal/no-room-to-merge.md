@@ -13,7 +13,7 @@ there was. And a job that found the disk full waited with its half-written file,
 - A replica that has been short for three seconds gives its merges half of whatever is left.
 - A flush, a merge, a copy or an archive that finds the disk full gives up. The replica counts as full for half a second, and tries again.
 - A compaction that waits for a checkpoint which does not fit goes ahead with what the last one allows.
-- A second file of ballast, a 256th of the table and between 256 KiB and 16 MiB, is removed when merges cannot go on without it.
+- A second file of ballast, a 256th of the table and between 256 KiB and 16 MiB, is removed when merges cannot go on without it. If the log then still has no room, the first goes too.
 
 **Tests.** In `testing/sim/tests/scripted/cramped.rs`: `a_group_frees_its_expired_rows_however_little_room_it_has`, `so_it_does_if_its_runs_are_larger_than_all_the_room_that_it_can_find` and
 `a_flush_or_a_merge_that_finds_the_disk_full_gives_up_and_is_tried_again`. In the table's own tests, `a_merge_needs_less_room_than_any_of_its_runs_has`.
@@ -25,4 +25,6 @@ cannot be dropped before the next, which needs room for the rows in memory: up t
 
 **Tried before.** Letting merges take more of the reserve, and giving up the log's spare files. Both are kept, and were not enough.
 
-**Who tried to break it.** An independent check brought the old fault about on disks of 800 MB, by restarting replicas in turn under overwrites. With the fix, its script ends with writes going on. None has attacked the fix yet.
+**Who tried to break it.** An independent check brought the old fault about on disks of 800 MB, by restarting replicas in turn under overwrites. With the fix, its script ends with writes going on.
+A second read the trimming, and filled disks of 240 to 300 MB to the last byte again and again under overwrites and deletions, with 257 kills of replicas that had trimmed runs, and 12 wipes. No row was lost, and all ended healthy.
+It found that a copy did not rest on a full disk, and that a failed sync of the directory could pass for a lack of room. Both are fixed, and the first has a test.

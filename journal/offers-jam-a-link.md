@@ -17,4 +17,4 @@ with which Raft probes a follower at every heartbeat. The others have a few hund
 
 **Cost.** A copy takes three more round trips to reach its full chunk size, and a lost chunk one more to be sent again. Three messages have a new field, within the unreleased peer protocol 6.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read it for an answer that is withheld for ever, and for a state that is installed with another offer's runs, and found neither. It tried no slow link.

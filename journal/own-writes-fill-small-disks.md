@@ -16,7 +16,8 @@ Once the room was gone, there was [none to merge in](no-room-to-merge.md).
 
 - The log is written again one file at a time, oldest entries first, so that needs little room however long it is. It begins once the waste is half of the free space, and merges wait for it. A damaged log is mended in the same way.
 - A replica whose log would take the room for its copy counts as short. If the group depends on it, the group refuses new work until the copy is complete.
-- No entry but a tiny one may take the last of the room, on a leader or a follower. A commit that cannot be logged yet stays in its decision group's feed.
+- No entry but a tiny one may take the last of the room, on a leader or a follower. A commit that cannot be logged yet stays in its decision group's feed. Coordinators go on for as long as their log's files can be reused, since an undecided transaction holds locks.
+- On a small disk a follower takes a burst one file's worth at a time, since a file can be freed only whole.
 - A leader refuses new work by what will be free once it has written what it owes.
 
 **Tests.** In `testing/sim/tests/scripted/cramped.rs`: `entries_leave_room_for_a_copy_while_only_one_replica_has_a_table`, `merges_do_not_fill_the_disk_with_their_own_records`, and the seeds that failed.
@@ -26,4 +27,5 @@ The simulator asserts there that no replica's own write finds its disk full.
 
 **What failed on the way.** Moving a third of the free space in each frame made oversized files, which could not be freed by degrees. Ending each such frame with a whole checkpoint record wasted as much as it saved.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read the moved log for replay from any suffix, cuts and torn frames, and ran 300 seeds of crashes and power cuts on full disks, which were clean. One of its 240 seeds of
+the cramped test failed: a replica applied entries into the room that its log was being moved to. That is fixed, and the seed is kept.

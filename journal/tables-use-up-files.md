@@ -15,4 +15,5 @@ A file with unsynced writes is never closed, since its sync must see any error.
 
 **Cost.** One uncontended lock for each read. With more files than descriptors, some lookups wait for a fetch.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read the locking, and ran nodes with the lowest limit that they accept, with up to 96 runs, 103 kills and 7 wipes. Every row was right. It found by reading that
+the renaming could fail on a full disk, and the file is now kept open in that case. Its runs never needed a renaming.

@@ -2,8 +2,9 @@
 //!
 //! A reserve is only a promise that replicas make to themselves. Ballast is files that really take the room.
 //! One is removed by a start that must rebuild the replica, and the other when merges cannot go on without it.
+//! If even the log then has no room, the first goes too: until the log can be written, nothing can be deleted.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use ledgerline_storage::directory::{self, BALLAST, MERGE_BALLAST};
 use ledgerline_storage::{Job, Lane};
@@ -15,10 +16,13 @@ const START_BYTES: u64 = 256 << 10;
 /// The shortest steps of a merge grow with the table, up to a limit. This is enough for several.
 const TABLE_DIVISOR: u64 = 256;
 const MOST_MERGE_BYTES: u64 = 16 << 20;
+/// A log that has waited so long for room will not get any otherwise.
+const LOG_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Ballast {
     is_laid: bool,
+    is_spent: bool,
     /// The size of the one for merges. It is 0 after a start, which does not look.
     merge_bytes: u64,
     is_removed: bool,
@@ -29,6 +33,7 @@ impl Replica {
     pub(crate) fn tend_ballast(&mut self) {
         let least_bytes = START_BYTES.min(2 * self.tuning.segment_bytes);
         if !self.room.is_short() && !mem::replace(&mut self.ballast.is_laid, true) {
+            self.ballast.is_spent = false;
             self.lay_ballast(BALLAST, least_bytes);
         }
         let share = (self.table.disk_bytes() / TABLE_DIVISOR).next_power_of_two();
@@ -38,14 +43,36 @@ impl Replica {
             self.lay_ballast(MERGE_BALLAST, bytes);
         }
 
-        let is_wanted = self.room.space().free_bytes < LEAST_BYTES
-            || self.room.has_settled() && self.has_merge_left() && !self.is_freeing_room();
-        if is_wanted && !mem::replace(&mut self.ballast.is_removed, true) {
+        // A merge that waits for lent runs has no use for the room, and entries would take it.
+        let is_full = self.room.space().free_bytes < LEAST_BYTES;
+        let is_for_merge = self.room.has_settled()
+            && self.has_merge_left()
+            && !self.is_freeing_room()
+            && self.transfers.offered_below() == 0;
+        if (is_full || is_for_merge) && !mem::replace(&mut self.ballast.is_removed, true) {
             self.ballast.merge_bytes = 0;
-            let disk = self.disk.clone();
-            let remove = Job::new(Lane::Cleanup, move || disk.remove_if_there(MERGE_BALLAST));
-            self.spawn(remove, |()| Finished::Chore);
+            // A start that finds no room may be unable to write even its first frame.
+            let is_starting = is_full && self.ticks <= 1;
+            self.remove_ballast(if is_starting {
+                &[MERGE_BALLAST, BALLAST]
+            } else {
+                &[MERGE_BALLAST]
+            });
+        } else if is_full && self.write_age() > LOG_WAIT && !self.ballast.is_spent {
+            (self.ballast.is_laid, self.ballast.is_spent) = (false, true);
+            self.remove_ballast(&[BALLAST]);
         }
+    }
+
+    /// Removes the first of these that is there.
+    fn remove_ballast(&mut self, names: &'static [&'static str]) {
+        let disk = self.disk.clone();
+        let remove = Job::new(Lane::Cleanup, move || {
+            let found = disk.list()?;
+            let name = names.iter().find(|name| found.iter().any(|it| it == *name));
+            name.map_or(Ok(()), |name| disk.remove_if_there(name))
+        });
+        self.spawn(remove, |()| Finished::Chore);
     }
 
     fn lay_ballast(&mut self, name: &'static str, bytes: u64) {

@@ -32,6 +32,10 @@ impl Replica {
     }
 
     pub(crate) fn keep_log_small(&mut self) {
+        // Usually a frame asks for the next file, but there may have been none since the start.
+        if self.log.is_outgrowing_its_file() {
+            self.prepare_segment();
+        }
         if self.rewriting.until_frame.is_some() || self.is_log_wasteful() {
             self.rewrite_log();
         }
@@ -70,9 +74,13 @@ impl Replica {
 
     fn is_log_wasteful(&mut self) -> bool {
         let spare_bytes = self.room.space().free_bytes.saturating_sub(self.room.copy_bytes);
-        let allowed = (spare_bytes / 2).max(2 * self.tuning.segment_bytes);
+        let file_bytes = self.tuning.segment_bytes;
+        // It must begin while there is still room to.
+        let is_last_chance = self.room_for_log() < 3 * file_bytes + LEAST_BYTES;
+        let allowed =
+            if is_last_chance { file_bytes / 2 } else { (spare_bytes / 2).max(2 * file_bytes) };
         let is_crowding = self.is_log_crowding_disk();
-        if self.log.needed_bytes() <= allowed && !is_crowding {
+        if self.log.needed_bytes() <= allowed.max(2 * file_bytes) && !is_crowding {
             self.rewriting.least_waste_bytes = 0;
             return false;
         }
@@ -147,7 +155,10 @@ impl Replica {
     /// also does while a copy would not fit without them either, because until then only the log needs room.
     /// But a group that takes no writes has no use for spare files, and a merge may be waiting for their room.
     fn most_log_bytes(&self) -> u64 {
-        if self.room.is_ample() && !self.is_tight() || self.replacing.awaits_room() {
+        // Frames that are being moved can have a file sooner than the room from its removal.
+        let is_rewriting = self.rewriting.owed_bytes > 0;
+        if self.room.is_ample() && !self.is_tight() || self.replacing.awaits_room() || is_rewriting
+        {
             u64::MAX
         } else if self.is_group_refusing() && self.has_merge_left() && !self.is_freeing_room() {
             0

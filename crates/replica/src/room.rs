@@ -269,6 +269,7 @@ impl Replica {
                 false
             }
             MessageType::MsgAppend if !self.can_store(bytes_of(&message.entries)) => true,
+            MessageType::MsgAppend if self.would_overgrow_log(bytes_of(&message.entries)) => true,
             MessageType::MsgAppend if self.is_group_refusing() => {
                 message.commit > self.last_index() && !self.has_room_to_log(message)
             }
@@ -321,6 +322,15 @@ impl Replica {
         let owed = owed.saturating_sub(self.table.ahead().len() as u64);
         let reused = self.log.reusable_bytes().min(self.tuning.segment_bytes).min(stepped + bytes);
         self.floor_bytes() + owed + 2 * (stepped + bytes) - reused <= self.room.space.free_bytes
+    }
+
+    /// A burst goes into one file of the log, which can be freed only whole, and so only with as much room again.
+    /// The wait ends with the next frame, or when the next file is ready.
+    fn would_overgrow_log(&self, bytes: u64) -> bool {
+        let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        let before = stepped + self.log.open_bytes() as u64 + self.log.outgrown_bytes();
+        let most = (self.room.reserve_bytes() / 4).max(self.tuning.segment_bytes);
+        bytes > FEW_BYTES && before > 0 && before + bytes > most
     }
 
     /// A leader's next entry has some of the rows that are ahead of its log.

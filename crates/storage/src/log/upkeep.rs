@@ -64,6 +64,11 @@ impl Log {
         self.offset >= self.spec.bytes && !(0..self.segments.len()).any(|it| self.is_free(it))
     }
 
+    /// What that file has so far, or else 0.
+    pub fn outgrown_bytes(&self) -> u64 {
+        if self.is_outgrowing_its_file() { self.offset } else { 0 }
+    }
+
     pub fn largest_needed_segment_bytes(&self) -> u64 {
         let needed = (0..self.segments.len()).filter(|&index| !self.is_unneeded(index));
         needed.map(|index| self.segments[index].bytes).max().unwrap_or(0)

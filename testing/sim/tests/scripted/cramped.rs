@@ -400,5 +400,5 @@ fn nothing_stays_full_whatever_happens_to_one_replica_at_a_time() -> Result<()> 
 /// In each of these, two replicas were without a table, and logs that could not be cut took the last room.
 #[test]
 fn nor_does_anything_in_the_runs_that_once_failed() -> Result<()> {
-    [161, 171, 273, 1_200].into_iter().try_for_each(churn)
+    [161, 171, 273, 1_200, 4_697, 4_735].into_iter().try_for_each(churn)
 }
