@@ -823,3 +823,7 @@ An independent check asked for that, in place of a second edit to the planted bu
 |---|---|
 | Admission's overloaded shard was [given 3 s for 1](#the-clients-gate-and-two-changes-that-had-missed-their-review) | The original is back beside it, as [an expected failure](overload-is-noticed-late.md). |
 | Overloaded windows needed only 90% of an equal share | It demands exactly equal ones again. |
+## A disk that was full for a moment
+
+The simulator demands that no replica call itself short of disk unless it has found its disk limited. It counted reading the free space and writing, but not a refusal to make a file. A replica that is refused so
+now gives up its job instead of exiting, and rightly counts as full for half a second. That refusal now counts too. A replica that has met no full disk is held to the same rule as before.

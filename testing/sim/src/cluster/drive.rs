@@ -95,6 +95,7 @@ impl DriveState {
     }
 
     fn make_room(&mut self) -> io::Result<()> {
+        self.has_been_limited |= self.full;
         if self.full { self.fail(ErrorKind::StorageFull) } else { Ok(()) }
     }
 
