@@ -157,8 +157,8 @@ impl Replica {
     fn most_log_bytes(&self) -> u64 {
         // Frames that are being moved can have a file sooner than the room from its removal.
         let is_rewriting = self.rewriting.owed_bytes > 0;
-        if self.room.is_ample() && !self.is_tight() || self.replacing.awaits_room() || is_rewriting
-        {
+        let is_waiting = self.replacing.awaits_room() && !self.room.is_short();
+        if self.room.is_ample() && !self.is_tight() || is_waiting || is_rewriting {
             u64::MAX
         } else if self.is_group_refusing() && self.has_merge_left() && !self.is_freeing_room() {
             0

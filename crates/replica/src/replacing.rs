@@ -237,10 +237,12 @@ impl Replica {
         (self.replacing.plan, self.replacing.planned_at) = (Plan::AwaitRoom, self.ticks);
     }
 
-    /// Whether its copy would leave it short, even if it deleted all that it may.
-    pub(crate) fn lacks_room_for_copy(&self) -> bool {
-        let bytes = self.room.copy_bytes;
-        bytes > 0 && !self.room.fits(bytes) && !self.room.fits_after(bytes, self.deletable_bytes())
+    /// Whether its copy and so much more would leave it short, even if it deleted all that it may.
+    pub(crate) fn lacks_room_for_copy(&self, slack_bytes: u64) -> bool {
+        let bytes = self.room.copy_bytes + slack_bytes;
+        self.room.copy_bytes > 0
+            && !self.room.fits(bytes)
+            && !self.room.fits_after(bytes, self.deletable_bytes())
     }
 
     fn deletable_bytes(&self) -> u64 {

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | the archive | four reserves | the peer's return, or this line |
 //! | new entries, and their checkpoints | the reserve. While merges run, also the room that those need | merges |
-//! | entries that cannot be cut until a copy is complete | the reserve, and the room for that copy | its end |
+//! | entries that cannot be cut until a copy is complete | two reserves, and the room for that copy | its end |
 //! | a copy, and entries that a replica has missed | half of the reserve | `replacing` |
 //! | merges | half of the reserve. Once the replica has been short for a while, a quarter, or half of what is left | each of their steps |
 //! | entries that finish what has begun, and applying them | the *floor*: a quarter of the reserve, or two files of the log | the next checkpoint |
@@ -429,9 +429,10 @@ impl Replica {
             _ if !self.is_copying() => 0,
             missing => missing.map_or(self.room.copy_bytes, |(bytes, _)| bytes),
         };
-        self.room.is_crowded_out = self.lacks_room_for_copy() && {
+        // What the group has begun must still be logged after it has begun to refuse.
+        self.room.is_crowded_out = self.lacks_room_for_copy(self.room.reserve_bytes()) && {
             let entries = self.raft.store();
-            entries.bytes_after(entries.secured_index) > self.room.reserve_bytes() / 2
+            entries.bytes_after(entries.secured_index) > self.room.reserve_bytes() / 4
         };
         match (was_short, self.room.is_short()) {
             (false, true) => tracing::error!(group, space.free_bytes, "the disk is nearly full"),
