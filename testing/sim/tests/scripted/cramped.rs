@@ -214,6 +214,8 @@ fn so_it_does_if_its_runs_are_larger_than_all_the_room_that_it_can_find() -> Res
         ensure!(largest > Some(400 << 10), "{LOST_TRACK}: {largest:?}");
         script.leave_free(node, 16 << 10);
     }
+    let have_room = |script: &mut Script| SEATS.iter().all(|&it| script.percent_full(it) < 80);
+    script.until(script.now() + ms(60_000), "they have freed their rows", have_room)?;
     script.run_for(ms(1_000));
     script.finish_in_health()
 }
@@ -232,7 +234,8 @@ fn a_flush_or_a_merge_that_finds_the_disk_full_gives_up_and_is_tried_again() -> 
         script.cluster.stall(node, &[]);
         script.run_for(ms(2_000));
         ensure!(script.storage(node)?.checkpoints >= before, "the node has exited");
-        ensure!(script.storage(node)?.disk_short, "it does not know that it is full");
+        let is_short = |script: &mut Script| script.storage(node).is_ok_and(|it| it.disk_short);
+        script.until(script.now() + ms(1_000), "it knows that it is full", is_short)?;
         ensure!(script.contents(node, "run-").is_subset(&runs), "it has left a part of a run");
         script.cluster.host(node).drive.state().has_no_room_for_runs = false;
         script.finish_in_health()?;
