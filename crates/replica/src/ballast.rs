@@ -32,13 +32,14 @@ impl Replica {
     /// To be called for each reading of the free space.
     pub(crate) fn tend_ballast(&mut self) {
         let least_bytes = START_BYTES.min(2 * self.tuning.segment_bytes);
-        if !self.room.is_short() && !mem::replace(&mut self.ballast.is_laid, true) {
+        let may_lay = !self.room.is_short() && self.room.fits(self.room.copy_bytes + least_bytes);
+        if may_lay && !mem::replace(&mut self.ballast.is_laid, true) {
             self.ballast.is_spent = false;
             self.lay_ballast(BALLAST, least_bytes);
         }
         let share = (self.table.disk_bytes() / TABLE_DIVISOR).next_power_of_two();
         let bytes = share.clamp(least_bytes, MOST_MERGE_BYTES);
-        if self.ballast.merge_bytes < bytes && self.room.fits(4 * bytes) {
+        if self.ballast.merge_bytes < bytes && self.room.fits(self.room.copy_bytes + 4 * bytes) {
             (self.ballast.merge_bytes, self.ballast.is_removed) = (bytes, false);
             self.lay_ballast(MERGE_BALLAST, bytes);
         }
