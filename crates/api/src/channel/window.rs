@@ -7,12 +7,12 @@
 //! Lone calls have no window. Few can be open, and they are decoded already, so they are left to admission,
 //! which knows which shard each is waiting for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline_model::{Outcome, Reason};
+use ledgerline_model::{GroupId, Outcome, Reason};
 use ledgerline_protocol::{ClientWindow, Moment, Response, Unavailable};
 
 use super::{NodeHandle, lock};
@@ -34,19 +34,25 @@ pub struct Window {
     client: ClientWindow,
     /// For each grain of time: when it began, and by [`Kind`] how many of its calls still count.
     counts: VecDeque<(Moment, [Arc<AtomicUsize>; 2])>,
+    /// Each unanswered question holds that of its decision group, however long it has waited.
+    questions: BTreeMap<GroupId, Arc<()>>,
 }
 
 /// What the calls that have just arrived may take of a [`Window`].
 pub struct Room<'a> {
     window: &'a mut Window,
     now: Moment,
+    limit: usize,
     /// By [`Kind`].
     left: [usize; 2],
 }
 
 /// A call counts until this is dropped, or until it is stuck.
 #[derive(Default)]
-pub struct Counted(Option<Arc<AtomicUsize>>);
+pub struct Counted {
+    young: Option<Arc<AtomicUsize>>,
+    question: Option<Arc<()>>,
+}
 
 impl Window {
     pub fn unanswered(&self) -> usize {
@@ -67,7 +73,7 @@ impl Window {
         let limit = lock(&node.shared.windows).limit(&self.client, now);
         let counted = |kind: usize| self.counts.iter().map(|it| it.1[kind].load(Relaxed)).sum();
         let left = |kind| limit.map_or(usize::MAX, |limit| limit.saturating_sub(counted(kind)));
-        Room { left: [0, 1].map(left), window: self, now }
+        Room { left: [0, 1].map(left), window: self, now, limit: limit.unwrap_or(usize::MAX) }
     }
 }
 
@@ -84,7 +90,17 @@ impl Room<'_> {
         self.left[kind as usize] = left;
         let count = &self.window.counts.back().expect("`room` has left one").1[kind as usize];
         count.fetch_add(1, Relaxed);
-        Some(Counted(Some(count.clone())))
+        Some(Counted { young: Some(count.clone()), question: None })
+    }
+
+    /// A question waits for nothing but its group, so there it counts until it is answered. A leader that
+    /// is behind answers in large batches, and the windows that follow from those would otherwise keep it behind.
+    pub fn take_of_group(&mut self, mut counted: Counted, group: GroupId) -> Option<Counted> {
+        let questions = self.window.questions.entry(group).or_default();
+        (Arc::strong_count(questions) <= self.limit).then(|| {
+            counted.question = Some(questions.clone());
+            counted
+        })
     }
 }
 
@@ -93,14 +109,14 @@ impl Counted {
     /// Otherwise short timeouts would let any number of calls through.
     pub fn end(mut self, response: &Response) {
         if matches!(response, Response::Unavailable(Unavailable::TimedOut)) {
-            self.0 = None;
+            self.young = None;
         }
     }
 }
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        self.0.iter().for_each(|count| _ = count.fetch_sub(1, Relaxed));
+        self.young.iter().for_each(|count| _ = count.fetch_sub(1, Relaxed));
     }
 }
 

@@ -153,7 +153,17 @@ impl Session {
                 _ => plan(&self.api.topology, &self.caller, call),
             };
             match planned {
-                Ok(letter) => letters.push(Letter { counted, ..letter }),
+                Ok(letter) => {
+                    let counted = match letter.request.txn().filter(|_| !is_work) {
+                        Some(txn) => window
+                            .take_of_group(counted, self.api.topology.decision_group_of(txn.id)),
+                        None => Some(counted),
+                    };
+                    match counted {
+                        Some(counted) => letters.push(Letter { counted, ..letter }),
+                        None => self.ready.push_back(node.turn_away(tag, Shed::BeyondWindow)),
+                    }
+                }
                 Err(denial) => self.ready.push_back(Delivery::new(tag, denial.into())),
             }
         }

@@ -30,6 +30,9 @@ struct Node {
     inbox: Inbox,
     /// When each call arrived, when it times out, and its response. It has no id once it has timed out.
     line: VecDeque<(Option<RequestId>, Instant, Instant, Response)>,
+    /// It answers once in so many ticks, and has had so many.
+    batch_ticks: usize,
+    ticks: usize,
     served: usize,
     longest_wait: Duration,
 }
@@ -45,7 +48,7 @@ struct Stream {
 impl Node {
     fn new() -> Self {
         let ((handle, inbox), (line, served, longest_wait)) = (channel(|| ()), Default::default());
-        Self { handle, inbox, line, served, longest_wait }
+        Self { handle, inbox, line, batch_ticks: 1, ticks: 0, served, longest_wait }
     }
 
     async fn open(&self) -> Stream {
@@ -72,7 +75,13 @@ impl Node {
         }
         let late = self.line.iter_mut().filter(|it| it.2 <= now).filter_map(|it| it.0.take());
         self.inbox.respond(late.map(|id| (id, Response::Unavailable(Unavailable::TimedOut))));
-        for (id, since, _, response) in self.line.drain(..CAPACITY.min(self.line.len())) {
+        self.ticks += 1;
+        let batch = if self.ticks.is_multiple_of(self.batch_ticks) {
+            self.batch_ticks * CAPACITY
+        } else {
+            0
+        };
+        for (id, since, _, response) in self.line.drain(..batch.min(self.line.len())) {
             self.served += usize::from(id.is_some());
             self.longest_wait = self.longest_wait.max(now - since);
             self.inbox.respond(id.map(|id| (id, response)));
@@ -189,4 +198,12 @@ async fn a_flood_of_resolves_delays_nobody_elses_outcome_however_patient_it_is()
         let response = other.await.unwrap();
         assert!(matches!(response, Response::Decided(_)), "{response:?} beside {timeout_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_patient_flood_pile_up_before_a_leader_that_answers_in_large_batches() {
+    let mut node = Node { batch_ticks: SECOND, ..Node::new() };
+    let mut flood = node.open().await;
+    let (_, longest_wait) = node.run(12, || flood.send(3 * CAPACITY, resolve(), 30_000)).await;
+    assert!(longest_wait <= Duration::from_secs(2), "{longest_wait:?}");
 }
