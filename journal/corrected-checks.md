@@ -827,3 +827,10 @@ An independent check asked for that, in place of a second edit to the planted bu
 
 The simulator demands that no replica call itself short of disk unless it has found its disk limited. It counted reading the free space and writing, but not a refusal to make a file. A replica that is refused so
 now gives up its job instead of exiting, and rightly counts as full for half a second. That refusal now counts too. A replica that has met no full disk is held to the same rule as before.
+
+## Two planted mistakes that the rules for room hid
+
+| change | why | as strict? |
+|---|---|---|
+| `a_check_ends_although_the_offer_keeps_changing` writes values of 2 KB instead of a few bytes | A log that is mostly padding is now written again, so the offer no longer changed, and `check-begins-with-each-offer` went uncaught. | It has the same limits, and catches that mistake again. |
+| `entries-take-the-merges-room` has a second edit | Entries now stop at a second, lower line too, which hid the first edit. | Its test is unchanged. |

@@ -28,4 +28,5 @@ The simulator asserts there that no replica's own write finds its disk full.
 **What failed on the way.** Moving a third of the free space in each frame made oversized files, which could not be freed by degrees. Ending each such frame with a whole checkpoint record wasted as much as it saved.
 
 **Who tried to break it.** An independent check read the moved log for replay from any suffix, cuts and torn frames, and ran 300 seeds of crashes and power cuts on full disks, which were clean. One of its 240 seeds of
-the cramped test failed: a replica applied entries into the room that its log was being moved to. That is fixed, and the seed is kept.
+the cramped test failed: a replica applied entries into the room that its log was being moved to. That is fixed, and the seed is kept. It also ran the scripted stories on 20 other seeds, and four of them failed on some: too little slack for a copy,
+ballast laid in a copy's room, marks that filled a log whose checkpoints had stalled, and a test that did not wait. Those are fixed, and the four pass on 30 or 40 seeds each.

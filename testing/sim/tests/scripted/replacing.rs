@@ -12,6 +12,7 @@ use ledgerline_sim::ms;
 use ledgerline_storage::Lane;
 
 use crate::room::{DISK_BYTES, awaits_a_copy, put, with_small_files};
+use crate::sick::noise;
 use crate::{C0, LOST_TRACK, SEATS, Script};
 
 const SOURCE: NodeId = SEATS[0];
@@ -142,7 +143,7 @@ fn a_check_ends_although_the_offer_keeps_changing() -> Result<()> {
     });
     script.cluster.start(AWAY);
     let has_made_room = (0..300).any(|version| {
-        let ask = script.transaction(vec![ops::put("block", "1", &version.to_string())]);
+        let ask = script.transaction(vec![ops::put("block", "1", &noise(2_000, version))]);
         script.call(C0, ask, ms(1_000));
         script.run_for(ms(300));
         script.storage(AWAY).is_ok_and(|it| it.table_disk_bytes == 0)
