@@ -796,6 +796,7 @@ The adapted planted bugs `floor-kept-from-a-suspect`, `floor-never-lowered` and 
 | In random seeds, a replaced leader that had a write under way comes back after 300 ms at least, and its monotonic clock shows that. | If no clock shows it, [it counts an old acknowledgment](replaced-machine-returns.md). | Weaker by that case, which is now an expected failure. The case with a clock is fixed. |
 | `a_shard_whose_disks_have_all_gone_back_halts…` vouches with `--accept-loss`. | [That now needs the flag](vouch-needs-no-flag.md). | Stricter: it first demands the refusal. |
 | Two tests in `losses.rs` of a decision group that goes on from old disks vouch a second time, for its halted leader. | The first vouch [no longer switches off the roll call](vouch-needs-no-flag.md). | Stricter: they now demand the halt, and then all that they did. |
+| The planted `resumed-leader-ignores-its-followers-logs` removes the marks too. | They now arrive in time to hide it. | Its test passes without marks alone, and fails with both mistakes. |
 | The simulator's operator vouches only in a group that has no leader. | It also vouched where [nobody had to](operators-in-the-simulator.md). | Stricter. |
 ## Open files
 

@@ -13,8 +13,8 @@ has lost its disk. Restore one of them.", though each disk held everything.
 
 If every replica does count as lost, `status` now names the one with the longest log, and the command.
 
-**Tests.** `forks::newer_disks_that_are_put_back_one_at_a_time_need_no_operator`, in 36 cases, and the model. [The script](../testing/defects/newer-disks-count-as-lost.py) shows it on real processes.
+**Tests.** `forks::newer_disks_that_are_put_back_one_at_a_time_need_no_operator`, in 36 cases, and the model. [The script](../testing/defects/newer-disks-count-as-lost.py) showed it on real processes, and now passed ten times of ten.
 
 **Cost.** A rebooted disk that is old only by its generation is no longer proved old. It still takes no part before it has caught up.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check broke it twice, with a backup of a stopped group that then ran for minutes. [Both are fixed](old-majority-reuses-a-term.md).

@@ -32,7 +32,8 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 The model is `testing/models/old-disks.rs`, and its results are beside it. It has one group, and a leader in it writes one entry, named by its
 term. So it cannot express two entries at one position (8), other groups (9, 11) or files (10, 12). Scripted tests cover those.
 In [a group of even size](coordinator-majority-is-not-enough.md), half will do for each majority of part 2.
-The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. They keep every wait that `714682b` had.
+The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. They keep every wait that `714682b` had, and [the simulator counts those](operators-in-the-simulator.md).
+8 of the longest cases of five were last run before the [latest](reboot-waits-for-a-copy.md) [changes](newer-disks-count-as-lost.md) to parts 1 and 7.
 
 ## Why it is safe
 

@@ -12,7 +12,7 @@ Once an operator has chosen a history, whoever has the other gives up its log, a
 
 A sibling: an old disk whose false entry was not yet applied was ignored by the others, and never found out. It now gives up its log too.
 
-**Tests.** `forks::old_disks_that_have_used_a_term_again_give_way_to_the_third`, in 36 cases: each kind of group, with up to three elections in either history. [The script](../testing/defects/old-majority-reuses-a-term.py) shows it on real processes.
+**Tests.** `forks::old_disks_that_have_used_a_term_again_give_way_to_the_third`, in 36 cases: each kind of group, with up to three elections in either history. [The script](../testing/defects/old-majority-reuses-a-term.py) showed it on real processes, and now passed ten times of ten.
 
 **Cost.** Up to about 130 bytes in each message between replicas. The log's frames and the peer protocol changed, and their numbers did not.
 
