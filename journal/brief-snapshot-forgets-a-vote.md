@@ -40,4 +40,4 @@ was suspended, costs the node's groups an election. A jump within 30 s of anothe
 
 **Who tried to break it.** An independent check took real processes back 59 times, with their memory and files, by 3 to 300 ms and with no hint from the clock. Each was exposed within about 20 ms,
 and of 3,246 sales none was lost or made twice. It found three faults, which are fixed. After a jump of its clock a node dialled idle peers too late. A second, idle connection survived a resumption, and was used without a
-new receipt. And a clock that was stepped every second kept a group from serving for a third of the time.
+new receipt. And a clock that was stepped every second kept a group from serving for a third of the time. After those fixes, 109 more resumptions were clean.

@@ -34,6 +34,7 @@ term. So it cannot express two entries at one position (8), other groups (9, 11)
 In [a group of even size](coordinator-majority-is-not-enough.md), half will do for each majority of part 2.
 The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. They keep every wait that `714682b` had, and [the simulator counts those](operators-in-the-simulator.md).
 8 of the longest cases of five were last run before the [latest](reboot-waits-for-a-copy.md) [changes](newer-disks-count-as-lost.md) to parts 1 and 7.
+The model has no tables, so a replica in it is sound as soon as it reaches its floor. It therefore lacks the rule that one which has followed a leader to its floor is verified while it copies a table.
 
 ## Why it is safe
 
