@@ -695,12 +695,13 @@ The refusals had not caused that. A log that falls quiet gets one more frame 100
 the frame that followed its own first sale. It now waits until every replica's disk has every member's mark at the end of its log. Its demands, inputs and limits are unchanged.
 With the 100 ms stretched to a second, and a pause after the first count, the old test failed three times of three with CI's figures, and the new one passed three of three.
 
-Three more changes came of reading every test for such races. None of those tests had failed.
+More changes came of reading every test for such races. None of those tests had failed.
 
 | test | change |
 |---|---|
 | `test_it_says_why_a_checkout_is_stuck` | It waits for the console to show the silent shard before it sends the checkout, which the coordinator gives up after 3.6 s. The assertions are the same. |
 | `tests/test_known_issues.py` | It finds the verdict anywhere in a script's output, and ends a run after seven minutes. A run that timed out or was refused a namespace is skipped, as one that said `ERROR` already was. A script that crashes still fails. |
+| `test_recorder` | It expects a slow recovery at the peak, so a cluster that is not back within the recorder's limit no longer fails it, nor do the two checks that then have no data to read. That asks less. Any other check of an answer still does. |
 | The Python tests | The HTTP libraries are pinned, and the limit on open files is raised. |
 ## A roll call's answers bear a nonce
 

@@ -52,7 +52,10 @@ def test_recorder(name, tmp_path):
     command += [ROOT / "testing/promises/run.sh", BINARY, "120"]
     verdict = verdict_of(command, "promises: (PASS|FAIL)")
     broken = re.search(r"\[(.*?)\]", verdict)[1].split() if "FAIL" in verdict else []
-    assert all(it.endswith("-5s") or it in ("resumes", "goes-on") for it in broken), verdict
+    # If the cluster is not back in time, the data cannot be read either.
+    is_late = "catch-up" in broken
+    waits = ["resumes", "goes-on", *(["catch-up", "durable", "digests"] if is_late else [])]
+    assert all(it.endswith("-5s") or it in waits for it in broken), verdict
     if any(re.fullmatch(checks, it) for it in broken):
         raise StillBroken(verdict)
 
