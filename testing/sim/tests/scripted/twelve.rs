@@ -1,5 +1,7 @@
 //! Groups that have all twelve coordinators: any seven are enough, and five disks may be bad.
 
+use std::{cell::Cell, rc::Rc};
+
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId};
@@ -126,4 +128,28 @@ fn a_shard_changes_its_leader_with_any_majority_of_the_coordinators() -> Result<
         dice.shuffle(&mut nodes);
     }
     Ok(())
+}
+
+/// Each answer to a rejoining member renews links, so many a `Hello` is stale when it arrives.
+#[test]
+fn rejoining_all_at_once_brings_no_flood_of_greetings() -> Result<()> {
+    let (mut script, nodes) = (Script::of_twelve(1), coordinators());
+    let greetings = Rc::new(Cell::new(0));
+    let counter = greetings.clone();
+    script.hold(move |_, text| {
+        counter.update(|it| it + u32::from(text.contains("message: Hello")));
+        false
+    });
+    script.cluster.network.weather.repeated = 200;
+    nodes.iter().for_each(|&node| script.cluster.cut_power(node));
+    nodes.iter().for_each(|&node| script.cluster.start(node));
+    let deadline = script.now() + ms(5_000);
+    while nodes.iter().any(|&it| script.doubts_its_disk(it)) {
+        ensure!(script.now() < deadline, "they have not rejoined");
+        script.run_for(ms(1));
+        ensure!(greetings.get() < 150_000, "there were {} greetings", greetings.get());
+    }
+    script.cluster.hold = None;
+    script.sell_via(nodes[0], "1")?;
+    script.finish()
 }
