@@ -92,6 +92,7 @@ pub fn run(config: Config) -> Result<()> {
     let tuning = memory::tuning(config.memory_bytes, replicas);
     let connections = files.clients.min(memory::connections(&tuning, replicas));
     let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;
+    data.warm()?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 

@@ -107,6 +107,23 @@ async fn a_start_syncs_the_directories_that_it_finds_into_their_parents() {
     drop(traced);
 }
 
+/// Both need the disk, and only the logs keep the node from serving.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_reads_its_logs_before_it_fills_the_page_cache() {
+    if !Traced::is_possible("a_start_reads_its_logs_before_it_fills_the_page_cache") {
+        return;
+    }
+    let cluster = Cluster::small().await;
+    let node = cluster.group("orders-0").members[2];
+    cluster.until_sound(cluster.group("orders-0"), node).await;
+    cluster.kill(node);
+    let _traced = Traced::start(&cluster, node, &["-e", "trace=openat,prctl"]);
+    let naming = r#"PR_SET_NAME, "warm""#;
+    until("the thread that fills it", async || Traced::calls(&cluster).contains(naming)).await;
+    let calls = Traced::calls(&cluster);
+    assert!(calls.split_once(naming).unwrap().0.contains("orders-0/log-"), "{calls}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_failed_sync_ends_the_node_and_is_not_tried_again() {
     if !Traced::is_possible("a_failed_sync_ends_the_node_and_is_not_tried_again") {

@@ -25,6 +25,8 @@ use crate::outwait_predecessor;
 
 pub struct DataDir {
     replicas: BTreeMap<GroupId, Arc<dyn Disk>>,
+    /// The replicas' directories that have not been used since the machine booted.
+    cold: Vec<PathBuf>,
 }
 
 impl DataDir {
@@ -68,10 +70,15 @@ impl DataDir {
         replicas.values().try_for_each(|replica| create_durably(&replica.path))?;
         // Witnesses last as long as the boot, and so does the page cache.
         let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
-        warm::warm(cold.map(|replica| replica.path.clone()).collect())?;
+        let cold = cold.map(|replica| replica.path.clone()).collect();
         let files = OpenFiles::new(most_files);
         let shared = replicas.into_iter().map(|(group, disk)| Ok((group, files.share(disk)?)));
-        Ok(Self { replicas: shared.collect::<Result<_>>()? })
+        Ok(Self { replicas: shared.collect::<Result<_>>()?, cold })
+    }
+
+    /// For when the logs have been read, which would otherwise share the disk with this.
+    pub fn warm(&self) -> io::Result<()> {
+        warm::warm(self.cold.clone())
     }
 
     pub fn disk(&self, group: GroupId) -> Arc<dyn Disk> {
