@@ -836,8 +836,3 @@ now gives up its job instead of exiting, and rightly counts as full for half a s
 |---|---|---|
 | `a_check_ends_although_the_offer_keeps_changing` writes values of 2 KB instead of a few bytes | A log that is mostly padding is now written again, so the offer no longer changed, and `check-begins-with-each-offer` went uncaught. | It has the same limits, and catches that mistake again. |
 | `entries-take-the-merges-room` has a second edit | Entries now stop at a second, lower line too, which hid the first edit. | Its test is unchanged. |
-
-## Twelve coordinators on real processes
-
-`any_seven_of_twelve_coordinators_go_on_selling` first ran under the usual load, with two decision groups. It passed 20 runs of 20 on four shared cores. With four copies on two cores it took up to a minute, and
-2 runs of 20 failed, of it or of the test run beside it. The messages were not kept. **It now asks less:** the same nodes die, but it makes one sale each time and reads both back. The simulator covers the load.
