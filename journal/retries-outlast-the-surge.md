@@ -1,5 +1,7 @@
 # Overload outlasted a surge of clients that retry
 
+**This is fixed, but for a cluster with almost no capacity to spare.** It costs time, and has given no wrong answer.
+
 **How it showed.** After a surge of clients that simply resend, sales stayed low for 20 s or more, though the surge was over.
 
 **Cause.** Three things, each of which kept the cluster's useful work below the ordinary load, so that the crowd never left.
@@ -28,6 +30,9 @@
 | about half of it | yes | 9,000 and 8,500 | 200 and 180 | 42% |
 
 Without the fix, the same cores committed 500 to 6,000 a second under a like crowd.
+
+The script passed once on a moderately busy machine, with 8,904 sales a second against 8,766 before the surge. It failed twice, with 7,357 and 7,500, while other work shared its cores. Those two were of a later build, in which only the offending connection pauses. Three more runs on that
+machine reached no verdict, since the nodes could not carry the steady load. It has not had ten runs on a quiet one, and stays **expected to fail** in `tests/test_known_issues.py`.
 
 **Cost.** A stream that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
 Its calls that are stuck on an absent shard each keep a place for half a second, as the Rust client's do, and its connection's calls take up to 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.

@@ -21,7 +21,7 @@
 | S15 | A rebooted replica, with another away | [Impossible](rebooted-replica-waits.md). |
 | S16 | A flood of `resolve` calls | [Fixed](resolve-flood.md). |
 | S17 | Nobody relays | [Fixed](nobody-relays.md), and [for reads](reads-take-no-detour.md). |
-| S18, S21 | Overload, and recovery from it | Fixed for [surges](retries-outlast-the-surge.md) and [pauses](short-pause-jams-commits.md). Open: [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
+| S18, S21 | Overload, and recovery from it | Fixed for most [surges](retries-outlast-the-surge.md), and for [pauses](short-pause-jams-commits.md). Open: [starts](slow-start-at-the-peak.md). The [generator](late-generator-buys-nothing.md) is fixed. |
 | S19 | Distant followers | [Fixed](distant-followers-keep-a-sick-leader.md). |
 | S20 | A lookup may say "unknown" for ever | By design: only `resolve` can make final an id that never arrived. |
 | S22 | Writes wait for a copy or for merges | [Open](writes-wait-for-copies-and-merges.md). |

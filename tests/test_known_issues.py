@@ -15,6 +15,7 @@ pytestmark = pytest.mark.script
 TIMED_OUT = 124
 
 OPEN = [
+    "retries-outlast-the-surge",
     "shard-waits-for-unrelated-group",
 ]
 
