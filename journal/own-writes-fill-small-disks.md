@@ -22,6 +22,7 @@ Once the room was gone, there was [none to merge in](no-room-to-merge.md).
 
 **Tests.** In `testing/sim/tests/scripted/cramped.rs`: `entries_leave_room_for_a_copy_while_only_one_replica_has_a_table`, `merges_do_not_fill_the_disk_with_their_own_records`, and the seeds that failed.
 The simulator asserts there that no replica's own write finds its disk full.
+With the last fix, 501 fresh seeds of the cramped test passed. The script passed eleven times in eleven, four of them with the last fix. `testing/soak.py` passed 15 minutes on disks of 1,500 MB, with 62 faults and 26,581 commits.
 
 **Cost.** On nearly full disks, writes are refused a little sooner. The log has two new kinds of record, within the unreleased directory format 10.
 
