@@ -31,7 +31,7 @@ Read in this order, they explain the system.
 
 ## Bugs since `714682b`
 
-One page for each. See also [the rule for old disks](old-disks.md), [the clients under faults](clients-under-faults.md), and
+One page for each. See also [the rule for old disks](old-disks.md), [the clients under faults](clients-under-faults.md), [when the simulator calls an operator](operators-in-the-simulator.md), and
 [where the documents promised less than was required](weaker-promises.md).
 
 **Open**, worst first, as in [the known issues](../README.md#known-issues)
@@ -39,31 +39,17 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
-- [brief-snapshot-forgets-a-vote](brief-snapshot-forgets-a-vote.md): A shard's leader that goes back by a moment forgets a vote
-- [stale-answer-ends-roll-call](stale-answer-ends-roll-call.md): A stale answer ends a restored group's roll call
-- [restored-catalog-outwaits-a-group](restored-catalog-outwaits-a-group.md): A restored catalog does not wait for a silent decision group
-- [old-majority-reuses-a-term](old-majority-reuses-a-term.md): A majority of old disks that uses a term again stays down
-- [newer-disks-count-as-lost](newer-disks-count-as-lost.md): Newer disks that are put back one at a time can all count as lost
-- [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasts a surge of clients that retry
-- [offers-jam-a-link](offers-jam-a-link.md): A repeated offer of a table jams a slow link
-- [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stop on a cold cache
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
-- [huge-page-deposes-leader](huge-page-deposes-leader.md): A shard never finishes a takeover whose commits each take seconds to arrive
-- [resolve-flood](resolve-flood.md): A flood of `resolve` calls starves other callers
-- [reads-take-no-detour](reads-take-no-detour.md): A coordinator that is cut off from one shard's leader cannot read that shard
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
-- [own-writes-fill-small-disks](own-writes-fill-small-disks.md): A group's own writes can fill small disks
-- [no-room-to-merge](no-room-to-merge.md): A majority with no room to merge stays full
-- [tables-use-up-files](tables-use-up-files.md): A table that outgrows its share of open files stops the node
-- [connections-hold-buffers](connections-hold-buffers.md): Connections' buffers are charged to no budget
-- [reboot-waits-for-a-copy](reboot-waits-for-a-copy.md): A rebooted replica waits for another's whole copy
-- [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jams commits
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
-- [distant-followers-keep-a-sick-leader](distant-followers-keep-a-sick-leader.md): Followers that are far apart keep a sick leader
+- [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
+- [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
+- [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
+- [overload-is-noticed-late](overload-is-noticed-late.md): The first seconds of an overload have long waits
 
 **Fixed: lost commits**
 
@@ -80,6 +66,12 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [swapped-runs-give-old-values](swapped-runs-give-old-values.md): Two table files that changed places gave old values
 - [rekey-never-syncs-keys](rekey-never-syncs-keys.md): New keys could be lost to a power cut, while the cluster file named them
 - [new-directory-is-never-synced](new-directory-is-never-synced.md): A new directory might never be synced into its parent
+- [brief-snapshot-forgets-a-vote](brief-snapshot-forgets-a-vote.md): A shard's leader that went back by a moment forgot a vote
+- [stale-answer-ends-roll-call](stale-answer-ends-roll-call.md): A stale answer ended a restored group's roll call
+- [restored-shard-reuses-a-fence](restored-shard-reuses-a-fence.md): A restored shard took over by its forgotten self's fence
+- [restored-group-reuses-an-attempt](restored-group-reuses-an-attempt.md): A restored decision group took one transaction's vote for another's
+- [laggard-answers-before-its-roll-call](laggard-answers-before-its-roll-call.md): A laggard that led two old disks answered before its roll call
+- [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch that lost commits needed no flag
 
 **Fixed: wrong answers**
 
@@ -101,6 +93,8 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [grpc-calls-large-requests-expired](grpc-calls-large-requests-expired.md): gRPC called a large request expired
 - [status-succeeds-without-a-majority](status-succeeds-without-a-majority.md): `status` exited with 0 though a group had no majority
 - [bootstrap-says-formed-of-nothing](bootstrap-says-formed-of-nothing.md): `bootstrap` printed "Formed" when it had formed nothing
+- [restored-catalog-outwaits-a-group](restored-catalog-outwaits-a-group.md): A restored catalog did not wait for a silent decision group
+- [reasons-wider-than-promised](reasons-wider-than-promised.md): `busy` and `unavailable` were said for causes that the reference did not give
 
 **Fixed: security**
 
@@ -112,6 +106,8 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [revoked-token-commits-late](revoked-token-commits-late.md): A delayed commit outlived its revoked token
 - [open-calls-hold-memory](open-calls-hold-memory.md): One caller's open calls held 2.4 GB that no budget counted
 - [store-node-stalls-coordinators](store-node-stalls-coordinators.md): One store node could stall every coordinator with large messages
+- [revoked-token-cancels-late](revoked-token-cancels-late.md): A delayed `resolve` or revocation outlived its revoked token
+- [connections-hold-buffers](connections-hold-buffers.md): Connections' buffers were charged to no budget
 
 **Fixed: crashes, and replicas that never recovered**
 
@@ -132,19 +128,33 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [closed-pipe-aborts-a-command](closed-pipe-aborts-a-command.md): A closed pipe aborted a command
 - [impossible-settings-are-accepted](impossible-settings-are-accepted.md): Settings that cannot work were accepted
 - [false-status-panics-status](false-status-panics-status.md): A false status from a store node crashed `status`
+- [old-majority-reuses-a-term](old-majority-reuses-a-term.md): A majority of old disks that used a term again stayed down
+- [newer-disks-count-as-lost](newer-disks-count-as-lost.md): Newer disks that were put back one at a time could all count as lost
+- [own-writes-fill-small-disks](own-writes-fill-small-disks.md): A group's own writes filled small disks
+- [no-room-to-merge](no-room-to-merge.md): A majority with no room to merge stayed full
+- [tables-use-up-files](tables-use-up-files.md): A table that outgrew its share of open files stopped the node
 
 **Fixed: hangs**
 
 - [async-client-dies-of-cancels](async-client-dies-of-cancels.md): Cancelled calls killed the asyncio client
+- [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stopped on a cold cache
 - [cold-commit-starves](cold-commit-starves.md): A large commit starved on a cold cache
 - [cold-replay-never-ends](cold-replay-never-ends.md): A replay never ended on a cold cache
 - [commits-delay-outcomes](commits-delay-outcomes.md): New commits delayed the outcomes of a backlog
 - [distant-client-starves-backlog](distant-client-starves-backlog.md): A distant client starved its own backlog
+- [distant-followers-keep-a-sick-leader](distant-followers-keep-a-sick-leader.md): Followers that were far apart kept a sick leader
+- [huge-page-deposes-leader](huge-page-deposes-leader.md): A shard never finished a takeover whose commits each took seconds to arrive
 - [late-generator-buys-nothing](late-generator-buys-nothing.md): A late load generator reported a collapse of its own
+- [no-date-after-a-restart](no-date-after-a-restart.md): Commits without an id got 504 while one clock was wrong and one coordinator away
 - [nobody-relays](nobody-relays.md): Nobody relayed for a coordinator that was cut off from one leader
+- [offers-jam-a-link](offers-jam-a-link.md): A repeated offer of a table jammed a slow link
 - [python-client-waits-too-long](python-client-waits-too-long.md): The Python client waited for far over five seconds
 - [python-resolve-loops-on-expired-id](python-resolve-loops-on-expired-id.md): Resolving an expired id never ended
 - [read-outlives-client](read-outlives-client.md): A read went on after its caller had left
+- [reads-take-no-detour](reads-take-no-detour.md): A coordinator that was cut off from one shard's leader could not read that shard
+- [reboot-waits-for-a-copy](reboot-waits-for-a-copy.md): A rebooted replica waited for another's whole copy
+- [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
+- [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits
 - [stalled-reads-keep-leader](stalled-reads-keep-leader.md): A leader whose reads had stalled kept its group
 - [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups
 - [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions

@@ -33,3 +33,6 @@ In three of them, on a disturbed host, tens of thousands of buyers or more gave 
 **What it broke.** `vouch --rebooted` called every group that had a leader beyond help, through the new arithmetic for an empty list. Three existing tests caught that.
 And an independent check found a seed in 180 that never ended. When twelve rejoin at once, links are renewed so often that a `Hello` is stale on arrival, and each was answered with another.
 Duplicates multiplied those chains. A stale message is now answered once in a tick, unless the link has changed: `twelve::rejoining_all_at_once_brings_no_flood_of_greetings`.
+
+An independent check killed, paused, wiped or rolled back the largest minority of groups of 12, 8 and 6 on real processes, sixteen times each, under sales. With twelve, outcomes took 1.3 s at most.
+None of 7,391 seats was lost or sold twice.

@@ -19,4 +19,4 @@ A follower asks for a large entry in pieces that begin at 64 KiB, and doubles th
 
 **Attempts that failed.** Having followers fetch a page from only one replica, which is kept. Not asking the followers for two seconds after a direct answer. Each left the other causes.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read the change, ran nothing against it, and found nothing.

@@ -12,4 +12,5 @@ had no script, so this is the cause that we could reproduce.
 
 **Cost.** A shard's checkpoint has a few hundred bytes more.
 
-**Who tried to break it.** No independent check has tried it yet.
+**Who tried to break it.** An independent check restarted two replicas in turn every 2 s under overwrites of 20 MB of orders, and wiped the third. Its copy came in every run. But on disks of 800 MB, at about 15 MB/s,
+two runs of three ended with writes refused for good. That was [no room to merge](no-room-to-merge.md), which has been fixed since. The same case then passed, in the one run that was made.

@@ -45,7 +45,7 @@ RECORDED = {
 @pytest.mark.parametrize(
     "name", [pytest.param(name, marks=known_issue(name, always=False)) for name in RECORDED]
 )
-def test_recorder(name, tmp_path):
+def test_recorder(name, tmp_path, capsys):
     if len(os.sched_getaffinity(0)) < 32 or shutil.disk_usage(tmp_path).free < 25 << 30:
         pytest.skip("with under 32 cores or 25 GB of disk, the load alone would fail these checks")
     settings, checks = RECORDED[name]
@@ -54,8 +54,10 @@ def test_recorder(name, tmp_path):
     verdict = verdict_of(command, "promises: (PASS|FAIL)")
     broken = re.search(r"\[(.*?)\]", verdict)[1].split() if "FAIL" in verdict else []
     # If the cluster is not back in time, the data cannot be read either.
-    is_late = "catch-up" in broken
-    waits = ["resumes", "goes-on", *(["catch-up", "durable", "digests"] if is_late else [])]
+    printed = capsys.readouterr().out
+    print(printed)
+    is_unread = "so the data could not be read at the end" in printed
+    waits = ["resumes", "goes-on", "catch-up", *(["durable", "digests"] if is_unread else [])]
     assert all(it.endswith("-5s") or it in waits for it in broken), verdict
     if any(re.fullmatch(checks, it) for it in broken):
         raise StillBroken(verdict)
