@@ -31,4 +31,4 @@ Reads may hold up to half of what is free of a shard's 128 MiB for requests. One
 Each cold checkout still waits for the disk, behind older reads.
 
 **Checked.** An independent check read the pins, and found no fault in the accounting or the wake-ups. Another repeated the recorder's run with the pins alone, and it still failed: 70,459 buyers gave up, and a key
-took 9.4 s. That led to the first cause. **The recorder's run has not been repeated with both fixes.**
+took 9.4 s. That led to the first cause. With both fixes it repeated the run once more: sales stayed at 16,000 a second, the slowest buyer needed 0.31 s, and nobody gave up.

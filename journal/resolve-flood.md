@@ -25,4 +25,5 @@ Shares are by stream, and each has at least four calls. So a client that opens m
 **Measured.** On a very busy machine, the script's slowest outcome took 3.2 s. With timeouts of 30 s in its flood it took 16.3 s before the bound for each group. After it, one run took 9.5 s, with leaders
 deposed for want of a core, and one at a raised priority 4.6 s. So the margin is thin: a leader that is behind answers in large batches, which widens the windows.
 
-**Checked.** An independent check repeated its flood of twelve coordinators, before the bound for each group, and the slowest outcome took 1.6 s.
+**Checked.** An independent check repeated its flood of twelve coordinators, before the bound for each group, and the slowest outcome took 1.6 s. After that bound, `resolve` took 2.0 s at most,
+but [one client that only resent its commit](resend-waits-out-a-flood.md) waited for 6.4 s.
