@@ -20,7 +20,7 @@ there was. And a job that found the disk full waited with its half-written file,
 
 **Cost.** The ballast. Runs and checkpoints have a new format, within the unreleased directory format 10. A step that trims reads what it trims once more.
 
-**Limits.** A file system that cannot punch holes still needs the 80 MB. A program that takes every byte as soon as it is freed stops a replica until it is stopped itself. And rows that have expired only since the last checkpoint
+**Limits.** A file system that cannot punch holes [still needs the 80 MB](no-holes-no-merge.md). A program that takes every byte as soon as it is freed stops a replica until it is stopped itself. And rows that have expired only since the last checkpoint
 cannot be dropped before the next, which needs room for the rows in memory: up to 16 MiB, which the log's spare files and the ballast usually cover.
 
 **Tried before.** Letting merges take more of the reserve, and giving up the log's spare files. Both are kept, and were not enough.

@@ -4,13 +4,16 @@ use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
 use std::{convert::Infallible, pin::Pin, time::Duration};
 
+use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{self, header::CONTENT_TYPE};
 use futures_util::stream;
 use ledgerline_model::{NodeId, Outcome, Reason, Timestamp, TxnId};
 use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{Call, Encoded};
-use ledgerline_protocol::{Gathered, ReadPlan, Request, RequestId, Response, TxnKey, Unavailable};
+use ledgerline_protocol::{
+    Gathered, ReadPlan, Request, RequestId, Response, Tuning, TxnKey, Unavailable,
+};
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -51,13 +54,20 @@ impl Node {
         Self { handle, inbox, line, batch_ticks: 1, ticks: 0, served, longest_wait }
     }
 
+    fn router(&self) -> Router {
+        router(Api::new(TOPOLOGY.clone(), NodeId(0), self.handle.clone()))
+    }
+
     async fn open(&self) -> Stream {
+        Self::open_through(self.router()).await
+    }
+
+    async fn open_through(router: Router) -> Stream {
         let (calls, mut sent) = mpsc::unbounded_channel();
         let body =
             stream::poll_fn(move |it| sent.poll_recv(it).map(|it| it.map(Ok::<_, Infallible>)));
         let request = http::Request::post("/ledgerline.v1.Ledgerline/Stream");
         let request = request.header(CONTENT_TYPE, "application/grpc");
-        let router = router(Api::new(TOPOLOGY.clone(), NodeId(0), self.handle.clone()));
         let response = router.oneshot(request.body(Body::from_stream(body)).unwrap()).await;
         let replies = response.unwrap().into_body();
         Stream { calls, replies, window: 256, unanswered: 0, turned_away: 0 }
@@ -206,4 +216,25 @@ async fn nor_does_a_patient_flood_pile_up_before_a_leader_that_answers_in_large_
     let mut flood = node.open().await;
     let (_, longest_wait) = node.run(12, || flood.send(3 * CAPACITY, resolve(), 30_000)).await;
     assert!(longest_wait <= Duration::from_secs(2), "{longest_wait:?}");
+}
+
+/// Each stream keeps to the smallest window. A gateway lets half of its places wait for one group, and
+/// then turns away everybody's calls for it.
+// Known issue: many-streams-fill-a-gateway
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one caller has filled the gateway")]
+async fn nor_does_a_flood_on_thousands_of_streams_fill_a_gateway() {
+    let mut node = Node::new();
+    let (router, mut floods) = (node.router(), Vec::new());
+    for _ in 0..64 {
+        for _ in 0..250 {
+            let mut flood = Node::open_through(router.clone()).await;
+            flood.send(4, resolve(), 30_000);
+            floods.push(flood);
+            tokio::task::yield_now().await;
+        }
+        node.tick().await;
+        let (held, places) = (node.line.len(), Tuning::default().requests / 2);
+        assert!(held < places, "one caller has filled the gateway, with {} streams", floods.len());
+    }
 }

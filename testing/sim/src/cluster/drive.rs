@@ -29,6 +29,8 @@ pub struct DriveState {
     pub full: bool,
     /// Whatever is free, every write fails that its replica can do without.
     pub has_no_room_for_runs: bool,
+    /// Its file system frees no part of a file.
+    pub cannot_punch_holes: bool,
     /// No file can grow once all of them together have this size. Without it the drive is huge.
     pub capacity_bytes: Option<u64>,
     /// It has been found `full`, or with a capacity.
@@ -269,6 +271,9 @@ impl File for Handle {
     }
 
     fn punch_below(&self, offset: u64) -> io::Result<()> {
+        if self.drive.state().cannot_punch_holes {
+            return Err(ErrorKind::Unsupported.into());
+        }
         self.drive.state().begin(Operation::Write)?;
         self.inode.content().punch_below(offset as usize);
         Ok(())

@@ -220,6 +220,27 @@ fn so_it_does_if_its_runs_are_larger_than_all_the_room_that_it_can_find() -> Res
     script.finish_in_health()
 }
 
+/// The same history, on another file system.
+// Known issue: no-holes-no-merge
+#[test]
+#[should_panic(expected = "it is still not so that they have freed their rows")]
+fn so_it_does_if_it_cannot_punch_holes_in_those_runs() {
+    let mut setup = with_small_disks(60).setup.clone();
+    (setup.tuning.run_bytes, setup.tuning.merge_runs) = (512 << 10, 2);
+    let mut script = Script::with(setup);
+    script.limit_disks(&SEATS, 100 * DISK_BYTES);
+    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64))).expect(LOST_TRACK);
+    script.run_for(ms(65_000));
+    for node in SEATS {
+        script.cluster.host(node).drive.state().cannot_punch_holes = true;
+        script.leave_free(node, 16 << 10);
+    }
+    let have_room = |script: &mut Script| SEATS.iter().all(|&it| script.percent_full(it) < 80);
+    script.until(script.now() + ms(60_000), "they have freed their rows", have_room).unwrap();
+    script.run_for(ms(1_000));
+    script.finish_in_health().unwrap();
+}
+
 /// As under a quota, the free space does not show it.
 #[test]
 fn a_flush_or_a_merge_that_finds_the_disk_full_gives_up_and_is_tried_again() -> Result<()> {

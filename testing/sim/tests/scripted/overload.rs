@@ -1,14 +1,14 @@
 //! Who is served, and who is turned away.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, Op, Outcome, Transaction, doc};
-use ledgerline_protocol::Response;
+use ledgerline_protocol::{Response, probe};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Limp;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C0, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 fn narrow() -> Script {
     let mut setup = Setup::steady(Shape::default());
@@ -315,4 +315,49 @@ fn a_new_leaders_fence_does_not_wait_long_behind_a_burst_of_cancellations() -> R
     script.await_leader(seats)?;
     script.commit(C2, vec![ops::put("block", "1", "")])?;
     script.finish()
+}
+
+/// The preferred leader loses the first election, and its stand-in has seconds of work waiting.
+// Known issue: hand-back-in-mid-backlog
+#[test]
+#[should_panic(expected = "it was handed back")]
+fn after_a_power_cut_a_stand_in_ends_its_backlog_before_it_hands_back() {
+    let mut setup = Setup::steady(Shape::default());
+    setup.pace.slowdown = 128;
+    setup.tuning.turn_work /= 128;
+    setup.tuning.slice_work /= 128;
+    let mut script = Script::with(setup.in_proportion());
+    let topology = script.setup.topology.clone();
+    let decision = topology.decision_groups()[0].id;
+    topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    script.hold(|(from, _), message| from == C2 && message.contains("MsgRequestPreVote,"));
+    topology.nodes().for_each(|node| script.cluster.start(node));
+    script.wait(ms(5_000), |sim| sim.cluster.leader(decision).context("none")).expect(LOST_TRACK);
+    assert!(script.cluster.leader(decision) != Some(C2), "{LOST_TRACK}");
+    script.lose_held();
+
+    let mut calls = Vec::from_iter((0..8_000).map(|_| (script.new_id(0), None)));
+    let mut gateways = [C0, C1, C2].into_iter().cycle();
+    let deadline = script.now() + ms(30_000);
+    probe::take();
+    while !calls.is_empty() {
+        assert!(script.now() < deadline, "{} ids have no outcome", calls.len());
+        if script.cluster.leader(decision) == Some(C2) {
+            assert!(
+                probe::take().contains("the preferred leader gets its group back"),
+                "{LOST_TRACK}"
+            );
+            panic!("it was handed back while {} ids waited", calls.len());
+        }
+        for (id, call) in &mut calls {
+            if call.is_none_or(|call| script.response(call).is_some()) {
+                let gateway = gateways.next().expect("it is a cycle");
+                *call = Some(script.send(gateway, Ask::Resolve(*id), ms(5_000)));
+            }
+        }
+        script.run_for(ms(50));
+        let is_decided = |call| matches!(script.response(call), Some(Response::Decided(_)));
+        calls.retain(|(_, call)| !call.is_some_and(is_decided));
+    }
+    script.finish().unwrap();
 }

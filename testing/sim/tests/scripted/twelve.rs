@@ -9,7 +9,7 @@ use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 
-use crate::Script;
+use crate::{LOST_TRACK, Script};
 
 const DECISION: GroupId = GroupId(1);
 
@@ -152,4 +152,21 @@ fn rejoining_all_at_once_brings_no_flood_of_greetings() -> Result<()> {
     script.cluster.hold = None;
     script.sell_via(nodes[0], "1")?;
     script.finish()
+}
+
+/// As four of five do. It takes bad luck, so there are many runs, up to the first that fails.
+// Known issue: slow-twelve-split-their-votes
+#[test]
+#[should_panic(expected = "they have no leader after a minute")]
+fn eleven_of_twelve_elect_a_leader_though_syncs_take_three_seconds() {
+    for seed in 0..40 {
+        let shape = Shape { coordinators: 12, replicas: 12, ..Shape::default() };
+        let mut script = Script::seeded(Setup::steady(shape), seed);
+        let leader = script.await_leader(DECISION).expect(LOST_TRACK);
+        coordinators().iter().for_each(|&node| script.cluster.host(node).disk_delay = ms(3_000));
+        script.run_for(ms(1_000));
+        script.cluster.crash(leader);
+        let elected = script.wait(ms(60_000), |sim| sim.cluster.leader(DECISION).context("none"));
+        assert!(elected.is_ok(), "with seed {seed}, they have no leader after a minute");
+    }
 }
