@@ -6,5 +6,6 @@ Every machine that is heard then holds what it would after a power cut at the ti
 
 Whoever does know better stops it. A member's [marks](old-disks.md) expose the old disks, even after they have gone on for up to 16 terms. A shard halts [a restored decision group](restored-group-answers-too-soon.md),
 and a decision group a restored shard. Old disks that have served nobody are set aside. If they have served, the operator chooses which history to keep.
+That can fail if [the two histories share a term](two-histories-share-a-term.md).
 
 Expected to fail: `losses::a_sale_survives_though_every_disk_goes_back_to_before_it`.

@@ -268,3 +268,98 @@ fn a_replica_that_returns_after_an_accepted_loss_keeps_its_log() -> Result<()> {
     }
     Ok(())
 }
+
+impl Script {
+    /// The group sells seat 2 in the first term after a backup. Returns the backups of the decision
+    /// group and of seats, which are restored together so that neither halts the other.
+    fn sell_in_the_next_term(&mut self, group: GroupId) -> Result<[[Directory; 3]; 2]> {
+        let backups = [GroupId(1), GroupId(2)].map(|it| self.back_up(it));
+        self.restart(&self.members(group));
+        self.run_for(ms(2_000));
+        self.sell_seat("2")?;
+        self.run_for(ms(300));
+        Ok(backups)
+    }
+
+    /// So that the term on the old disks is the longer one.
+    fn sell_other_seats(&mut self) -> Result<()> {
+        self.run_for(ms(3_000));
+        ["3", "4", "5", "6"].into_iter().try_for_each(|seat| self.sell_seat(seat).map(drop))?;
+        self.run_for(ms(300));
+        Ok(())
+    }
+
+    /// Two old disks of seats have served in the term in which the third has the sale of seat 2.
+    fn bring_the_third_back_to_its_own_term(&mut self) -> Result<()> {
+        let (seats, [a, b, c]) = (GroupId(2), SEATS);
+        let [decisions, backups] = self.sell_in_the_next_term(seats)?;
+        let term = self.cluster.replica(c, seats).map(|it| it.term);
+        SEATS.iter().for_each(|&node| self.cluster.cut_power(node));
+        self.swap(GroupId(1), decisions, Cluster::cut_power);
+        for (node, files) in [a, b].into_iter().zip(backups) {
+            self.boot_from(node, seats, files);
+        }
+        self.run_for(ms(100));
+        self.vouch_for_rebooted(&[a, b]);
+        self.sell_other_seats()?;
+        ensure!(self.cluster.replica(a, seats).map(|it| it.term) == term, "{LOST_TRACK}");
+        self.expect_exposure(&SEATS, seats);
+        self.cluster.start(c);
+        self.run_for(ms(5_000));
+        Ok(())
+    }
+
+    fn expect_a_choice(&mut self, node: NodeId, group: GroupId) {
+        let status = self.cluster.replica(node, group).expect(LOST_TRACK);
+        assert!(status.storage.is_forked, "no operator is asked to choose: {status:?}");
+    }
+}
+
+/// The old disks have trimmed their logs, so the third is sent a copy of their table.
+// Known issue: two-histories-share-a-term
+#[test]
+#[should_panic(expected = "the seat is sold twice")]
+fn old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term() {
+    let mut script = Script::forgetful(3_600);
+    script.bring_the_third_back_to_its_own_term().unwrap();
+    let sale = script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")]);
+    assert!(sale.is_err(), "the seat is sold twice, though a replica that knew better is back");
+}
+
+/// With their logs whole, the checksums keep the histories apart. But nothing says why the group is stuck.
+// Known issue: two-histories-share-a-term
+#[test]
+#[should_panic(expected = "no operator is asked to choose")]
+fn two_histories_that_have_served_in_the_same_term_are_reported() {
+    let mut script = Script::new();
+    script.bring_the_third_back_to_its_own_term().unwrap();
+    script.expect_a_choice(SEATS[2], GroupId(2));
+}
+
+/// Two newer disks are put back, and begin a term. They meet the old third before their roll call ends.
+// Known issue: two-histories-share-a-term
+#[test]
+#[should_panic(expected = "it has given up its log")]
+fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one() {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    let members @ [a, b, c] = script.members(group);
+    let [backups, seats] = script.sell_in_the_next_term(group).unwrap();
+    let newer = script.swap(group, backups, Cluster::cut_power);
+    script.swap(GroupId(2), seats, Cluster::cut_power);
+    script.sell_other_seats().unwrap();
+
+    members.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.hold(|_, message| message.contains("Surveyed"));
+    for (node, files) in [a, b].into_iter().zip(newer) {
+        script.boot_from(node, group, files);
+    }
+    script.run_for(ms(100));
+    script.vouch_for_rebooted(&[a, b]);
+    script.run_for(ms(2_000));
+    script.expect_exposure(&members, group);
+    script.cluster.start(c);
+    script.run_for(ms(3_000));
+    let status = script.cluster.replica(a, group).expect(LOST_TRACK);
+    assert!(status.last_index > 0, "it has given up its log, which had a sale: {status:?}");
+    script.expect_a_choice(a, group);
+}
