@@ -38,6 +38,8 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 
 - [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
+- [two-histories-share-a-term](two-histories-share-a-term.md): Two histories that begin one term at one index are misjudged
+- [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch can lose commits without a flag
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
@@ -46,8 +48,12 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
 - [resend-waits-out-a-flood](resend-waits-out-a-flood.md): A client that only resends waited out a flood
+- [no-holes-no-merge](no-holes-no-merge.md): A nearly full group stays full on a file system that cannot punch holes
+- [many-streams-fill-a-gateway](many-streams-fill-a-gateway.md): Thousands of streams can fill a gateway with `resolve` calls
+- [slow-twelve-split-their-votes](slow-twelve-split-their-votes.md): Twelve coordinators with very slow disks split their votes
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
+- [hand-back-in-mid-backlog](hand-back-in-mid-backlog.md): A group is handed back to its preferred leader in the middle of a backlog
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
 - [overload-is-noticed-late](overload-is-noticed-late.md): The first seconds of an overload have long waits
@@ -72,7 +78,6 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [restored-shard-reuses-a-fence](restored-shard-reuses-a-fence.md): A restored shard took over by its forgotten self's fence
 - [restored-group-reuses-an-attempt](restored-group-reuses-an-attempt.md): A restored decision group took one transaction's vote for another's
 - [laggard-answers-before-its-roll-call](laggard-answers-before-its-roll-call.md): A laggard that led two old disks answered before its roll call
-- [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch that lost commits needed no flag
 
 **Fixed: wrong answers**
 
