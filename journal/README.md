@@ -54,6 +54,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [hand-back-in-mid-backlog](hand-back-in-mid-backlog.md): A group is handed back to its preferred leader in the middle of a backlog
+- [new-leader-seeks-through-many-layers](new-leader-seeks-through-many-layers.md): A slow new leader that seeks through many layers
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
 - [overload-is-noticed-late](overload-is-noticed-late.md): The first seconds of an overload have long waits

@@ -872,3 +872,8 @@ An independent check approved the larger values. It found the second edit slight
 `any_seven_of_twelve_coordinators_go_on_selling` is new. With four copies at once on two crowded cores, 2 runs of 20 failed, of it or of the test beside it, and the messages were not kept.
 Its load and audit were then taken out. An independent check objected that nobody had shown the test to be wrong, and **they were put back**. Eight more runs on two cores passed.
 With four copies on one core, which is 84 debug processes, the groups did not form within `bootstrap`'s 20 s, and a second batch was stopped after 100 s. That may be what happened, and it is not proved.
+
+## Support for new expected failures
+
+The simulated disk can refuse to punch holes, which is off by default, and the API's modelled node can open several streams through one router. A reader who wrote neither found that no existing test's inputs or demands changed.
+The expected failure for `slow-start-at-the-peak` now also counts sales that stay low for over 5 s as the bug showing. That failed no run before, and fails none now.

@@ -38,7 +38,7 @@ RECORDED = {
     "resend-waits-out-a-flood": ("RATE=0.2 FAULTS=^flood-everywhere", "literal-outcome-5s"),
     "slow-start-at-the-peak": (
         "RATE=1.0 SHAPE=brambleway REPLICAS=5 LAYOUT=init DISK=20G FAULTS=^power:",
-        "outcome-5s|unlock-5s|resend-5s",
+        "outcome-5s|unlock-5s|resend-5s|resumes",
     ),
 }
 
