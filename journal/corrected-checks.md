@@ -877,3 +877,8 @@ With four copies on one core, which is 84 debug processes, the groups did not fo
 
 The simulated disk can refuse to punch holes, which is off by default, and the API's modelled node can open several streams through one router. A reader who wrote neither found that no existing test's inputs or demands changed.
 The expected failure for `slow-start-at-the-peak` now also counts sales that stay low for over 5 s as the bug showing. That failed no run before, and fails none now.
+
+## The table's random test has a bookmarked scan
+
+`lookups_scans_and_digests_agree_with_a_list_of_rows` has a new kind of action, and takes up to 400 actions instead of 300, so that it has as many of the old kinds. No demand changed.
+The expected failure that replayed `slog` seed 97362965420 is now a line in `regressions.txt`.

@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 
 use ledgerline_model::{Answer, Query, Timestamp};
 use ledgerline_protocol::probe;
-use ledgerline_protocol::work::{self, Work};
+use ledgerline_protocol::work::{self, Allowance, Work};
+use ledgerline_storage::table::{Bookmark, Cursor};
 
 use crate::version::{AsOf, Found, Version, total_of};
 use crate::view::{self, Tally, View};
@@ -94,7 +95,8 @@ impl Comparison {
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        self.returned_bytes() + self.later.as_ref().map_or(0, |later| later.returned_bytes)
+        let readings = std::iter::once(&self.earlier).chain(&self.later);
+        readings.map(|it| it.returned_bytes + it.bookmark.bytes()).sum()
     }
 }
 
@@ -115,6 +117,7 @@ struct Reading {
     total: Option<i128>,
     /// The search among one key's versions, if it was paused.
     search: Option<(Key, AsOf)>,
+    bookmark: Bookmark,
     /// The rows examined for a page, and the last of them that the next page need not look at.
     page_bytes: usize,
     cursor: Option<Key>,
@@ -138,6 +141,7 @@ impl Reading {
             new_row: None,
             total: None,
             search: None,
+            bookmark: Bookmark::default(),
             page_bytes: 0,
             cursor: None,
             ended_at: None,
@@ -180,11 +184,29 @@ impl Reading {
     }
 
     fn scan(&mut self, start: &Key, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
-        let before = work::spent();
-        let mut rows = view.table.seek(start)?;
+        let (before, is_slow) = (work::spent(), !self.bookmark.is_empty());
+        let allowance = Allowance::of(view.setup.tuning.turn_work);
+        let rows = view.table.seek_within(start, &mut self.bookmark, allowance)?;
+        let mut rows = rows.ok_or(Stop::Paused)?;
         // Every slice begins with a seek, and should not be spent on that alone.
         view.extend_slice(work::spent() - before);
 
+        let result = self.walk(start, &mut rows, view, tally);
+        // Only a seek that took several slices is worth the memory.
+        if is_slow && matches!(result, Err(Stop::Paused)) {
+            self.bookmark = rows.into_bookmark(&self.page().start);
+        }
+        result
+    }
+
+    /// If it is paused, the cursor is at the page's new start.
+    fn walk(
+        &mut self,
+        start: &Key,
+        rows: &mut Cursor,
+        view: &mut View,
+        tally: &mut Tally,
+    ) -> Result<(), Stop> {
         let (partition, mut is_first) = (key::partition_prefix(start), true);
         while let Some((key, row)) = rows.row().filter(|(key, _)| key.starts_with(partition)) {
             work::charge(ROW_WORK);

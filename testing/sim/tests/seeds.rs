@@ -48,10 +48,3 @@ fn ordinary_seeds_pass_on_slow_machines() {
 fn ordinary_seeds_pass_on_cold_caches() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Cold]);
 }
-
-// Known issue: new-leader-seeks-through-many-layers
-#[test]
-#[should_panic(expected = "no new transaction has committed")]
-fn a_slow_new_leader_commits_in_time_beside_a_backlog_of_scans() {
-    assert_all_pass(&[97_362_965_420], &[Story::Slog]);
-}

@@ -3,7 +3,7 @@
 use ledgerline_protocol::work;
 
 use super::memtable::{self, Row};
-use super::{cost, layer, layer::Layer};
+use super::{Bookmark, cost, layer, layer::Layer};
 use crate::Fault;
 
 /// Rows in order of key, and each key's newest first.
@@ -114,6 +114,15 @@ impl<'a> Cursor<'a> {
             self.settle();
         }
         Ok(())
+    }
+
+    /// For a later [seek](super::Table::seek_within) of `key`. The cursor must be at that key's newest value.
+    pub fn into_bookmark(self, key: &[u8]) -> Bookmark {
+        let layers = self.sources.into_iter().filter_map(|source| match source {
+            Source::Layer(rows) => Some(rows),
+            Source::Indexed(_) | Source::Sorted(_) => None,
+        });
+        Bookmark::new(key, layers.collect())
     }
 
     /// Puts the current source, which has moved, in its new place.

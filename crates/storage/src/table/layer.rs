@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::run::{self, Reader, Run};
-use super::{family_of, memtable::Row};
+use super::{Bookmark, family_of, memtable::Row};
 use crate::Fault;
 
 /// What a checkpoint records of a layer. It has the next `runs` of the checkpoint's list of runs.
@@ -86,6 +86,15 @@ impl Layer {
         }
     }
 
+    /// The same rows without a read, if the bookmark has their place. It must be one for `from`.
+    pub fn return_to(&self, from: &[u8], bookmark: &mut Bookmark) -> Option<Rows<'_>> {
+        let start = self.start(from);
+        let (run, rest) = self.reaching(start).split_first()?;
+        let current = run::Rows::return_to(run, bookmark.take(run.run.info.name)?);
+        // A merge may have taken the rows at that place since.
+        current.row().is_some_and(|(key, _)| key >= start).then_some(Rows { current, rest })
+    }
+
     pub fn all(&self) -> Result<Option<Rows<'_>>, Fault> {
         let start = self.start(LOWEST_KEY);
         let [run, rest @ ..] = self.reaching(start) else { return Ok(None) };
@@ -114,6 +123,14 @@ pub struct Rows<'a> {
 impl<'a> Rows<'a> {
     pub fn row(&self) -> Option<Row<'_>> {
         self.current.row()
+    }
+
+    pub fn leave(self) -> Option<(u64, run::Place)> {
+        self.current.leave()
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        self.current.block_bytes()
     }
 
     /// Moves within the present run, and goes on to the next if that reaches its end.

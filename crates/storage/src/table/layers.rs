@@ -24,6 +24,7 @@ use ledgerline_protocol::{probe, work::Allowance};
 use super::layer::{Layer, LayerInfo};
 use super::merging::{self, LayerSize, Policy};
 use super::run::{CacheSize, Reader, Run};
+use crate::Fault;
 
 /// About as many loads as a core can have under way (guessed).
 const PREFETCHED_LAYERS: usize = 16;
@@ -116,6 +117,35 @@ impl Layers {
             hint::black_box(hint::black_box(lines).into_iter().fold(0, |sum, byte| sum ^ byte));
             group.iter().rev()
         })
+    }
+
+    /// Of the layers after the newest `depth`, how many of the newest have only values of `key` to `skip`.
+    /// It stops short of the oldest layer that begins with such a value.
+    pub fn count_skippable(
+        &self,
+        depth: usize,
+        key: &[u8],
+        hash: u64,
+        skip: impl Fn(&[u8]) -> bool,
+    ) -> Result<usize, Fault> {
+        let older = &self.layers[..self.layers.len() - depth];
+        let newest_value = |at: usize| -> Result<Option<bool>, Fault> {
+            let rows = older[older.len() - 1 - at].find(key, hash)?;
+            let row = rows.as_ref().and_then(|rows| rows.row()).filter(|(found, _)| *found == key);
+            Ok(row.map(|(_, value)| skip(value)))
+        };
+        let (mut low, mut high) = (0, older.len());
+        while low + 1 < high {
+            let middle = low.midpoint(high);
+            let mut holders = (middle..high).filter_map(|at| {
+                newest_value(at).map(|it| it.map(|is_skipped| (at, is_skipped))).transpose()
+            });
+            match holders.next().transpose()? {
+                Some((at, true)) => low = at,
+                Some((_, false)) | None => high = middle,
+            }
+        }
+        Ok(low)
     }
 
     pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {

@@ -9,6 +9,7 @@
 //! A key's first eight bytes are its *family*. Keys of one family lie together, and a scan stays
 //! within one, which lets it skip every layer that does not have the family.
 
+mod bookmark;
 mod cost;
 mod cursor;
 mod layer;
@@ -30,6 +31,7 @@ use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{Tuning, probe};
 use xxhash_rust::xxh3::Xxh3;
 
+pub use self::bookmark::Bookmark;
 pub use self::cursor::Cursor;
 use self::cursor::Source;
 use self::layer::Layer;
@@ -48,6 +50,9 @@ use crate::{Disk, Fault, Job, Lane, directory};
 /// Lookups are few if there is less than one for this much that is written. A table of large values
 /// has so few layers for their size that asking every layer's filter is cheaper than rewriting them.
 const BYTES_PER_LOOKUP: usize = 512;
+/// A lookup that has skipped all the values in so many layers finds its layer by a binary search. Most
+/// snapshots are recent, and get there sooner in order. Guessed.
+const LAYERS_PASSED_IN_ORDER: usize = 3;
 
 pub struct Table {
     disk: Arc<dyn Disk>,
@@ -203,8 +208,8 @@ impl Table {
     }
 
     /// Like [`values`](Self::values), but begins at the first value for which `skip` is false.
-    /// If `skip` is true of a value, it must be true of all newer ones. In each memtable and layer,
-    /// the search takes time that is logarithmic in the number of the key's values.
+    /// If `skip` is true of a value, it must be true of all newer ones. The number of blocks that
+    /// the search reads is logarithmic in the number of layers, and in the number of the key's values.
     pub fn values_from<T>(
         &self,
         key: &[u8],
@@ -224,8 +229,8 @@ impl Table {
         }
         self.lookups.update(|count| count + 1);
         let hash = run::hash(key);
-        let mut layers = self.layers.prefetching(key, hash);
-        while let Some(layer) = layers.next() {
+        let (mut layers, mut passed) = (self.layers.prefetching(key, hash).zip(1..), 0);
+        while let Some((layer, depth)) = layers.next() {
             let mut rows = match layer.find(key, hash) {
                 Ok(Some(rows)) => rows,
                 Ok(None) => continue,
@@ -234,7 +239,7 @@ impl Table {
                 Err(Fault::Miss(mut miss)) => {
                     let mut last = layer;
                     while !last.is_known_to_hold(key, hash)
-                        && let Some(older) = layers.next()
+                        && let Some((older, _)) = layers.next()
                     {
                         miss.absorb(older.find(key, hash))?;
                         last = older;
@@ -251,6 +256,11 @@ impl Table {
                 }
                 rows.advance()?;
             }
+            passed += usize::from(!has_begun);
+            if !has_begun && passed == LAYERS_PASSED_IN_ORDER {
+                let count = self.layers.count_skippable(depth, key, hash, &skip)?;
+                layers.by_ref().take(count).for_each(drop);
+            }
         }
         Ok(None)
     }
@@ -258,17 +268,51 @@ impl Table {
     /// A cursor at the first key not below `from`. It is only meaningful within that key's family,
     /// and only until one of its moves fails, as with a [`Miss`].
     pub fn seek(&self, from: &[u8]) -> Result<Cursor<'_>, Fault> {
+        let (bookmark, allowance) = (&mut Bookmark::default(), Allowance::of(work::Work::MAX));
+        Ok(self.seek_within(from, bookmark, allowance)?.expect("that allowance lasts"))
+    }
+
+    /// The same, but it may give `None` once the allowance is spent, and is then to be called again with
+    /// the same bookmark. The table may change between the calls.
+    pub fn seek_within(
+        &self,
+        from: &[u8],
+        bookmark: &mut Bookmark,
+        allowance: Allowance,
+    ) -> Result<Option<Cursor<'_>>, Fault> {
         self.lookups.update(|count| count + 1);
         work::charge(cost::FAMILY);
-        let in_memory = self.memtables().filter_map(|memtable| memtable.seek(from));
-        let mut sources: Vec<_> = in_memory.map(Source::Indexed).collect();
-        let hash = run::hash(&from[..8]);
-        // A scan needs every layer, so it has them all read at once.
+        let (mut known, hash) = (mem::take(bookmark).only_for(from), run::hash(&from[..8]));
+        let known_count = known.len();
+        let layers = self.layers.iter().rev();
+        let mut found = Vec::from_iter(layers.map(|it| (it, it.return_to(from, &mut known))));
+        let mut count = found.iter().filter(|(_, rows)| rows.is_some()).count();
+        // A scan needs every layer, so once one has missed it has them all read at once.
         let mut miss = Miss::default();
-        for layer in self.layers.iter().rev() {
-            sources.extend(miss.absorb(layer.scan(from, hash))?.flatten().map(Source::Layer));
+        for at in 0..found.len() {
+            if found[at].1.is_some() {
+                continue;
+            }
+            // Each call ends with more places than the last, so merges cannot keep a seek from ending.
+            if count > known_count
+                && allowance.is_spent()
+                && miss.is_empty()
+                && Bookmark::can_hold(found.iter().flat_map(|(_, rows)| rows))
+            {
+                probe!("a seek is paused between two layers");
+                *bookmark = Bookmark::new(from, found.into_iter().flat_map(|it| it.1).collect());
+                return Ok(None);
+            }
+            let (layer, rows) = &mut found[at];
+            *rows = miss.absorb(layer.scan(from, hash))?.flatten();
+            count += usize::from(rows.is_some());
         }
-        if miss.is_empty() { Ok(Cursor::new(sources)) } else { Err(Fault::Miss(miss)) }
+        if !miss.is_empty() {
+            return Err(Fault::Miss(miss));
+        }
+        let in_memory = self.memtables().filter_map(|memtable| memtable.seek(from));
+        let on_disk = found.into_iter().flat_map(|(_, rows)| rows).map(Source::Layer);
+        Ok(Some(Cursor::new(in_memory.map(Source::Indexed).chain(on_disk).collect())))
     }
 
     /// A job that hashes every key with its newest value, as `essence` reduces it. It reads all that

@@ -26,7 +26,7 @@ fn balance() -> Read {
     ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() }))
 }
 
-fn scan(limit: u32) -> Read {
+pub fn scan(limit: u32) -> Read {
     ops::read(Query::Kv(kv::Query::Scan { partition: "block".into(), after: None, limit }))
 }
 

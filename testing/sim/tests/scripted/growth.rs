@@ -2,13 +2,15 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, ReadRequest, kv};
-use ledgerline_protocol::{Tuning, codec};
+use ledgerline_protocol::{Response, Tuning, codec};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_storage::Lane;
 
+use crate::conflicts::scan;
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
 /// A gateway, both kinds of leader, and a follower.
@@ -135,5 +137,28 @@ fn what_waits_for_a_takeover_is_bounded() -> Result<()> {
     let freed = -allocation_counter::measure(|| script.cluster.crash(heir)).bytes_current;
     ensure!(freed < 3 * BACKLOG_BYTES as i64, "it held {freed} bytes");
     script.lose_held();
+    script.finish()
+}
+
+/// Its merges have stalled, so it has as many layers as a follower that has just become leader.
+#[test]
+fn no_turn_is_long_however_many_layers_a_read_goes_through() -> Result<()> {
+    let mut setup = forgetful(60);
+    (setup.tuning.turn_work, setup.tuning.slice_work) = (40_000, 5_000);
+    let mut script = Script::with(setup);
+    script.cluster.stall(SEATS[0], &[Lane::Merge]);
+    let read = |snapshot, read| Ask::Read(ReadRequest { snapshot, reads: vec![read] });
+    let first = script.call(C0, read(None, ops::get("block", "0")), ms(1_000));
+    let Some(Response::Read(first)) = first else { bail!("{LOST_TRACK}: {first:?}") };
+    while script.storage(SEATS[0])?.table_layers < 200 {
+        let puts = (0..4).map(|key| ops::put("block", &key.to_string(), &" ".repeat(1_000)));
+        script.commit(C0, puts.collect())?;
+    }
+    script.cluster.checks_turns = true;
+    for snapshot in [None, Some(first.snapshot)] {
+        let response = script.call(C0, read(snapshot, scan(10)), ms(1_000));
+        ensure!(matches!(response, Some(Response::Read(_))), "a scan was told {response:?}");
+    }
+    script.cluster.checks_turns = false;
     script.finish()
 }

@@ -32,7 +32,7 @@ pub(super) use self::{
     block::Packing,
     cache::{CacheSize, Reader},
     filter::hash,
-    rows::Rows,
+    rows::{Place, Rows},
     writer::Writer,
 };
 use self::{hash::FileHash, index::Index};

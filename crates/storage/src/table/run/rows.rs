@@ -23,7 +23,33 @@ pub struct Rows<'a> {
     value: Range<usize>,
 }
 
+/// The same position, which borrows nothing.
+pub struct Place {
+    block: usize,
+    bytes: Vec<u8>,
+    key: Range<usize>,
+    value: Range<usize>,
+}
+
+impl Place {
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
 impl<'a> Rows<'a> {
+    /// The run's name and the position in it, unless that is its end.
+    pub fn leave(self) -> Option<(u64, Place)> {
+        let Self { reader, block, bytes, key, value, .. } = self;
+        (!bytes.is_empty()).then(|| (reader.run.info.name, Place { block, bytes, key, value }))
+    }
+
+    /// The place must be one that was [left](Self::leave) in this run.
+    pub fn return_to(reader: &'a Reader, Place { block, bytes, key, value }: Place) -> Self {
+        work::charge(cost::PROBE);
+        Self { reader, page: None, block, bytes, key, value }
+    }
+
     /// From the first key that is not below `from`.
     pub fn seek(reader: &'a Reader, from: &[u8]) -> Result<Self, Fault> {
         let mut rows = Self::nowhere(reader);
@@ -45,6 +71,10 @@ impl<'a> Rows<'a> {
 
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
         Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub fn advance(&mut self) -> Result<(), Fault> {

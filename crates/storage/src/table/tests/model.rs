@@ -7,7 +7,7 @@ use ledgerline_protocol::{Tuning, work::Allowance};
 use proptest::prelude::*;
 
 use super::{empty_table, key, number};
-use crate::table::{Retention, Table, Verdict, Written, family_of};
+use crate::table::{Bookmark, Cursor, Retention, Table, Verdict, Written, family_of};
 use crate::{Fault, Job};
 
 const FAMILIES: u64 = 3;
@@ -38,6 +38,8 @@ enum Action {
     RaiseHorizon(u64),
     /// Reads everything, at the horizon plus this.
     Read(u64),
+    /// Gives the least that it can to a scan that keeps a bookmark.
+    ScanOn,
 }
 
 fn action() -> impl Strategy<Value = Action> {
@@ -57,6 +59,7 @@ fn action() -> impl Strategy<Value = Action> {
         1 => Just(Action::Restart),
         1 => (0..100u64).prop_map(Action::RaiseHorizon),
         2 => (0..300u64).prop_map(Action::Read),
+        16 => Just(Action::ScanOn),
     ]
 }
 
@@ -73,6 +76,7 @@ struct Pair {
     horizon: u64,
     flush: Option<Job<Result<Written, Fault>>>,
     merge: Option<Job<Result<Written, Fault>>>,
+    scan: (Vec<u8>, Bookmark),
 }
 
 impl Pair {
@@ -118,6 +122,30 @@ impl Pair {
                 self.horizon = self.horizon.max((self.logged as u64).saturating_sub(behind));
             }
             Action::Read(above) => self.check(self.horizon + above),
+            Action::ScanOn => self.scan_on(),
+        }
+    }
+
+    /// It must see all that a new cursor sees, and nothing twice.
+    fn scan_on(&mut self) {
+        let (from, bookmark) = &mut self.scan;
+        let sought = self.table.seek_within(from, bookmark, Allowance::of(0)).unwrap();
+        let Some(mut cursor) = sought else { return };
+        let (mut new, family) = (self.table.seek(from).unwrap(), family_of(from));
+        let row = |cursor: &Cursor| {
+            let row = cursor.row().filter(|(key, _)| family_of(key) == family);
+            row.map(|(key, value)| (key.to_vec(), value.to_vec()))
+        };
+        let first = row(&new);
+        loop {
+            assert_eq!(row(&cursor), row(&new));
+            match row(&new) {
+                Some((key, _)) if first.as_ref().is_some_and(|it| it.0 == key) => {
+                    [&mut cursor, &mut new].into_iter().for_each(|it| it.advance().unwrap());
+                }
+                Some((key, _)) => return self.scan = (key.clone(), cursor.into_bookmark(&key)),
+                None => return self.scan.0 = key((family + 1) % FAMILIES, 0),
+            }
         }
     }
 
@@ -132,7 +160,7 @@ impl Pair {
         let layers: Vec<_> = self.table.layers().collect();
         assert_eq!(self.table.strays().unwrap(), [""; 0]);
         self.table = Table::open(self.table.disk.clone(), &runs, &layers, &self.tuning).unwrap();
-        self.merge = None;
+        (self.merge, self.scan.1) = (None, Bookmark::default());
         self.rows.truncate(self.logged);
     }
 
@@ -199,7 +227,7 @@ impl Pair {
 proptest! {
     #[test]
     fn lookups_scans_and_digests_agree_with_a_list_of_rows(
-        actions in prop::collection::vec(action(), 0..300),
+        actions in prop::collection::vec(action(), 0..400),
         block_bytes in 1..300usize,
         run_bytes in 1..1_000u64,
         merge_runs in 2..4usize,
@@ -207,7 +235,8 @@ proptest! {
         let index_cache_bytes = 500;
         let tuning = Tuning { block_bytes, run_bytes, merge_runs, index_cache_bytes, ..<_>::default() };
         let (table, rows, flush, merge) = (empty_table(&tuning), Vec::new(), None, None);
-        let mut pair = Pair { table, tuning, rows, logged: 0, horizon: 0, flush, merge };
+        let scan = (key(0, 0), Bookmark::default());
+        let mut pair = Pair { table, tuning, rows, logged: 0, horizon: 0, flush, merge, scan };
         actions.into_iter().for_each(|action| pair.act(action));
         pair.check(pair.horizon);
         pair.check(u64::MAX);

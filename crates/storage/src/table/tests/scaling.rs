@@ -7,7 +7,7 @@ use ledgerline_protocol::Tuning;
 use ledgerline_protocol::work::{self, Allowance, MICROSECOND, Work};
 
 use super::{as_of, empty_table, flush, key, number};
-use crate::table::{Retention, Table};
+use crate::table::{Bookmark, Retention, Table};
 
 fn cost<T>(act: impl FnOnce() -> T) -> Work {
     let before = work::spent();
@@ -66,6 +66,41 @@ fn the_newest_value_costs_the_same_however_many_are_older() {
     let [(small_in_memory, small_on_disk), (large_in_memory, large_on_disk)] = costs;
     assert_eq!(small_in_memory, large_in_memory);
     assert!(large_on_disk < small_on_disk + MICROSECOND, "{costs:?}");
+}
+
+/// Each layer has a full block of the family, and a value of its first key.
+fn piled_up(layers: u64) -> Table {
+    let mut table = empty_table(&Tuning::default());
+    for n in 1..=layers {
+        (0..200).for_each(|name| table.push(&key(1, name), |row| row.extend(n.to_be_bytes())));
+        flush(&mut table);
+    }
+    table
+}
+
+#[test]
+fn an_old_value_of_a_key_that_is_in_every_layer_is_found_by_reading_a_few() {
+    let table = piled_up(200);
+    for snapshot in 0..=200 {
+        let found = || assert_eq!(as_of(&table, &key(1, 0), snapshot).unwrap_or(0), snapshot);
+        assert!(cost(found) < 300 * MICROSECOND, "at {snapshot}");
+    }
+}
+
+#[test]
+fn a_seek_through_many_layers_is_made_a_few_at_a_time_and_only_once() {
+    let (table, slice, mut bookmark) = (piled_up(200), 100 * MICROSECOND, Bookmark::default());
+    let (from, mut cursor) = (key(1, 7), None);
+    while cursor.is_none() {
+        let seek =
+            || cursor = table.seek_within(&from, &mut bookmark, Allowance::of(slice)).unwrap();
+        assert!(cost(seek) < 2 * slice);
+    }
+    let mut cursor = cursor.unwrap();
+    cursor.skip(&from).unwrap();
+    bookmark = cursor.into_bookmark(&key(1, 8));
+    let cursor = table.seek_within(&key(1, 8), &mut bookmark, Allowance::of(0)).unwrap().unwrap();
+    assert_eq!(cursor.row(), Some((&key(1, 8)[..], &200u64.to_be_bytes()[..])));
 }
 
 #[test]
