@@ -727,7 +727,15 @@ A node now [steps down when its wall clock jumps ahead](brief-snapshot-forgets-a
 | The check for idle throttling forgets which branches were answered when a coordinator's machine is exchanged. | It blamed a machine that came back for a reply that had gone to its successor (`cold`, 5990413389239). It holds again from the next reply. |
 | The hand-made peer in `taken_over.rs` sends a receipt, and skips notes. | Otherwise it would be told nothing, and pass for that reason. |
 
-An independent check found these right and needed. It found the random runs weaker by one history, a replaced leader whose clocks both miss its pause, which now has [an expected failure](unseen-snapshot.md).
+An independent check found these right and needed. It found the random runs weaker by one history, a replaced leader whose clocks both miss its pause, which was an expected failure until [it was fixed](#a-replaced-leader-is-back-in-the-random-seeds).
+
+## A replaced leader is back in the random seeds
+
+| change | why | as strict? |
+|---|---|---|
+| A replaced leader that had a write under way comes back at any time, and its clocks may miss the pause. | That case had been left out while it was open, and [is fixed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write). | Stricter. |
+| `nor_does_one_whose_clocks_have_both_missed_the_pause` is no longer expected to fail, and shares its first steps with two new tests. | The same. | Its steps and its demand are the same. |
+| The planted `paused-leader-counts-old-acknowledgments` takes out the new rule. | The old one is gone. | Three tests catch it. |
 
 ## Groups of up to twelve
 

@@ -20,10 +20,8 @@ If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not
 reaches it, it votes for the same seat in another group, whose leader has heard nothing. After their votes the two sales have no node in common but that leader. So only another round trip, from every commit to a
 common witness such as the catalog, could stop the second. That is not built: a resumed decision leader and a follower that has heard nothing would still lose the sale, as above.
 
-**A suspended leader that was replaced** has a like gap, if neither of its clocks shows the pause. It finishes a write, and [counts an acknowledgment](replaced-machine-returns.md) from a follower that has lost its disk since.
-A fix is left to try: count only acknowledgments that come after the leader's own sync. That would add a round trip to every commit on which the leader's disk is the slower, and is not built.
+A suspended leader that was replaced had a like gap, [which is closed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write).
 
 Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
 Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
-So is `gone_back::nor_does_one_whose_clocks_have_both_missed_the_pause`.

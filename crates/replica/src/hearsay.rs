@@ -12,7 +12,9 @@
 //!   replica numbers the rejoining lives that it answers, and puts that number on all that it sends.
 //!   X then forgets what every other member has told it, and asks them again (see `link`).
 //!
-//! In a larger group several go unasked, but still too few to make a majority with R alone.
+//! In a larger group several go unasked, but still too few to make a majority with R alone. In a group of
+//! three R asks both others, but a copy of the leader's disk may have answered in the leader's place. So
+//! there too a leader with open entries heeds the news.
 //!
 //! The number is not logged. A replica that has restarted may have answered anybody in its last life,
 //! so its first message is taken as news too.

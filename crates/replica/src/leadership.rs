@@ -132,8 +132,12 @@ impl Replica {
     /// Once [`confirmed`](Self::confirmed) reaches the round returned, this replica is known to
     /// have still been the leader at some instant after this call.
     pub fn confirm(&mut self) -> Round {
-        self.leadership.wanted = Round(self.leadership.sent.0 + 1);
+        self.leadership.wanted = self.next_round();
         self.leadership.wanted
+    }
+
+    pub(crate) fn next_round(&self) -> Round {
+        Round(self.leadership.sent.0 + 1)
     }
 
     pub fn confirmed(&self) -> Round {
@@ -511,8 +515,10 @@ impl Replica {
         if is_late {
             self.raft.ping();
         }
-        if self.leadership.sent > self.leadership.confirmed {
+        if self.leadership.wanted > self.leadership.confirmed {
             self.ask_followers();
+        } else {
+            self.repeat_own_sync();
         }
         if self.is_hollow() {
             probe!("a hollow replica is elected");
@@ -522,7 +528,10 @@ impl Replica {
     /// Few rounds are under way at a time, and each serves everyone who asked before it was sent.
     pub(crate) fn send_confirm(&mut self) {
         let Leadership { wanted, sent, confirmed, .. } = self.leadership;
-        if self.is_serving() && wanted > sent && sent.0 < confirmed.0 + WINDOW {
+        if self.has_unannounced_sync() {
+            self.leadership.sent = self.next_round();
+            self.ask_followers();
+        } else if self.is_serving() && wanted > sent && sent.0 < confirmed.0 + WINDOW {
             self.ask_followers();
         }
     }
@@ -540,7 +549,7 @@ impl Replica {
 
     /// Once a majority has answered, it had not moved past this term, so no later leader had been elected.
     pub(crate) fn handle_confirmed(&mut self, from: Seat, round: Round, term: u64) {
-        if self.is_serving() && term == self.raft.raft.term {
+        if self.is_raft_leader() && term == self.raft.raft.term {
             self.links[from.0].confirmed = self.links[from.0].confirmed.max(round);
             let followers = self.peers().map(|peer| self.links[peer.0].confirmed);
             let by_majority = reached_by(self.group.members.majority() - 1, followers);

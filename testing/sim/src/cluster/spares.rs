@@ -5,12 +5,12 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use ledgerline_model::status::{ReplicaStatus, Standing};
+use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId};
 
 use super::platter::Directory;
 use super::{Cluster, Doubt, Host};
-use crate::{Time, ms, trace};
+use crate::trace;
 
 /// A replica's files, with its witness.
 pub struct Snapshot {
@@ -25,9 +25,6 @@ pub struct Original {
     node: NodeId,
     host: Host,
     generations: BTreeMap<GroupId, u32>,
-    /// When it was paused, if it led with entries that the copy of its disk may lack.
-    /// Only its clock can then keep it from counting old acknowledgments.
-    pub was_writing_at: Option<Time>,
 }
 
 impl Cluster {
@@ -87,10 +84,7 @@ impl Cluster {
         }
         self.start(node);
         let generations = replicas.iter().map(|it| (it.group, it.storage.generation)).collect();
-        let is_writing =
-            |it: &ReplicaStatus| it.leader == Some(node) && it.applied_index < it.last_index;
-        let was_writing_at = (!is_empty && replicas.iter().any(is_writing)).then_some(self.now);
-        Some(Original { node, host: original, generations, was_writing_at })
+        Some(Original { node, host: original, generations })
     }
 
     /// The successor has caught up. It stops for good, and the original runs again.
@@ -103,9 +97,16 @@ impl Cluster {
                 && self.doubt(node, group).is_none()
                 && self.can_spare(node, group)
         });
-        if !is_ready || original.was_writing_at.is_some_and(|it| self.now < it + ms(300)) {
+        if !is_ready {
             return Some(original);
         }
+        self.switch_back(original, unnoticed);
+        None
+    }
+
+    /// The same, however far the successor has got.
+    pub fn switch_back(&mut self, original: Original, unnoticed: Duration) {
+        let node = original.node;
         trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
         self.crash(node);
         self.exchange(node, original.host);
@@ -116,7 +117,6 @@ impl Cluster {
         }
         self.reconnect(node);
         self.resume_unaware(node, unnoticed);
-        None
     }
 
     /// Whether every other member with a good disk has logged that the node went beyond this index.

@@ -1,0 +1,73 @@
+//! When a leader may count its own disk towards a majority.
+//!
+//! A leader sends an entry while it is still writing it. If it is suspended then, and replaced by a copy
+//! of its disk, its seat goes on without the entry. A follower that has acknowledged the entry may lose
+//! it and be repaired, and only the successor hears of that. Should the first machine wake and finish its
+//! write, it holds an acknowledgment and a sync that were never true together, and no clock need show it.
+//!
+//! So after each sync the leader asks for a round of confirmation, and counts its disk only beside
+//! followers that have both acknowledged the entry and answered that round. Each of those had the entry
+//! at some instant after the leader did, as if the leader had synced before it sent anything. The round
+//! waits for no disk, so it overlaps their syncs. Followers that are a majority by themselves do without it.
+
+use std::collections::VecDeque;
+
+use crate::{Position, Replica, Round, Seat, message::Message};
+
+/// What a leader has synced and does not count yet, oldest first: how far, and the round that came next.
+#[derive(Default)]
+pub struct OwnSyncs(VecDeque<(u64, Round)>);
+
+impl Replica {
+    /// Must come before Raft hears of the sync, or it would count that at once.
+    pub(crate) fn note_own_sync(&mut self, end: Position) {
+        if self.is_raft_leader() && self.raft.raft.raft_log.maybe_persist(end.index, end.term) {
+            let round = self.next_round();
+            self.own_syncs.0.pop_back_if(|last| last.1 == round);
+            self.own_syncs.0.push_back((end.index, round));
+        }
+    }
+
+    pub(crate) fn count_own_syncs(&mut self) {
+        if !self.is_raft_leader() {
+            self.own_syncs.0.clear();
+        }
+        while let Some(&(index, round)) = self.own_syncs.0.front() {
+            let seconds =
+                self.holders_of(index).filter(|peer| self.links[peer.0].confirmed >= round);
+            if seconds.count() + 1 < self.group.members.majority()
+                && self.raft.raft.raft_log.committed < index
+            {
+                return;
+            }
+            self.own_syncs.0.pop_front();
+            let raft = &mut self.raft.raft;
+            let own = raft.mut_prs().get_mut(self.me.raft_id()).expect("membership is fixed");
+            if own.maybe_update(index) && raft.maybe_commit() && raft.should_bcast_commit() {
+                raft.bcast_append();
+            }
+        }
+    }
+
+    /// Whether a sync waits for a round that has yet to be sent.
+    pub(crate) fn has_unannounced_sync(&self) -> bool {
+        self.own_syncs.0.back().is_some_and(|last| last.1 == self.next_round())
+    }
+
+    /// The question or its answer may have been lost. Only those that it would help are asked, so that
+    /// a slow link is not filled with repeats.
+    pub(crate) fn repeat_own_sync(&mut self) {
+        let Some(&(index, round)) = self.own_syncs.0.front() else { return };
+        if round == self.next_round() {
+            return;
+        }
+        let late = self.holders_of(index).filter(|peer| self.links[peer.0].confirmed < round);
+        for peer in Vec::from_iter(late) {
+            self.send(peer, Message::Confirm(round));
+        }
+    }
+
+    fn holders_of(&self, index: u64) -> impl Iterator<Item = Seat> {
+        self.peers().filter(move |&peer| self.progress(peer).matched >= index)
+    }
+}
