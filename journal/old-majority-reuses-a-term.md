@@ -16,9 +16,7 @@ A sibling: an old disk whose false entry was not yet applied was ignored by the 
 
 **Cost.** Up to about 130 bytes in each message between replicas. The log's frames and the peer protocol changed, and their numbers did not.
 
-**Limits.** Two histories that began the same term at the same index have the same outline. They differ only in checksums, which marks carry for a few entries.
-They are told apart once one begins another term. If that one has not served since, and the other has, it gives way, though it may have served in the term that they seem to share.
-That is [an open bug](two-histories-share-a-term.md).
+**Since then.** Two histories that began the same term at the same index had the same outline, and one of 16 terms could be outrun. [Both are fixed](two-histories-share-a-term.md).
 
 **Who tried to break it.** An independent check broke the first version, in which the history that began a term first always gave way. A restored group that stays in a term for minutes
 outlasts the true history's term of that number, and the true one was then accused. `forks::a_long_term_on_old_disks_accuses_no_newer_one` has that case.

@@ -1,20 +1,36 @@
-# Two histories that begin one term at one index are misjudged
+# Two histories that began one term at one index were misjudged
 
-Open. It takes a majority of a group restored from backups, which then serves clients. When a replica with the commits that they lack comes back, [all should stop for an operator](old-majority-reuses-a-term.md).
-They may not, if both histories began the same term at the same index. That is what happens when the backup is of a stopped group: its next election has the same number both times.
+**How it showed.** A majority of a group is restored from backups, and serves clients. When a replica with the commits that they lack comes back, [all should stop for an operator](old-majority-reuses-a-term.md).
+They did not if both histories had begun the same term at the same index. That is what happens when the backup is of a stopped group: its next election has the same number both times.
+In each of these tests the true history sells a seat in that term, and the old disks then sell more in theirs.
 
-**Cause.** Replicas compare outlines, which have each term's first and last index (`crates/replica/src/terms.rs`). The shorter of these two histories looks like a part of the longer.
-They differ only in checksums, which a replica has only for the entries still in its log.
-
-In each test the true history sells a seat in that term, and the old disks then sell more in theirs.
-
-| when | what happens | expected to fail, in `forks` |
+| when | what happened | test, in `forks` |
 |---|---|---|
-| The third replica returns, and the old disks have trimmed their logs. | It takes a copy of their table and sets nothing aside. The last copy of the sale is gone, and the seat is sold again. | `old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term` |
-| The same, with their logs whole. | The group stops serving, but no replica reports two histories. The third stays "catching up". | `two_histories_that_have_served_in_the_same_term_are_reported` |
-| Two newer disks are put back, begin a term, and meet an old one before they serve. | The histories seem to part where that term begins, so the newer ones seem not to have served since. Both set their files aside, and the group waits. | `newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one` |
+| The third replica returns, and the old disks have trimmed their logs. | It took a copy of their table and set nothing aside. The seat was sold again. | `old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term` |
+| The same, with their logs whole. | The group stopped serving, but no replica reported two histories. | `two_histories_that_have_served_in_the_same_term_are_reported` |
+| Two newer disks are put back, begin a term, and meet an old one before they serve. | They seemed not to have served since the histories parted, and set their files aside. | `newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one` |
 
-**What is left to try.** No fix has been tried. A leader could put a random number in the first entry of its term, and the outline could carry it. Two terms of one number would then differ from their first index.
-That changes the log's entries and the peer protocol.
+**Cause.** Replicas compare outlines, which had only each term's first and last index. The shorter of these two histories looked like a part of the longer.
 
-**Meanwhile.** Repair a replica with an empty disk, never a backup. If a majority has been restored, copy the files of the other replicas before you start them.
+**Fix** (`crates/replica/src/content.rs` and `terms.rs`). A leader begins every entry that it proposes with a *tag* of four bytes, and the outline has each term's tag. It comes from the process's random incarnation
+and the time of the election, so no disk has it. Replicas whose outlines differ take nothing from each other, so this covers appends, marks, floors, archived log and copies at once.
+
+Four siblings were fixed with it.
+
+- **The outline had 16 terms**, so old disks could outrun it by holding elections. Checkpoints now keep 1,024. A message has the latest 8, and those at which its receiver's history must be checked.
+- **A copy of the table brought no outline.** A rebuilt replica could not see a fork from before its copy. The outline now comes with the checkpoint.
+- **It had only entries that were applied.** A replica could hold an acknowledged sale of which its outline said nothing. It now has all that is known to be replicated, and a term's tag as soon as one is logged.
+- **A history gave way if it had not served since the first difference that showed.** They may have parted earlier. It now gives way only if the other is seen to have all that it has served from.
+
+**Tests.** The three above, which were expected failures and are otherwise unchanged. `forks::a_fork_is_seen_after_many_elections_by_a_replica_that_has_only_a_copy`, and the unit tests of `terms.rs`.
+The planted bugs are `leaders-share-a-tag` and `copy-brings-no-outline`.
+
+**Cost.** Four bytes in each entry, and up to about 12 KB in each checkpoint. The directory format is now 11 and the peer protocol 7, with no migration.
+A fork that used to pass unseen now stops the group for an operator. Throughput was not measured.
+
+**What failed.** A tag in the first entry of each term too. One old disk can get a term elected twice in an idle group, and the two histories then differed though neither had logged anything.
+Three tests in `gone_back` stopped for an operator. So the first entry stays empty, and a term has no tag until it has a second.
+
+**Limits.** Two tags are the same once in four billion. A fork that lies more than 1,024 terms back is not seen. While a hollow replica lacks the terms that would decide between two histories, neither gives way or stops, and they ignore each other.
+
+**Who tried to break it.** No independent check has yet.

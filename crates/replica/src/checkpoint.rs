@@ -12,7 +12,7 @@ use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Lane, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, persist::Record};
+use crate::{Finished, Position, Replica, persist::Record, terms::Span};
 
 /// Checkpoints that have fallen behind stay urgent for as long as they come this close together.
 const URGENT_GAP: Duration = Duration::from_secs(2);
@@ -23,6 +23,8 @@ pub struct Manifest {
     pub runs: Vec<RunInfo>,
     pub layers: Vec<LayerInfo>,
     pub state: Bytes,
+    /// Of the history up to the position.
+    pub outline: Vec<Span>,
 }
 
 /// A manifest with its runs held open, so that they can be read even after they are removed.
@@ -350,6 +352,10 @@ impl Replica {
             self.table.set_obsolete_aside()
         });
         self.applied = manifest.position;
+        self.terms.adopt(&manifest.outline);
+        if self.is_in_use {
+            self.terms.note_in_use();
+        }
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
@@ -381,8 +387,9 @@ impl Replica {
     fn record_checkpoint(&mut self, position: Position, state: Bytes) {
         let (runs, layers): (Vec<_>, _) =
             (self.table.runs().cloned().collect(), self.table.layers().collect());
-        let manifest =
-            Manifest { position, runs: runs.iter().map(|run| run.info).collect(), layers, state };
+        let (infos, outline) =
+            (runs.iter().map(|run| run.info), self.terms.through(position.index));
+        let manifest = Manifest { position, runs: infos.collect(), layers, state, outline };
         let latest = Checkpoint { manifest: manifest.clone(), runs };
         let previous = mem::replace(&mut self.checkpoints.latest, latest);
         let (frame, entries) = (self.log.open_frame(), self.raft.store());

@@ -6,8 +6,8 @@
 //! from a leader that contradicts itself. If it has taken one, and a later leader has the other, it
 //! gives up its log and is rebuilt.
 //!
-//! A majority of old disks forks the log in another way: it begins a later term too early. [`Terms`]
-//! lets it see that when a replica or a mark from the first history turns up, however long it has gone on.
+//! A majority of old disks forks the log in another way: it begins a later term too early, or elects
+//! another leader for a term that the first history has. [`Terms`] lets it see that when a replica or a mark from that history turns up.
 //! If it has served nobody, it gives up its log. Otherwise both stop, and an operator must choose.
 //! Whoever then has the other history gives up its log, and the files are kept.
 
@@ -18,6 +18,7 @@ use ledgerline_storage::{Fault, Job, Lane, checksum, directory};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
+use crate::content::Tag;
 use crate::marks::Marks;
 use crate::message::Message;
 use crate::terms::{Fork, Terms};
@@ -91,6 +92,26 @@ impl Replica {
         let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.raft.term;
         if is_of_its_reign && (self.last_index() < last.position.index || self.differs_from(last)) {
             self.doubt_disk("a follower has an entry from this leader that it knows nothing of");
+        }
+    }
+
+    /// It does not wait until entries are applied, since a commit may be acknowledged before then.
+    pub(crate) fn extend_outline(&mut self) {
+        let first = self.outlined_index.max(self.raft.store().base().index) + 1;
+        self.outlined_index = self.raft.raft.raft_log.committed;
+        for index in first..=self.outlined_index {
+            let entry = self.raft.store().entry(index).expect("it is within the log");
+            self.add_to_outline(Position { term: entry.term, index }, Tag::of(&entry.data));
+        }
+        if let Some(last) = self.raft.store().entry(self.last_index()) {
+            self.terms.note_leader(last.term, Tag::of(&last.data));
+        }
+    }
+
+    pub(crate) fn add_to_outline(&mut self, position: Position, tag: Option<Tag>) {
+        self.terms.note(position, tag, self.is_in_use);
+        if position.term == self.raft.raft.term && self.leader().is_some() {
+            self.terms.era = self.marks.era();
         }
     }
 

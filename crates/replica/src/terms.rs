@@ -1,21 +1,26 @@
-//! An outline of the history that a replica has applied, by which two replicas can see that theirs differ.
+//! An outline of the history that a replica knows to be replicated, by which two can see that theirs differ.
 //!
-//! A majority of old disks uses terms that the true history has too, but begins or ends them at other
-//! indexes. No single entry shows that. Nor do the outlines show which history is the true one, only which
-//! has served since they parted.
+//! A majority of old disks uses terms that the true history has too, but with other leaders, and often at other
+//! indexes. The outlines do not show which history is the true one, only which has served since they parted.
+//!
+//! Checkpoints have the whole outline, so it travels with a copy of the table. Frames and messages have
+//! an excerpt: the latest terms, and those that the receiver needs to judge its own history by.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Position, content::Tag};
 
-/// How many terms back a replica can see a fork (guessed). Each frame and message has them.
-const TERMS: usize = 16;
+/// How many terms back a replica can see a fork (guessed). Each takes about 12 bytes of a checkpoint.
+const TERMS: usize = 1_024;
+/// How many of the latest are in every excerpt.
+const LATEST_TERMS: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
-    spans: VecDeque<Span>,
+    /// In the order of the log.
+    spans: Vec<Span>,
     /// The index up to which the group is known to have served.
     served: u64,
     /// The latest era of the [`Marks`](crate::marks::Marks) in which this history is known to be the group's.
@@ -24,13 +29,19 @@ pub struct Terms {
     pub is_forked: bool,
 }
 
-/// Entries of one term that the replica has applied. The term may have more, which came in a copy.
+/// Replicated entries of one term. The term may have more, which a hollow replica has skipped.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Span {
+pub struct Span {
     term: u64,
+    /// Unknown until the term has a second entry.
+    tag: Option<Tag>,
     first: u64,
     last: u64,
 }
+
+/// The indexes at which another replica must show its history, for this one to be compared with it.
+#[derive(Clone, Copy, Default)]
+pub struct Reach([u64; 3]);
 
 /// Which of two histories must give way.
 #[derive(Debug, PartialEq, Eq)]
@@ -43,55 +54,121 @@ pub enum Fork {
     },
 }
 
-impl Terms {
-    pub fn note_applied(&mut self, Position { term, index }: Position, is_in_use: bool) {
-        match self.spans.back_mut() {
-            // After a restart it applies some entries again.
-            Some(span) if span.term >= term => span.last = span.last.max(index),
-            _ => self.spans.push_back(Span { term, first: index, last: index }),
+impl Span {
+    /// An index by which two histories that have these must have parted, if there is one.
+    fn parting_from(&self, other: &Self) -> Option<u64> {
+        let (earlier, later) = if self.term < other.term { (self, other) } else { (other, self) };
+        match self.term == other.term {
+            true => (self.tag? != other.tag?).then(|| self.first.min(other.first)),
+            false => (earlier.last >= later.first).then_some(later.first),
         }
-        self.spans.drain(..self.spans.len().saturating_sub(TERMS));
+    }
+}
+
+impl Terms {
+    /// Entries may come again, after a restart, or late, when a hollow replica closes its gap.
+    pub fn note(&mut self, Position { term, index }: Position, tag: Option<Tag>, is_in_use: bool) {
+        self.add(Span { term, tag, first: index, last: index });
         if is_in_use {
             self.served = self.served.max(index);
         }
     }
 
+    /// From an entry that may not be replicated. It shows who led that term all the same.
+    pub fn note_leader(&mut self, term: u64, tag: Option<Tag>) {
+        if let Some(span) = self.spans.last_mut().filter(|it| it.term == term) {
+            span.tag = span.tag.or(tag);
+        }
+    }
+
     pub fn note_in_use(&mut self) {
-        self.served = self.spans.back().map_or(0, |span| span.last);
+        self.served = self.end();
+    }
+
+    /// For a checkpoint at this index.
+    pub fn through(&self, index: u64) -> Vec<Span> {
+        let spans = self.spans.iter().filter(|it| it.first <= index);
+        spans.map(|it| Span { last: it.last.min(index), ..*it }).collect()
+    }
+
+    /// The table is now a checkpoint's, which came with this outline.
+    pub fn adopt(&mut self, spans: &[Span]) {
+        let end = spans.last().map_or(0, |it| it.last);
+        let own = std::mem::replace(&mut self.spans, spans.to_vec());
+        own.into_iter().filter(|it| it.last > end).for_each(|it| self.add(it));
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach([self.last_tagged(self.served), self.last_tagged(u64::MAX), self.end()])
+    }
+
+    /// What a replica of that reach needs, to come to the same answer as from the whole outline.
+    pub fn excerpt(&self, theirs: Reach) -> Self {
+        let (older, latest) = self.spans.split_at(self.spans.len().saturating_sub(LATEST_TERMS));
+        let mut wanted = [self.reach().0, theirs.0];
+        wanted.as_flattened_mut().sort_unstable();
+        let at = |&index: &u64| older.get(older.partition_point(|it| it.last < index));
+        let found = wanted.as_flattened().iter().filter_map(at);
+        let mut spans = Vec::from_iter(found.chain(latest).copied());
+        spans.dedup_by_key(|it| it.term);
+        Self { spans, ..*self }
     }
 
     pub fn has_served_in(&self, term: u64) -> bool {
-        self.spans.iter().any(|it| it.term >= term && it.first <= self.served)
+        self.first_from(term).is_some_and(|it| it.first <= self.served)
     }
 
     /// A later term that had begun by this entry's index.
     pub fn replacing(&self, entry: Position) -> Option<u64> {
-        self.spans
-            .iter()
-            .find(|it| it.term > entry.term && it.first <= entry.index)
+        self.first_from(entry.term.saturating_add(1))
+            .filter(|it| it.first <= entry.index)
             .map(|it| it.term)
     }
 
-    /// Each of two replicas comes to the opposite answer.
+    /// Each of two replicas comes to the opposite answer. But if a hollow one has skipped the entries
+    /// that would decide, neither gives way until it has those.
     pub fn fork_with(&self, theirs: &Self) -> Option<Fork> {
-        let (mine, other) = (self.too_early_for(theirs), theirs.too_early_for(self));
-        let parted = mine.into_iter().chain(other).min()?;
-        let is_early = mine == Some(parted);
-        Some(match (self.served >= parted, theirs.served >= parted) {
-            (true, true) => Fork::Both { is_early },
-            (false, true) => Fork::Mine,
-            // They may have parted earlier than shows.
-            (false, false) if (self.served, !is_early) < (theirs.served, is_early) => Fork::Mine,
-            _ => Fork::Theirs,
-        })
+        let mine = self.excerpt(theirs.reach());
+        let pairs = mine.spans.iter().flat_map(|a| theirs.spans.iter().map(move |b| (a, b)));
+        let partings = pairs.clone().filter_map(|(a, b)| Some((a.parting_from(b)?, a, b)));
+        let (parted, own, other) = partings.min_by_key(|(at, a, b)| (*at, a.term.max(b.term)))?;
+        if self.served.min(theirs.served) >= parted {
+            return Some(Fork::Both { is_early: own.term > other.term });
+        }
+        // They may have parted earlier than shows, but not before a tagged entry that both have.
+        let shared = pairs.filter(|(a, b)| a.tag.is_some() && (a.term, a.tag) == (b.term, b.tag));
+        let shared = shared.map(|(a, b)| a.last.min(b.last)).max().unwrap_or(0);
+        let rank = |of: &Self, span: &Span| (of.served, Reverse(span.term), span.tag);
+        let gives_way =
+            self.last_tagged(self.served) <= shared && rank(self, own) < rank(theirs, other);
+        Some(if gives_way { Fork::Mine } else { Fork::Theirs })
     }
 
-    /// The first index at which it began a term while the other history had an earlier one.
-    fn too_early_for(&self, other: &Self) -> Option<u64> {
-        let is_early = |mine: &&Span| {
-            other.spans.iter().any(|it| it.term < mine.term && it.last >= mine.first)
-        };
-        self.spans.iter().find(is_early).map(|it| it.first)
+    fn end(&self) -> u64 {
+        self.spans.last().map_or(0, |it| it.last)
+    }
+
+    /// The last entry up to this index that is not the first of its term.
+    fn last_tagged(&self, index: u64) -> u64 {
+        let span = self.spans.iter().rfind(|it| it.first < it.last.min(index));
+        span.map_or(0, |it| it.last.min(index))
+    }
+
+    /// The first of that term or a later one.
+    fn first_from(&self, term: u64) -> Option<&Span> {
+        self.spans.get(self.spans.partition_point(|it| it.term < term))
+    }
+
+    fn add(&mut self, span: Span) {
+        let at = self.spans.partition_point(|it| it.term < span.term);
+        match self.spans.get_mut(at).filter(|it| it.term == span.term) {
+            Some(it) => {
+                (it.first, it.last) = (it.first.min(span.first), it.last.max(span.last));
+                it.tag = it.tag.or(span.tag);
+            }
+            None => self.spans.insert(at, span),
+        }
+        self.spans.drain(..self.spans.len().saturating_sub(TERMS));
     }
 }
 
@@ -103,13 +180,13 @@ mod tests {
     fn history(terms: &[u64], served: u64) -> Terms {
         let mut history = Terms::default();
         for (index, &term) in (1..).zip(terms).filter(|it| *it.1 > 0) {
-            history.note_applied(Position { term, index }, term <= served);
+            history.note(Position { term, index }, Some(Tag::default()), term <= served);
         }
         history
     }
 
     fn verdicts(one: &Terms, other: &Terms) -> [Option<Fork>; 2] {
-        [one.fork_with(other), other.fork_with(one)]
+        [(one, other), (other, one)].map(|(to, from)| to.fork_with(&from.excerpt(to.reach())))
     }
 
     #[test]
@@ -142,5 +219,73 @@ mod tests {
             verdicts(&old, &newer),
             [true, false].map(|is_early| Some(Fork::Both { is_early }))
         );
+    }
+
+    /// Adds so many terms of two entries each, whose leaders no other `seed` has.
+    fn go_on(history: &Terms, seed: u64, terms: u64, is_in_use: bool) -> Terms {
+        let (mut history, end) = (history.clone(), *history.spans.last().unwrap());
+        for step in 0..2 * terms {
+            let (term, index) = (end.term + 1 + step / 2, end.last + 1 + step);
+            history.note(
+                Position { term, index },
+                (step % 2 == 1).then(|| Tag::new(seed, term)),
+                is_in_use,
+            );
+        }
+        history
+    }
+
+    #[test]
+    fn the_same_terms_with_other_leaders_are_a_fork_however_far_each_history_has_gone() {
+        let backup = go_on(&history(&[1], 1), 0, 20, true);
+        for (mine, theirs) in [1, 2, 40, 500].into_iter().flat_map(|it| [(it, 1), (it, 40)]) {
+            let newer = go_on(&backup, 1, theirs, true);
+            let [idle, served] = [false, true].map(|it| go_on(&backup, 2, mine, it));
+            assert_eq!(verdicts(&idle, &newer), [Some(Fork::Mine), Some(Fork::Theirs)]);
+            let both = [false; 2].map(|is_early| Some(Fork::Both { is_early }));
+            assert_eq!(verdicts(&served, &newer), both);
+            let one_gives_way = verdicts(&idle, &go_on(&backup, 1, theirs, false));
+            assert!(
+                [Fork::Mine, Fork::Theirs].map(Some).iter().all(|it| one_gives_way.contains(it))
+            );
+            assert_eq!(verdicts(&served, &backup), [None, None]);
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_and_an_excerpt_make_the_whole_outline_again() {
+        let whole = go_on(&history(&[1], 1), 0, 40, true);
+        let mut recovered = whole.excerpt(Reach::default());
+        recovered.adopt(&whole.through(70));
+        assert_eq!(format!("{recovered:?}"), format!("{whole:?}"));
+    }
+
+    #[test]
+    fn nothing_is_given_up_on_the_word_of_one_that_has_skipped_where_they_parted() {
+        let (old, hollow) = (history(&[1, 2, 2, 5], 2), history(&[1, 0, 0, 0, 3], 3));
+        assert_eq!(verdicts(&old, &hollow), [Some(Fork::Theirs), Some(Fork::Theirs)]);
+    }
+
+    #[test]
+    fn empty_terms_neither_make_a_fork_nor_hide_one() {
+        let idle = |mut history: Terms| {
+            let end = *history.spans.last().unwrap();
+            for step in 1..=40 {
+                history.note(
+                    Position { term: end.term + step, index: end.last + step },
+                    None,
+                    true,
+                );
+            }
+            history
+        };
+        let [one, other] = [1, 2].map(|seed| idle(go_on(&history(&[1], 1), seed, 1, true)));
+        assert_eq!(
+            verdicts(&one, &other),
+            [false; 2].map(|is_early| Some(Fork::Both { is_early }))
+        );
+        let mut first_only = history(&[1], 1);
+        first_only.note(Position { term: 2, index: 2 }, None, true);
+        assert_eq!(verdicts(&one, &first_only), [None, None]);
     }
 }

@@ -6,9 +6,9 @@ use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::{Cluster, Doubt, platter::Directory};
-use ledgerline_sim::{ms, recovery};
+use ledgerline_sim::{Setup, Shape, ms, recovery};
 
-use crate::{C0, LOST_TRACK, SEATS, Script};
+use crate::{C0, LOST_TRACK, SEATS, Script, forgetful};
 
 const GROUPS: [GroupId; 3] = [Topology::CATALOG, GroupId(1), GroupId(2)];
 
@@ -316,9 +316,7 @@ impl Script {
 }
 
 /// The old disks have trimmed their logs, so the third is sent a copy of their table.
-// Known issue: two-histories-share-a-term
 #[test]
-#[should_panic(expected = "the seat is sold twice")]
 fn old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term() {
     let mut script = Script::forgetful(3_600);
     script.bring_the_third_back_to_its_own_term().unwrap();
@@ -327,9 +325,7 @@ fn old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term() {
 }
 
 /// With their logs whole, the checksums keep the histories apart. But nothing says why the group is stuck.
-// Known issue: two-histories-share-a-term
 #[test]
-#[should_panic(expected = "no operator is asked to choose")]
 fn two_histories_that_have_served_in_the_same_term_are_reported() {
     let mut script = Script::new();
     script.bring_the_third_back_to_its_own_term().unwrap();
@@ -337,9 +333,7 @@ fn two_histories_that_have_served_in_the_same_term_are_reported() {
 }
 
 /// Two newer disks are put back, and begin a term. They meet the old third before their roll call ends.
-// Known issue: two-histories-share-a-term
 #[test]
-#[should_panic(expected = "it has given up its log")]
 fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one() {
     let (mut script, group) = (Script::new(), GroupId(1));
     let members @ [a, b, c] = script.members(group);
@@ -362,4 +356,46 @@ fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one()
     let status = script.cluster.replica(a, group).expect(LOST_TRACK);
     assert!(status.last_index > 0, "it has given up its log, which had a sale: {status:?}");
     script.expect_a_choice(a, group);
+}
+
+/// Of five, `e` has a sale that three old disks lack. They go through more terms than a message has room
+/// for. `d` is then rebuilt from a copy of their table, and restarted. It alone meets `e`.
+#[test]
+fn a_fork_is_seen_after_many_elections_by_a_replica_that_has_only_a_copy() -> Result<()> {
+    let five = Setup::steady(Shape { coordinators: 5, replicas: 5, ..Shape::default() });
+    let mut script = Script::with(Setup { tuning: forgetful(3_600).tuning, ..five });
+    let (group, seats) = (GroupId(1), GroupId(2));
+    let members @ [.., d, e] = [0, 1, 2, 3, 4].map(NodeId);
+    let (old, shard_backups) = (&members[..3], script.back_up(seats));
+    let backups = members.map(|it| script.cluster.host(it).drive.state().directory(group).copy());
+    script.restart(&members);
+    script.run_for(ms(2_000));
+    script.sell_seat("2")?;
+    script.run_for(ms(300));
+
+    members.into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.swap(seats, shard_backups, Cluster::cut_power);
+    old.iter().zip(backups).for_each(|(&node, files)| script.boot_from(node, group, files));
+    script.run_for(ms(100));
+    script.vouch_for_rebooted(old);
+    script.sell_other_seats()?;
+    for _ in 0..20 {
+        let leader = script.await_leader(group)?;
+        script.restart(&[leader]);
+    }
+    script.await_leader(group)?;
+    script.sell_seat("7")?;
+    script.boot_from(d, group, Directory::default());
+    script.run_for(ms(2_000));
+    script.restart(&[d]);
+    script.run_for(ms(1_000));
+    let standing = script.cluster.replica(d, group).map(|it| it.standing);
+    ensure!(standing == Some(Standing::Sound), "{LOST_TRACK}");
+
+    script.expect_exposure(&members, group);
+    script.cut(&[e], old);
+    script.cluster.start(e);
+    script.run_for(ms(1_000));
+    [d, e].into_iter().for_each(|node| script.expect_a_choice(node, group));
+    Ok(())
 }
