@@ -45,7 +45,7 @@ An independent review showed that a quarter starves old calls wherever a call ta
 
 `812a4a1` then failed after a 10 s outage of one shard, in four runs of four on 8 cores: newcomers' p99 stayed over a second for 15 s or more. Without the rule about a growing wait it
 recovered. The rule shed clients that were keeping to their windows, so two controllers were correcting each other. The price of removing it is that clients who ignore
-their windows can cause waits of 1.25 s for the first 3 s of an overload.
+their windows could cause waits of 1.25 s for the first 3 s of an overload, [until that was foreseen](overload-is-noticed-late.md).
 
 An independent attack found that the first formula, an equal share of the total and of what was free, starved a busy client on an idle cluster. 200 other clients with one call each on a hot
 key were enough, and 55% of its commits ended unknown. A window is now never below seven eighths of what its own stream was lately served. Calls that wait for a key also

@@ -890,3 +890,10 @@ The expected failure for `slow-start-at-the-peak` now also counts sales that sta
 
 `lookups_scans_and_digests_agree_with_a_list_of_rows` has a new kind of action, and takes up to 400 actions instead of 300, so that it has as many of the old kinds. No demand changed.
 The expected failure that replayed `slog` seed 97362965420 is now a line in `regressions.txt`.
+## Floods and overload
+
+| change | why | as strict? |
+|---|---|---|
+| `a_stream_that_is_over_its_share_is_turned_away_without_being_decoded` runs on a paused clock | It failed twice in two runs on a busy machine. Once decoding its flood takes 750 ms, the node rightly counts as crowded and turns away part of the flood, whose reply then comes first. | The same calls and demands. Only the full queue can now turn the last call away. |
+| `nor_does_a_flood_on_thousands_of_streams_fill_a_gateway` opens 32,000 streams, not 16,000 | [It is no longer expected to fail](many-streams-fill-a-gateway.md). | Stricter. |
+| The recorder's expected failure for [resend-waits-out-a-flood](resend-waits-out-a-flood.md) is gone | It showed the bug only in some runs. | Two tests in the simulator show it every time. |

@@ -1,12 +1,20 @@
-# Thousands of streams can fill a gateway with `resolve` calls
+# Thousands of streams could fill a gateway with `resolve` calls
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** One client opened thousands of streams to a coordinator, and sent `resolve` calls on them faster than a leader could log them. With 13,250 streams they took all the places that the gateway has for that
+decision group, so other callers were turned away there. This remained of [resolve-flood](resolve-flood.md), and was seen in a model of the node.
 
-**How it shows.** One client opens thousands of streams to a coordinator, and sends `resolve` calls on them faster than a leader can log them. They take all the places that the gateway has for that
-decision group, so other callers are turned away there, and can miss the five seconds.
+**Cause.** A crowded node's windows add up to what it has lately answered, but none was under four calls. And 32,768 calls could come in before the node counted as crowded. A gateway has 50,000 places for one group.
 
-**Cause.** A crowded node holds each stream to its window, but a window is never under four calls, and nothing adds up one caller's streams. A gateway has 100,000 places, of which half may wait for one group.
+**Fix.** The smallest window is one call, so a stream gains nothing over a lone call. A node is crowded from 17,000 unanswered calls. Connections share 32,768 open calls and streams, and the two together fit in the gateway.
 
-**Tried.** This is what remains of [resolve-flood](resolve-flood.md), whose fix holds for a few streams. Shares for each application have not been tried.
+**Test.** `tests::crowds::nor_does_a_flood_on_thousands_of_streams_fill_a_gateway`, in `crates/api`, now with 32,000 streams.
 
-**Expected to fail:** `tests::crowds::nor_does_a_flood_on_thousands_of_streams_fill_a_gateway`, in `crates/api`. It counts the calls that the API lets through to a model of the node: 13,250 streams fill one group's places. It has not been run on real processes.
+**Cost.** Where over 128 streams are busy at once on a coordinator that has lately answered little, each begins with a window of under four. It grows with what that stream is served.
+A stream that ignores its window is held to it at once from 17,000 unanswered calls.
+
+**What stays.** Each connection also has eight places of its own. So several thousand connections can still hold more calls than a gateway does, on streams or alone. That is a crowd of clients, as far as a node can
+tell, and there are [no quotas](../docs/security.md).
+
+**Attempts that failed.** Argued, not built: one share for each connection would let a flood starve whoever came through the same proxy. One for each token does nothing where a shop's servers have the same token, or there are none.
+
+**Checked.** No independent check has tried it yet.

@@ -4,7 +4,7 @@
 the catalog was silent, or the token had been revoked. At first the reference was widened to match.
 
 **Fix.** The reference is as it was. A long branch that gives way drops its work and its keys, and begins again when no other wants the slot. It is `busy` only if that takes two seconds.
-An attempt that has its votes and cannot commit frees its keys as before, but logs no outcome. Its caller gets 504, and may send it again under the same id or resolve it.
+An attempt that has its votes and cannot commit frees its keys at its deadline, or [after a second](resend-waits-out-a-flood.md) if that is later, but logs no outcome. Its caller gets 504, and may send it again under the same id or resolve it.
 
 **What stays.** An attempt that has held keys for three seconds without a store's vote is `unavailable`, however long its timeout. The five seconds need that, so the reference counts it as a deadline.
 

@@ -1,12 +1,24 @@
-# A client that only resends waited out a flood
+# A client that only resent waited out a flood
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** An independent check flooded twelve coordinators with `resolve` calls. One client, which only sent its commit again with a timeout of 250 ms, timed out 19 times over 6.4 s, and
+committed as soon as the flood ended. `resolve` itself took 2.0 s at most.
 
-**How it shows.** An independent check flooded twelve coordinators with `resolve` calls. One client, which only sent its commit again, timed out 19 times over 6.4 s, and "committed" as soon as the flood
-ended. The next longest waits were under 4 s, and `resolve` itself took 2.0 s at most. It was seen in one run of two.
+**Cause.** The simulator showed two. The first fits that client.
 
-**Cause.** Not known. A commit that is sent again probably has to fit in [the small share that commits keep](resolve-flood.md) during a flood, though it only asks for an outcome.
+1. Its id had no outcome, and no copy could give it one. The catalog's answers share their connections with the flood, so a timestamp took longer than the timeout. An attempt that has every vote and no timestamp at its
+   deadline [logs nothing](reasons-wider-than-promised.md). So each copy was staged, voted for and dropped. In one run that was the end of 135 attempts, while 51 committed.
+2. Of the commits and lookups that a gateway held, the newest always went first. While newer ones came faster than the flood left room, one that had missed its moment was never sent, though the leader knew its outcome.
 
-**Tried.** Nothing yet.
+**Fix.** An attempt that lacks only its timestamp may take a second in all, however short its timeout, and the next copy finds its outcome. And the places for overdue calls,
+which only resolves had, go to the oldest call of any kind. Both are behind the API, so they hold for HTTP and gRPC alike.
 
-**Expected to fail, in some runs:** `test_recorder[resend-waits-out-a-flood]`, in `tests/test_known_issues.py`.
+**Tests.** The simulator's `floods::a_buyer_who_only_resends_with_a_short_timeout_gets_an_outcome_during_a_flood` and `floods::a_known_outcome_comes_as_promptly_to_a_resend_or_a_lookup_as_to_a_resolve`.
+
+**Cost.** While the catalog is silent, a commit with a short timeout holds its keys for a second. Overdue commits share half of a gateway's places with overdue resolves.
+
+**What stays.** A commit without an outcome is new work, which an overloaded leader may turn away each time. So may a crowded node turn away a commit that is beyond its own stream's window, since only the leader could
+tell that it is a repeat. `resolve` ends the doubt in both cases.
+
+**Attempts that failed.** A second beyond any deadline, as at a busy shard, let a copy that the gateway had sent again hold keys until past the five seconds.
+
+**Checked.** No independent check has tried it yet.

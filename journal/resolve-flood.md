@@ -17,7 +17,7 @@ those that wait for a key or for an absent shard take no place.
 simulator's `overload::commits_keep_some_room_beside_a_flood_of_resolves_and_commits_that_are_stuck`.
 
 **Cost.** On a crowded node, a stream's resolves beyond its window are turned away, and must be sent again. While some are overdue, new ones have three places in eight, not seven.
-Shares are by stream, and each has at least four calls. So a client that opens many thousands of streams [can still fill a gateway](many-streams-fill-a-gateway.md).
+Shares are by stream, so a client that opened many thousands of streams [could still fill a gateway](many-streams-fill-a-gateway.md).
 
 **Attempts that failed.** Giving every second place to the oldest, however young, spent a slow leader's time on callers who were about to give up:
 `rush` seed 5000000902505 missed the five seconds by 300 ms. The order of release alone was not enough: an independent check flooded twelve coordinators with two million patient calls a second, and outcomes still took 9.0 s.

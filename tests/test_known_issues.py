@@ -35,7 +35,6 @@ def test_script(name):
 
 # The recorder's settings, and its checks that the bug fails.
 RECORDED = {
-    "resend-waits-out-a-flood": ("RATE=0.2 FAULTS=^flood-everywhere", "literal-outcome-5s"),
     "slow-start-at-the-peak": (
         "RATE=1.0 SHAPE=brambleway REPLICAS=5 LAYOUT=init DISK=20G FAULTS=^power:",
         "outcome-5s|unlock-5s|resend-5s|resumes",

@@ -9,7 +9,8 @@
 //! goes first, because the oldest would get its answer too late. Resolves go before new work,
 //! since they end somebody's doubt. But the others keep a share, or clients that never stop asking
 //! would stop all commits. An outcome is owed in five seconds however many others are wanted, so
-//! resolves that are overdue have every second place, oldest first.
+//! calls that are overdue have every second place, oldest first. That goes for lookups and commits too,
+//! since only the leader can tell whether a commit is a repeat that wants nothing but its outcome.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -77,7 +78,8 @@ impl Forwarding {
             true => [Kind::Other, Kind::Resolve],
             false => [Kind::Resolve, Kind::Other],
         };
-        let oldest = self.held[Kind::Resolve as usize].first_entry();
+        let oldest = self.held.iter_mut().filter_map(BTreeMap::first_entry);
+        let oldest = oldest.min_by_key(|it| *it.key());
         let (number, _) = match oldest.filter(|it| self.sent % 2 == 1 && now - *it.get() >= OVERDUE)
         {
             Some(overdue) => overdue.remove_entry(),

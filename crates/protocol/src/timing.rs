@@ -30,6 +30,8 @@ pub const READ_LEASE: Duration = Duration::from_millis(1_500);
 pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(500);
 /// ...and asks again this often...
 pub const INQUIRE_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// ...or this often while the group's other attempts are ending...
+pub const INQUIRE_SELDOM: Duration = Duration::from_secs(1);
 /// ...and by now also through its followers, in case it alone is cut off from the coordinators.
 pub const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
 
@@ -42,6 +44,7 @@ pub const BRANCH_WAIT: Duration = Duration::from_secs(2);
 /// An attempt that has got nowhere by now is aborted, however patient its client is.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// An attempt that stands in line at busy shards may go on for this long after its deadline.
+/// One that lacks only its timestamp may take this long in all, however short its timeout.
 pub const OVERTIME: Duration = Duration::from_secs(1);
 
 /// A new leader begins a commit afresh, and takes its keys again. So a commit that goes again is
@@ -62,6 +65,8 @@ const _: () = {
     // A shard asks twice by itself before it troubles its followers.
     let two_inquiries = IN_DOUBT_AFTER.as_millis() + 2 * INQUIRE_AGAIN_AFTER.as_millis();
     assert!(two_inquiries <= ASK_FOR_HELP_AFTER.as_millis());
+    // Three rounds of inquiries reach any majority.
+    assert!(IN_DOUBT_AFTER.as_millis() + 3 * INQUIRE_SELDOM.as_millis() < PROMISE.as_millis());
     // A client whose key is contended hears "busy" and not "unavailable", even after a lost message.
     assert!(RESEND_AFTER.as_millis() + BRANCH_WAIT.as_millis() < GIVE_UP_AFTER.as_millis());
     // An attempt is seen to have given up at its next resend, two periods later at most. If its

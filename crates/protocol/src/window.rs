@@ -16,13 +16,14 @@ use crate::timing::TIMELY;
 
 /// The windows together are never smaller. From there they double with each round trip.
 const LEAST_TOTAL: usize = 512;
-/// Nor is one window, however many clients there are.
-const LEAST: usize = 4;
+/// Nor is one window. Any number of streams may be one client's, so this is all that a lone call gets.
+const LEAST: usize = 1;
 /// The best of so many periods counts, so that the windows outlast an election.
 const PERIODS: usize = 8;
 /// The coordinator is crowded while so many of those were too full, or so many calls are unanswered.
 const CROWDED_PERIODS: usize = PERIODS / 2;
-const LARGEST_BURST: usize = 32_768;
+/// With a call for each of the 32,768 streams that connections share, this is less than a gateway holds for one group.
+const LARGEST_BURST: usize = 17_000;
 
 /// What all of a coordinator's clients have in common.
 #[derive(Default)]

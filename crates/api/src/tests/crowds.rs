@@ -218,15 +218,12 @@ async fn nor_does_a_patient_flood_pile_up_before_a_leader_that_answers_in_large_
     assert!(longest_wait <= Duration::from_secs(2), "{longest_wait:?}");
 }
 
-/// Each stream keeps to the smallest window. A gateway lets half of its places wait for one group, and
-/// then turns away everybody's calls for it.
-// Known issue: many-streams-fill-a-gateway
+/// A gateway lets half of its places wait for one group, and then turns away everybody's calls for it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one caller has filled the gateway")]
 async fn nor_does_a_flood_on_thousands_of_streams_fill_a_gateway() {
     let mut node = Node::new();
     let (router, mut floods) = (node.router(), Vec::new());
-    for _ in 0..64 {
+    for _ in 0..128 {
         for _ in 0..250 {
             let mut flood = Node::open_through(router.clone()).await;
             flood.send(4, resolve(), 30_000);

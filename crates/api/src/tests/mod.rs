@@ -188,7 +188,7 @@ async fn overload_is_unknown() {
 }
 
 /// Only decoding could tell that the last call is malformed.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_stream_that_is_over_its_share_is_turned_away_without_being_decoded() {
     let call = |tag, commit: &[u8]| Call {
         tag,

@@ -427,7 +427,13 @@ impl Driver {
     /// An attempt that only stands in line at busy shards has longer than its caller gave it. They
     /// will do its work either way, so an abort would waste that, and bring the caller back with a new
     /// id. The same id, sent again, finds the outcome.
+    ///
+    /// One that lacks only its timestamp has at least that long in all. To give it up leaves no outcome,
+    /// and each copy with the same short timeout would end the same way.
     fn deadline_of(&self, attempt: &Attempt, now: Moment) -> Moment {
+        if let (Phase::Stamping, Some(since)) = (attempt.phase, attempt.trying_since) {
+            return attempt.deadline.max(since + OVERTIME);
+        }
         let is_busy = |shard| {
             let last_answer = self.admission.last_answer(shard);
             attempt.trying_since.is_some_and(|since| since < last_answer)

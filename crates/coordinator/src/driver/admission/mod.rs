@@ -7,8 +7,8 @@
 //!
 //! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst or an election.
 //! A larger crowd waits in the clients, which keep to [their windows](ledgerline_protocol::ClientWindows).
-//! If some do not, and until they are held to them, a transaction runs out of time in the lane. That is then kept short until it has been
-//! empty, or each would be begun with no time left.
+//! If some do not, or have none, transactions run out of time in the lane, or its [`Trend`] shows that they will.
+//! It is then kept short until it has been empty, or each would be begun with no time left.
 //!
 //! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
 //! lane of their own, whose window takes one at a time, and small ones pass between them.
@@ -17,6 +17,7 @@
 //! [`answered`](Admission::answered). It need not keep the two in balance: a window that is left
 //! shut probes its group.
 
+mod trend;
 mod window;
 
 use std::collections::VecDeque;
@@ -25,7 +26,7 @@ use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
 use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 
-use self::window::Window;
+use self::{trend::Trend, window::Window};
 
 /// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
 /// At most, that carries a decision group's share of the peak to one shard that is 190 ms away.
@@ -57,6 +58,9 @@ struct Lane {
     last_answer: Moment,
     /// It then holds only half of its window.
     is_standing: bool,
+    trend: Trend,
+    /// So much of its oldest weight is to be turned away at once.
+    surplus: usize,
     /// What those who are turned away here are told. Everybody needs the coordinators' groups, so
     /// clients slow down for those. They do not for a shard, which others may not need.
     cause: Unavailable,
@@ -82,8 +86,35 @@ fn weight_of(bytes: usize) -> usize {
 
 impl Lane {
     fn new(window: Window, cause: Unavailable) -> Self {
-        let (waiting, weight, last_answer, is_standing) = Default::default();
-        Self { window, waiting, weight, last_answer, is_standing, cause }
+        let (waiting, weight, last_answer, is_standing, trend, surplus) = Default::default();
+        Self { window, waiting, weight, last_answer, is_standing, trend, surplus, cause }
+    }
+
+    fn short_length(&self) -> usize {
+        self.window.size().div_ceil(2)
+    }
+
+    /// Whether the first of those who wait must be turned away.
+    fn sheds(&self, now: Moment) -> bool {
+        self.surplus > 0 || self.waiting[0].has_waited_enough(now)
+    }
+
+    /// Returns the first of those who wait, and whether it must be turned away.
+    fn pop(&mut self, now: Moment) -> (Applicant, bool) {
+        let is_shed = self.sheds(now);
+        let applicant = self.waiting.pop_front().expect("the lane is occupied");
+        self.weight -= applicant.weight();
+        self.surplus = self.surplus.saturating_sub(applicant.weight());
+        if self.waiting.is_empty() {
+            (self.is_standing, self.trend) = Default::default();
+        } else if is_shed {
+            self.is_standing = true;
+        } else if self.trend.is_hopeless_after(applicant.weight(), self.weight, now) {
+            // More come than leave, so the group loses no work, and nobody waits for long.
+            self.is_standing = true;
+            self.surplus = self.weight.saturating_sub(self.short_length());
+        }
+        (applicant, is_shed)
     }
 }
 
@@ -167,7 +198,8 @@ impl Admission {
 
     /// The group has a new leader, which has yet to show that it cannot keep up.
     pub fn reopen(&mut self, group: GroupId) {
-        self.lanes[usize::from(group.0)].is_standing = false;
+        let lane = &mut self.lanes[usize::from(group.0)];
+        (lane.is_standing, lane.trend) = Default::default();
         self.window(group).reopen();
     }
 
@@ -196,8 +228,11 @@ impl Admission {
 
     /// The next transaction whose wait in a lane is over. Lanes take turns.
     pub fn poll(&mut self, is_crowded: bool, now: Moment) -> Option<Verdict> {
-        let (from, applicant) = self.pop_ready(now)?;
-        if applicant.has_waited_enough(now) {
+        let from = self.next_ready(now)?;
+        let lane = &mut self.lanes[usize::from(from.0)];
+        let (applicant, is_shed) = lane.pop(now);
+        self.occupied.extend((!lane.waiting.is_empty()).then_some(from));
+        if is_shed {
             return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));
         }
         let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.window.is_open()) else {
@@ -231,9 +266,9 @@ impl Admission {
     }
 
     fn check_room(&self, group: GroupId, is_crowded: bool) -> Result<(), Unavailable> {
-        let Lane { window, weight, is_standing, cause, .. } = self.lane(group);
+        let lane @ Lane { window, weight, is_standing, cause, .. } = self.lane(group);
         let room = match (*is_standing || window.cap.is_some(), is_crowded) {
-            (true, _) => window.size().div_ceil(2),
+            (true, _) => lane.short_length(),
             (false, true) => self.burst_weight.div_ceil(CROWDED_PART),
             (false, false) => self.burst_weight,
         };
@@ -249,22 +284,11 @@ impl Admission {
         lane.waiting.push_back(applicant);
     }
 
-    fn pop_ready(&mut self, now: Moment) -> Option<(GroupId, Applicant)> {
-        let at = self.occupied.iter().position(|&group| {
-            let Lane { window, waiting, .. } = self.lane(group);
-            window.is_open() || waiting[0].has_waited_enough(now)
-        })?;
-        let group = self.occupied.remove(at)?;
-        let lane = &mut self.lanes[usize::from(group.0)];
-        let applicant = lane.waiting.pop_front()?;
-        lane.weight -= applicant.weight();
-        lane.is_standing |= applicant.has_waited_enough(now);
-        if lane.waiting.is_empty() {
-            lane.is_standing = false;
-        } else {
-            self.occupied.push_back(group);
-        }
-        Some((group, applicant))
+    /// Takes the first lane that can move out of the rotation.
+    fn next_ready(&mut self, now: Moment) -> Option<GroupId> {
+        let can_move = |lane: &Lane| lane.window.is_open() || lane.sheds(now);
+        let at = self.occupied.iter().position(|&group| can_move(self.lane(group)))?;
+        self.occupied.remove(at)
     }
 }
 

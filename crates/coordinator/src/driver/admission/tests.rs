@@ -130,15 +130,28 @@ fn an_overloaded_shard_works_at_its_full_rate_behind_a_short_queue() {
     assert_eq!((after.turned_away, after.longest_wait), (0, ms(2)));
 }
 
-// Known issue: overload-is-noticed-late
 #[test]
-#[should_panic(expected = "the queue is still long")]
 fn the_queue_is_short_from_the_second_second_of_an_overload() {
     let mut model = Model::new([20, 20], ms(2));
     model.run([60, 0], 1_000);
     let [overloaded, _] = model.run([60, 0], 2_000);
     assert_eq!(overloaded.served, 20 * 2_000);
     assert!(overloaded.longest_wait < ms(400), "the queue is still long: {overloaded:?}");
+}
+
+#[test]
+fn nobody_is_turned_away_from_a_growing_lane_that_will_be_cleared_in_time() {
+    let mut model = Model::new([20, 20], ms(2));
+    let tallies = [model.run([30, 0], 1_900)[0], model.run([0, 0], 1_000)[0]];
+    assert!(tallies.iter().all(|it| it.turned_away == 0), "{tallies:?}");
+}
+
+#[test]
+fn a_burst_that_is_too_large_is_served_for_as_long_as_it_may_wait() {
+    let mut model = Model::new([20, 20], ms(2));
+    model.run([60_000, 0], 1);
+    let [burst, _] = model.run([0, 0], 2_000);
+    assert!(burst.served >= 20 * 1_000, "{burst:?}");
 }
 
 #[test]

@@ -1,0 +1,95 @@
+//! What callers who never call `resolve` get while a leader has more to do than it can.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::NodeId;
+use ledgerline_protocol::{RequestId, Response};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::{Setup, Shape, ms};
+
+use crate::{C0, Script};
+
+const COORDINATORS: usize = 12;
+const TICK: Duration = ms(10);
+
+impl Script {
+    /// Twelve coordinators, on machines so slow that a small load keeps them busy.
+    fn slow() -> Self {
+        let mut setup = Setup::steady(Shape { coordinators: COORDINATORS, ..Shape::default() });
+        setup.pace.slowdown = 128;
+        setup.tuning.turn_work /= 128;
+        setup.tuning.slice_work /= 128;
+        Self::with(setup.in_proportion())
+    }
+
+    fn put(&mut self, key: impl ToString) -> Ask {
+        self.transaction(vec![ops::put(&key.to_string(), "1", "")])
+    }
+
+    fn is_decided(&self, call: RequestId) -> bool {
+        matches!(self.response(call), Some(Response::Decided(_)))
+    }
+}
+
+/// Keeps so many resolves unanswered at each coordinator, as streams that are held to their windows do.
+struct Flood(usize, [Vec<RequestId>; COORDINATORS]);
+
+impl Flood {
+    fn tick(&mut self, script: &mut Script) {
+        for (node, calls) in (0..).map(NodeId).zip(&mut self.1) {
+            calls.retain(|&call| script.response(call).is_none());
+            while calls.len() < self.0 {
+                let id = script.new_id(0);
+                calls.push(script.send(node, Ask::Resolve(id), ms(5_000)));
+            }
+        }
+        script.run_for(TICK);
+    }
+}
+
+/// The flood is in the same connections as the catalog's answers, so a timestamp takes longer than the buyers wait.
+#[test]
+fn a_buyer_who_only_resends_with_a_short_timeout_gets_an_outcome_during_a_flood() -> Result<()> {
+    let (mut script, mut flood) = (Script::slow(), Flood(100, Default::default()));
+    (0..150).for_each(|_| flood.tick(&mut script));
+    let mut buyers = Vec::from_iter((0..12).map(|seat| (script.put(seat), None)));
+    let mut gateways = (0..COORDINATORS as u16).map(NodeId).cycle();
+    let deadline = script.now() + ms(5_000);
+    while !buyers.is_empty() {
+        ensure!(script.now() < deadline, "{} buyers have no outcome", buyers.len());
+        for (ask, call) in &mut buyers {
+            if call.is_none_or(|call| script.response(call).is_some()) {
+                let gateway = gateways.next().expect("it is a cycle");
+                *call = Some(script.send(gateway, ask.clone(), ms(250)));
+            }
+        }
+        flood.tick(&mut script);
+        buyers.retain(|(_, call)| !call.is_some_and(|call| script.is_decided(call)));
+    }
+    script.finish()
+}
+
+/// Newer commits keep arriving at its gateway, faster than the flood leaves room for them.
+#[test]
+fn a_known_outcome_comes_as_promptly_to_a_resend_or_a_lookup_as_to_a_resolve() -> Result<()> {
+    let (mut script, mut flood) = (Script::slow(), Flood(60, Default::default()));
+    let sale = script.put("sold");
+    let id = sale.id().expect("it is a commit");
+    script.decide(C0, sale.clone())?;
+    let mut calls = Vec::new();
+    for tick in 0..400 {
+        let newer = script.put(tick);
+        script.send(C0, newer, ms(1_000));
+        if (150..250).contains(&tick) && tick % 25 == 0 {
+            for ask in [sale.clone(), Ask::Lookup(id), Ask::Resolve(id)] {
+                calls.push(script.send(C0, ask, ms(1_500)));
+            }
+        }
+        flood.tick(&mut script);
+    }
+    let untold = Vec::from_iter(calls.iter().filter(|&&call| !script.is_decided(call)));
+    ensure!(untold.is_empty(), "of {calls:?}, {untold:?} were not told");
+    script.finish()
+}
