@@ -50,6 +50,7 @@ impl Leader {
     fn end(&mut self, attempt: AttemptId, decision: Decision, cx: &mut Context) {
         // An early commit is aborted meanwhile if its group loses the record of it.
         let Some(holder) = self.holders.remove(attempt) else { return };
+        self.inquirer.note_end(attempt.group, cx.now);
         cx.stats.held.record(cx.now - holder.since);
         match decision {
             Decision::Commit { at, place } => {

@@ -21,7 +21,7 @@ const PRELOADED: usize = 16;
 pub struct Holder {
     pub intent: Intent,
     pub since: Moment,
-    /// When to ask what became of it.
+    /// From when on to ask what became of it.
     pub ask_at: Moment,
     /// The last that was heard, so that repeats are not queued.
     decision: Option<Decision>,

@@ -1,9 +1,13 @@
 //! In-doubt attempts. A shard never decides alone and never times out a vote: it asks.
+//!
+//! Under overload every attempt is late, and nothing is lost. Answers would then only queue behind the finishes
+//! that they repeat, and make more attempts late. So a group is asked in *rounds*, through a few of its
+//! members at a time, and seldom while its attempts are ending.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, INQUIRE_AGAIN_AFTER};
+use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, INQUIRE_AGAIN_AFTER, INQUIRE_SELDOM};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{AttemptId, Every, Inquiry, Moment, Outbox, ToCoordinator};
 
@@ -20,6 +24,15 @@ pub struct Inquirer {
     sweep: Option<Sweep>,
     /// For the next sweep.
     doubts: Doubts,
+    paces: BTreeMap<GroupId, Pace>,
+}
+
+#[derive(Default)]
+struct Pace {
+    rounds: usize,
+    last_round: Option<Moment>,
+    /// When one of the group's attempts last ended here.
+    last_end: Option<Moment>,
 }
 
 /// In each group, the latest term whose attempts may have lost their finishes.
@@ -28,6 +41,7 @@ type Doubts = BTreeMap<GroupId, Term>;
 struct Sweep {
     next: AttemptId,
     doubts: Doubts,
+    began: Moment,
 }
 
 /// Attempts of one group to ask about. There may be none.
@@ -36,14 +50,35 @@ pub struct Doubted {
     pub attempts: Vec<AttemptId>,
     /// Some have waited so long that this replica may be cut off from the coordinators.
     pub needs_help: bool,
+    pub round: usize,
+}
+
+impl Pace {
+    fn is_resting(&self, now: Moment) -> bool {
+        let is_moving = self.last_end.is_some_and(|at| now < at + INQUIRE_SELDOM);
+        let rest = if is_moving { INQUIRE_SELDOM } else { INQUIRE_AGAIN_AFTER };
+        self.last_round.is_some_and(|at| at < now && now < at + rest)
+    }
 }
 
 impl Inquirer {
     pub fn new() -> Self {
-        Self { sweeps: Every::new(SWEEP_EVERY), sweep: None, doubts: Doubts::new() }
+        let (sweep, doubts, paces) = Default::default();
+        Self { sweeps: Every::new(SWEEP_EVERY), sweep, doubts, paces }
     }
 
-    /// Has the next sweep ask about all the group's attempts up to this term, however young.
+    pub fn note_end(&mut self, group: GroupId, now: Moment) {
+        self.paces.entry(group).or_default().last_end = Some(now);
+    }
+
+    /// Its older attempts will hear nothing unasked, so the next round comes at once.
+    pub fn note_new_leader(&mut self, group: GroupId, term: Term) {
+        let pace = self.paces.entry(group).or_default();
+        (pace.last_round, pace.last_end) = (None, None);
+        self.doubt(group, Term(term.0 - 1));
+    }
+
+    /// Has the next round ask about all the group's attempts up to this term, however young.
     pub fn doubt(&mut self, group: GroupId, term: Term) {
         let latest = self.doubts.entry(group).or_insert(term);
         *latest = term.max(*latest);
@@ -52,30 +87,57 @@ impl Inquirer {
     /// The next part of a sweep, or `None` if none is due.
     pub fn step(&mut self, holders: &mut Holders, now: Moment) -> Option<Doubted> {
         if self.sweep.is_none() && self.sweeps.is_due(now) {
-            let next = AttemptId { group: GroupId(0), term: Term::default(), sequence: 0 };
-            self.sweep = Some(Sweep { next, doubts: mem::take(&mut self.doubts) });
+            let next = first_of(GroupId(0));
+            self.sweep = Some(Sweep { next, doubts: mem::take(&mut self.doubts), began: now });
         }
-        let Sweep { next, doubts } = self.sweep.take()?;
+        let Sweep { next, doubts, began } = self.sweep.take()?;
         let mut rest = holders.iter_mut_from(next).peekable();
         let group = rest.peek()?.0.group;
         let mut doubted = Doubted::default();
+        let pace = self.paces.entry(group).or_default();
+        if pace.is_resting(began) {
+            doubts.get(&group).into_iter().for_each(|&term| self.doubt(group, term));
+            self.sweep = Some(Sweep { next: first_of(GroupId(group.0 + 1)), doubts, began });
+            return Some(doubted);
+        }
         for _ in 0..Inquiry::ATTEMPTS {
             let Some((attempt, holder)) = rest.next_if(|(it, _)| it.group == group) else { break };
             work::charge(HOLDER_WORK);
             if holder.ask_at <= now || doubts.get(&group).is_some_and(|it| attempt.term <= *it) {
-                holder.ask_at = now + INQUIRE_AGAIN_AFTER;
+                holder.ask_at = now;
                 doubted.needs_help |= now - holder.since >= ASK_FOR_HELP_AFTER;
                 doubted.attempts.push(attempt);
             }
         }
-        self.sweep = rest.next().map(|(next, _)| Sweep { next, doubts });
+        if !doubted.attempts.is_empty() && pace.last_round.replace(began) != Some(began) {
+            pace.rounds += 1;
+        }
+        doubted.round = pace.rounds;
+        self.sweep = rest.next().map(|(next, _)| Sweep { next, doubts, began });
         Some(doubted)
     }
 }
 
-pub fn ask(inquiry: Inquiry, setup: &Setup, out: &mut Outbox) {
-    let inquiry = Inquiry { asker: setup.me, ..inquiry };
-    setup.ask_group(inquiry.group, ToCoordinator::Inquire(inquiry), out);
+fn first_of(group: GroupId) -> AttemptId {
+    AttemptId { group, term: Term::default(), sequence: 0 }
+}
+
+/// Asks two of the group's members, and the next two in the next round. So three rounds get past the
+/// largest minority. Any member passes it on to the leader, which answers every copy.
+pub fn ask(inquiry: Inquiry, round: usize, setup: &Setup, out: &mut Outbox) {
+    (2 * round..2 * round + 2).for_each(|turn| ask_member(inquiry.clone(), turn, setup, out));
+}
+
+/// Asks one member for the shard's leader. This replica counts no rounds, so it goes by the time.
+pub fn help_ask(inquiry: Inquiry, now: Moment, setup: &Setup, out: &mut Outbox) {
+    let turn = (now - Moment::default()).as_millis() / INQUIRE_AGAIN_AFTER.as_millis();
+    ask_member(inquiry, turn as usize, setup, out);
+}
+
+fn ask_member(inquiry: Inquiry, turn: usize, setup: &Setup, out: &mut Outbox) {
+    let Some(group) = setup.topology.groups().get(usize::from(inquiry.group.0)) else { return };
+    let member = group.members[(usize::from(setup.me.0) + turn) % group.members.len()];
+    out.push((member, ToCoordinator::Inquire(Inquiry { asker: setup.me, ..inquiry }).into()));
 }
 
 #[cfg(test)]
@@ -94,6 +156,20 @@ mod tests {
         let (mut inquirer, mut holders) = (Inquirer::new(), holders(5_000));
         let asked = [100, 500, 600, 700].map(|ms| sweep(&mut inquirer, &mut holders, ms));
         assert_eq!(asked, [[0, 0], [4_096, 904], [0, 0], [4_096, 904]]);
+    }
+
+    #[test]
+    fn a_group_whose_attempts_are_ending_is_asked_seldom_unless_it_has_a_new_leader() {
+        let (mut inquirer, mut holders) = (Inquirer::new(), holders(3));
+        let mut asked_at = |inquirer: &mut Inquirer, ms| {
+            inquirer.note_end(GROUP, Moment::default() + Duration::from_millis(ms));
+            inquirer.doubt(GROUP, Term(1));
+            sweep(inquirer, &mut holders, ms) == [3]
+        };
+        let asked = [500, 700, 1_400, 1_500].map(|ms| asked_at(&mut inquirer, ms));
+        assert_eq!(asked, [true, false, false, true]);
+        inquirer.note_new_leader(GROUP, Term(2));
+        assert!(asked_at(&mut inquirer, 1_550));
     }
 
     #[test]

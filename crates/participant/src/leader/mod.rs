@@ -35,7 +35,7 @@ use ledgerline_storage::Fault;
 use self::fairness::{Flow, Memory, RunQueue};
 use self::session::AttemptState;
 use self::takeover::Takeover;
-pub use self::{inquiry::ask, takeover::ask_for_page};
+pub use self::{inquiry::help_ask, takeover::ask_for_page};
 use crate::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Ticket};
 use crate::read::{Progress, SnapshotRead};
@@ -173,7 +173,7 @@ impl Leader {
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.
     pub fn note_term(&mut self, group: GroupId, term: Term) {
         if self.sessions.note_term(group, term) {
-            self.inquirer.doubt(group, Term(term.0 - 1));
+            self.inquirer.note_new_leader(group, term);
         }
     }
 
@@ -278,7 +278,7 @@ impl Leader {
             if doubted.needs_help {
                 cx.tell_followers(ToShard::Inquire(inquiry.clone()));
             }
-            ask(inquiry, cx.setup, cx.out);
+            inquiry::ask(inquiry, doubted.round, cx.setup, cx.out);
         }
         true
     }

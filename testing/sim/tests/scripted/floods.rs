@@ -1,10 +1,10 @@
-//! What callers who never call `resolve` get while a leader has more to do than it can.
+//! Outcomes and keys, while a leader has more to do than it can.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::NodeId;
+use ledgerline_model::{NodeId, doc};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
@@ -16,11 +16,12 @@ const TICK: Duration = ms(10);
 
 impl Script {
     /// Twelve coordinators, on machines so slow that a small load keeps them busy.
-    fn slow() -> Self {
-        let mut setup = Setup::steady(Shape { coordinators: COORDINATORS, ..Shape::default() });
+    fn slow(shape: Shape) -> Self {
+        let mut setup = Setup::steady(Shape { coordinators: COORDINATORS, ..shape });
         setup.pace.slowdown = 128;
         setup.tuning.turn_work /= 128;
         setup.tuning.slice_work /= 128;
+        setup.tuning.replay_work /= 128;
         Self::with(setup.in_proportion())
     }
 
@@ -52,7 +53,7 @@ impl Flood {
 /// The flood is in the same connections as the catalog's answers, so a timestamp takes longer than the buyers wait.
 #[test]
 fn a_buyer_who_only_resends_with_a_short_timeout_gets_an_outcome_during_a_flood() -> Result<()> {
-    let (mut script, mut flood) = (Script::slow(), Flood(100, Default::default()));
+    let (mut script, mut flood) = (Script::slow(Shape::default()), Flood(100, Default::default()));
     (0..150).for_each(|_| flood.tick(&mut script));
     let mut buyers = Vec::from_iter((0..12).map(|seat| (script.put(seat), None)));
     let mut gateways = (0..COORDINATORS as u16).map(NodeId).cycle();
@@ -74,7 +75,7 @@ fn a_buyer_who_only_resends_with_a_short_timeout_gets_an_outcome_during_a_flood(
 /// Newer commits keep arriving at its gateway, faster than the flood leaves room for them.
 #[test]
 fn a_known_outcome_comes_as_promptly_to_a_resend_or_a_lookup_as_to_a_resolve() -> Result<()> {
-    let (mut script, mut flood) = (Script::slow(), Flood(60, Default::default()));
+    let (mut script, mut flood) = (Script::slow(Shape::default()), Flood(60, Default::default()));
     let sale = script.put("sold");
     let id = sale.id().expect("it is a commit");
     script.decide(C0, sale.clone())?;
@@ -91,5 +92,36 @@ fn a_known_outcome_comes_as_promptly_to_a_resend_or_a_lookup_as_to_a_resolve() -
     }
     let untold = Vec::from_iter(calls.iter().filter(|&&call| !script.is_decided(call)));
     ensure!(untold.is_empty(), "of {calls:?}, {untold:?} were not told");
+    script.finish()
+}
+
+/// Every node shares its core and its disk, and buyers come several times as fast as they can be served.
+/// Nearly every attempt is then late enough for its shards to ask about it.
+#[test]
+fn overloaded_groups_of_twelve_hold_no_key_for_long() -> Result<()> {
+    let mut script = Script::slow(Shape { replicas: 12, decision_groups: 4, ..Shape::default() });
+    let topology = script.setup.topology.clone();
+    script.run_for(ms(3_000));
+    for node in topology.nodes() {
+        let host = script.cluster.host(node);
+        (host.rivals, host.disk_delay) = (4, ms(200));
+    }
+    let mut gateways = (0..COORDINATORS as u16).map(NodeId).cycle();
+    for second in 0..8 {
+        for buyer in 0..1_000 {
+            let name = format!("{second}-{buyer}");
+            let order = ops::doc(&name, "order", doc::Change::Delete, None);
+            let ask =
+                script.transaction(vec![ops::put(&name, "1", ""), ops::open(&name, false), order]);
+            script.send(gateways.next().expect("it is a cycle"), ask, ms(5_000));
+            script.run_for(ms(1));
+        }
+        let stores = topology.shards().iter().flat_map(|shard| shard.members);
+        let oldest = stores.filter_map(|it| Some(script.shard_stats(it)?.oldest_lock_ms)).max();
+        ensure!(
+            oldest.is_some_and(|it| it < 2_500),
+            "after {second} s, a key has been held for {oldest:?} ms"
+        );
+    }
     script.finish()
 }
