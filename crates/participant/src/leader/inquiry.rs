@@ -87,7 +87,7 @@ impl Inquirer {
     /// The next part of a sweep, or `None` if none is due.
     pub fn step(&mut self, holders: &mut Holders, now: Moment) -> Option<Doubted> {
         if self.sweep.is_none() && self.sweeps.is_due(now) {
-            let next = first_of(GroupId(0));
+            let next = AttemptId { group: GroupId(0), term: Term::default(), sequence: 0 };
             self.sweep = Some(Sweep { next, doubts: mem::take(&mut self.doubts), began: now });
         }
         let Sweep { next, doubts, began } = self.sweep.take()?;
@@ -95,16 +95,14 @@ impl Inquirer {
         let group = rest.peek()?.0.group;
         let mut doubted = Doubted::default();
         let pace = self.paces.entry(group).or_default();
-        if pace.is_resting(began) {
-            doubts.get(&group).into_iter().for_each(|&term| self.doubt(group, term));
-            self.sweep = Some(Sweep { next: first_of(GroupId(group.0 + 1)), doubts, began });
-            return Some(doubted);
-        }
+        let is_resting = pace.is_resting(began);
         for _ in 0..Inquiry::ATTEMPTS {
             let Some((attempt, holder)) = rest.next_if(|(it, _)| it.group == group) else { break };
             work::charge(HOLDER_WORK);
-            if holder.ask_at <= now || doubts.get(&group).is_some_and(|it| attempt.term <= *it) {
+            if doubts.get(&group).is_some_and(|it| attempt.term <= *it) {
                 holder.ask_at = now;
+            }
+            if holder.ask_at <= now && !is_resting {
                 doubted.needs_help |= now - holder.since >= ASK_FOR_HELP_AFTER;
                 doubted.attempts.push(attempt);
             }
@@ -116,10 +114,6 @@ impl Inquirer {
         self.sweep = rest.next().map(|(next, _)| Sweep { next, doubts, began });
         Some(doubted)
     }
-}
-
-fn first_of(group: GroupId) -> AttemptId {
-    AttemptId { group, term: Term::default(), sequence: 0 }
 }
 
 /// Asks two of the group's members, and the next two in the next round. So three rounds get past the
