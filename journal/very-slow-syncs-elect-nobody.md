@@ -31,4 +31,4 @@ once in a term. And a late vote reopens its election from the first try. With sy
 | eleven of twelve | 13 to over 60 | 6 to 10 |
 
 The test is `five::four_of_five_elect_a_leader_on_any_disks_on_which_the_last_one_served`. With syncs of 150 ms an election takes up to 0.3 s longer. Eleven of twelve with syncs of 3 s
-[still split their votes](slow-twelve-split-their-votes.md), and took over 60 s in two runs of six. To give way once to each candidate, not once in a term, was tried and was no better.
+still split their votes, which had [a fix of its own](slow-twelve-split-their-votes.md).

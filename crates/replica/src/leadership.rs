@@ -30,6 +30,9 @@ const HUNG: Duration = Duration::from_secs(3);
 const CROSSING_TICKS: u64 = 2;
 /// With syncs this slow, the next followers would stand before the first had asked for votes.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
+/// One replica's slow sync can take several times as long as another's. So once an election has failed, each
+/// gives the candidate, and then the other voters, this many of its own syncs more.
+const PATIENT_SYNCS: u64 = 4;
 
 pub struct Leadership {
     timer: ElectionTimer,
@@ -365,8 +368,13 @@ impl Replica {
         {
             self.leadership.ceded_term = request.term;
             self.leadership.timer.hold_back();
-            self.begin_courtesy();
+            self.set_courtesy(1 + self.extra_syncs(request.term));
         }
+    }
+
+    /// The first election after a leader is not drawn out, since it seldom fails.
+    fn extra_syncs(&self, term: u64) -> u64 {
+        if term > self.raft.raft.raft_log.last_term() + 1 { PATIENT_SYNCS } else { 0 }
     }
 
     /// Whether its request has crossed this replica's. Far apart, any during the round trip has.
@@ -457,7 +465,12 @@ impl Replica {
     }
 
     fn tick_as_follower(&mut self) {
-        let is_syncing_vote = self.is_syncing_vote() || self.is_in_courtesy();
+        if self.leader().is_some() {
+            self.set_courtesy(0);
+        } else if self.is_syncing_vote() && self.recent_write() >= SLOW_SYNC {
+            self.set_courtesy(self.extra_syncs(self.raft.raft.term));
+        }
+        let (is_syncing_vote, is_in_courtesy) = (self.is_syncing_vote(), self.is_in_courtesy());
         let (raft, timer) = (&mut self.raft.raft, &mut self.leadership.timer);
         // Raft sets this back whenever the leader speaks.
         raft.election_elapsed += 1;
@@ -470,7 +483,10 @@ impl Replica {
             }
         } else if is_syncing_vote {
             // No vote leaves before it is synced, so the election has yet to begin.
-        } else if timer.tick(raft.term) && self.standing.is_sound() && !self.lacks_a_marked_entry()
+        } else if !is_in_courtesy
+            && timer.tick(raft.term)
+            && self.standing.is_sound()
+            && !self.lacks_a_marked_entry()
         {
             self.leadership.stood = self.ticks;
             self.raft.campaign().expect("a member may stand");
@@ -512,6 +528,7 @@ impl Replica {
 
     fn tick_as_leader(&mut self, is_late: bool) {
         self.leadership.timer.tick_as_leader(self.raft.raft.term);
+        self.set_courtesy(0);
         self.raft.tick();
         if !self.is_raft_leader() {
             return;

@@ -155,9 +155,7 @@ fn rejoining_all_at_once_brings_no_flood_of_greetings() -> Result<()> {
 }
 
 /// As four of five do. It takes bad luck, so there are many runs, up to the first that fails.
-// Known issue: slow-twelve-split-their-votes
 #[test]
-#[should_panic(expected = "they have no leader after a minute")]
 fn eleven_of_twelve_elect_a_leader_though_syncs_take_three_seconds() {
     for seed in 0..40 {
         let shape = Shape { coordinators: 12, replicas: 12, ..Shape::default() };
