@@ -189,7 +189,13 @@ impl Placement {
             self.cpu.begin_round();
             self.prober.begin_round();
             let is_fetching = matches!(role, Role::Store(shard) if shard.is_fetching());
-            role.replicas().for_each(|replica| self.begin_round(replica, is_fetching));
+            // A node that leads several decision groups would be less busy for handing one back.
+            let is_led = |replica: &&mut Replica| {
+                replica.is_leader() && replica.group() != Topology::CATALOG
+            };
+            let is_overtasked = role.replicas().filter(is_led).count() > 1;
+            role.replicas()
+                .for_each(|replica| self.begin_round(replica, is_fetching, is_overtasked));
         }
         self.answer_checks(role);
         while let Some((to, group, signal)) = self.signals.pop() {
@@ -315,7 +321,7 @@ impl Placement {
         self.place(replica, false);
     }
 
-    fn begin_round(&mut self, replica: &mut Replica, is_fetching: bool) {
+    fn begin_round(&mut self, replica: &mut Replica, is_fetching: bool, is_overtasked: bool) {
         let (topology, now) = (self.topology.clone(), self.now);
         let group = topology.group(replica.group());
         let watched = self.watched(group.id);
@@ -345,6 +351,9 @@ impl Placement {
         policy.lead(if is_fetching { unhindered } else { mine }, now);
         if is_fetching {
             policy.miss_preferred();
+        }
+        if mine.is_busy() && !is_overtasked {
+            policy.note_busy();
         }
         let (is_in_doubt, is_due) = (policy.is_in_doubt(), policy.is_due_to_hand_back());
         let (thorough, preferred) = (mine.gaps.leaders > 0, group.members[0]);

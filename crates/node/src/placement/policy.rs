@@ -32,6 +32,11 @@ const STALLED_DISK_MS: u16 = 200;
 /// earlier, because in an idle group nobody would know that its disk is slow.
 const PROBATION_ROUNDS: u32 = 10;
 const TRIAL_ROUND: u32 = 7;
+/// A busy leader may be working off an outage's backlog, which another change of leader would hold up. So it
+/// waits for this many calm rounds on end. But it waits no longer than the last round here, by when the five
+/// seconds are over, since it may be busy only for sharing its machine with other stand-ins.
+const CALM_ROUNDS: u32 = 3;
+const LAST_PROBATION_ROUND: u32 = 40;
 /// A replica that was outdone does not ask to lead for this long. Some faults show only under a
 /// leader's traffic, so the time doubles whenever it is outdone again soon afterwards.
 const FIRST_REST: Duration = Duration::from_secs(30);
@@ -99,6 +104,8 @@ struct Tenure {
     followers: BTreeMap<NodeId, Follower>,
     /// Good rounds on end of the preferred leader.
     probation: u32,
+    /// For how many more rounds it counts as busy.
+    busy_rounds: u32,
     was_outdone: bool,
 }
 
@@ -129,6 +136,12 @@ struct Rest {
 impl Health {
     fn delay_ms(&self) -> u64 {
         u64::from(self.waiting_ms) + u64::from(self.disk_ms)
+    }
+
+    /// It worked, or was ready to, for half of the round.
+    pub fn is_busy(&self) -> bool {
+        let ready_ms = u64::from(self.worked_ms) * (100 + u64::from(self.contention)) / 100;
+        Duration::from_millis(ready_ms) >= super::ROUND / 2
     }
 
     /// A follower has little work, and would wait longer for a core if it had the leader's.
@@ -180,9 +193,15 @@ impl Policy {
         }
         term.was_overdue = term.rounds > 0 && now - term.began >= super::ROUND * 3 / 2;
         (term.rounds, term.began, term.mine) = (term.rounds + 1, now, mine);
+        term.busy_rounds = term.busy_rounds.saturating_sub(1);
         for follower in term.followers.values_mut() {
             follower.evidence = follower.evidence.saturating_sub(1);
         }
+    }
+
+    /// In the last round the leader was busy, and the preferred leader would have been as busy.
+    pub fn note_busy(&mut self) {
+        self.term.iter_mut().for_each(|term| term.busy_rounds = CALM_ROUNDS);
     }
 
     /// Whether a follower could outdo the leader in this round. While none could, none need measure.
@@ -252,7 +271,10 @@ impl Policy {
     }
 
     pub fn is_due_to_hand_back(&self) -> bool {
-        self.term.as_ref().is_some_and(|term| term.probation >= PROBATION_ROUNDS)
+        self.term.as_ref().is_some_and(|term| {
+            let due = if term.busy_rounds > 0 { LAST_PROBATION_ROUND } else { PROBATION_ROUNDS };
+            term.probation >= due
+        })
     }
 
     /// `heirs` are the followers that could take over at once, the furthest along first. A shard is

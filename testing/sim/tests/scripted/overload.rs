@@ -318,9 +318,7 @@ fn a_new_leaders_fence_does_not_wait_long_behind_a_burst_of_cancellations() -> R
 }
 
 /// The preferred leader loses the first election, and its stand-in has seconds of work waiting.
-// Known issue: hand-back-in-mid-backlog
 #[test]
-#[should_panic(expected = "it was handed back")]
 fn after_a_power_cut_a_stand_in_ends_its_backlog_before_it_hands_back() {
     let mut setup = Setup::steady(Shape::default());
     setup.pace.slowdown = 128;

@@ -179,6 +179,24 @@ fn the_preferred_leader_returns_only_after_it_has_been_well_and_rested_for_a_whi
 }
 
 #[test]
+fn a_busy_leader_hands_back_when_it_is_calm_again_or_else_in_the_end() {
+    let returns = |busy_until: u32| {
+        let Leader { mut policy, now } = Leader::of(SHARD);
+        (1..=100).find(|&round| {
+            policy.lead(waiting(1), now);
+            if round <= busy_until {
+                policy.note_busy();
+            }
+            policy.hear(PREFERRED, round.into(), waiting(1), Gaps::default());
+            policy.choose(Fitness::Fit, &HEIRS, true).is_some()
+        })
+    };
+    assert_eq!(returns(5), Some(PROBATION_ROUNDS));
+    assert_eq!(returns(20), Some(20 + CALM_ROUNDS));
+    assert_eq!(returns(100), Some(LAST_PROBATION_ROUND));
+}
+
+#[test]
 fn an_unfit_leader_goes_at_once_to_the_fittest_heir_that_is_fitter_than_itself() {
     use Fitness::*;
     let heir = |mine, [first, second]: [Fitness; 2]| {
