@@ -18,7 +18,8 @@ const TIMER_INTERVAL: Duration = Duration::from_secs(1);
 
 impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn learn_addresses(&mut self, sender: NodeId, hello: &Hello) {
-        if self.peers[usize::from(sender.0)].hear_address(&hello.address) {
+        let peer = &mut self.peers[usize::from(sender.0)];
+        if peer.hear_address(&hello.address) && peer.may_log(self.now) {
             info!(peer = self.name(sender), address = hello.address, "a peer has a new address");
         }
         let is_outsider = self.peers[usize::from(sender.0)].is_outsider;

@@ -72,6 +72,10 @@ impl Hello {
                 return Err(format!("{found:?} listens where {wanted:?} was expected"));
             }
         }
+        let mut addresses = self.moves.iter().map(|it| &it.1).chain([&self.address]);
+        if self.moves.len() > MOVES || addresses.any(|it| it.len() > ADDRESS_BYTES) {
+            return Err(format!("{from:?} names too many addresses, or one that is too long"));
+        }
         let node = topology.node_named(from).filter(|_| *from != ours.from);
         node.ok_or_else(|| format!("{from:?} is not another node of this cluster"))
     }

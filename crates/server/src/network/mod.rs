@@ -395,7 +395,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 self.to_flush.push(node);
             }
         } else {
-            if state == State::Greeted {
+            if state == State::Greeted && peer.may_log(self.now) {
                 info!(peer = self.name(node), %why, "disconnected");
             }
             self.handle_failure(node, why);

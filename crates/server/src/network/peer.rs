@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use ledgerline_protocol::Moment;
 
-use super::{address::Address, bulk::BulkQueue, receipts::Receipts};
+use super::{WARNING_INTERVAL, address::Address, bulk::BulkQueue, receipts::Receipts};
 
 const BACKOFF_FIRST: Duration = Duration::from_millis(10);
 const BACKOFF_LONGEST: Duration = Duration::from_millis(250);
 /// How much longer a neighbour for which there is no message waits to be dialled again.
 const BACKOFF_IDLE: Duration = Duration::from_millis(750);
+const LINES_AT_ONCE: u32 = 4;
 
 pub struct Peer {
     /// The one to dial. It starts as our cluster file's.
@@ -36,6 +37,8 @@ pub struct Peer {
     pub is_asked: bool,
     backoff: Duration,
     not_before: Moment,
+    /// By when all that has been logged about its connections is paid for.
+    logged_until: Moment,
 }
 
 impl Peer {
@@ -56,7 +59,17 @@ impl Peer {
             is_asked: false,
             backoff: Duration::ZERO,
             not_before: Moment::default(),
+            logged_until: Moment::default(),
         }
+    }
+
+    /// Whether one more line about its comings and goings may be logged, since it could cause any number.
+    pub fn may_log(&mut self, now: Moment) -> bool {
+        let may = self.logged_until - now < LINES_AT_ONCE * WARNING_INTERVAL;
+        if may {
+            self.logged_until = self.logged_until.max(now) + WARNING_INTERVAL;
+        }
+        may
     }
 
     /// Takes the peer's own word for where it listens. Returns whether that is news.

@@ -229,6 +229,25 @@ fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
 }
 
 #[test]
+fn a_hello_with_an_address_that_no_host_has_is_refused() {
+    let (mut file, [a, b, _]) = cluster();
+    let mut b = End::new(&file, B, b);
+    file.nodes[0].peer = format!("{}:1", "x".repeat(10_000));
+    let mut a = End::new(&file, A, a);
+    a.network.send(B, &"vote".into(), Urgency::Now);
+    run_until([&mut a, &mut b], |[_, b]| b.has_refused() || !b.heard_from(A).is_empty());
+    assert!(b.heard_from(A).is_empty());
+}
+
+#[test]
+fn a_peer_that_comes_and_goes_without_end_is_seldom_logged() {
+    let mut peer = Peer::new(String::new(), false, true);
+    let logged_ms = (0..60_000).filter(|ms| peer.may_log(Moment(ms * 1_000)));
+    let logged_ms = Vec::from_iter(logged_ms);
+    assert!(logged_ms.starts_with(&[0, 1, 2, 3]) && logged_ms.len() <= 16, "{logged_ms:?}");
+}
+
+#[test]
 fn a_message_never_reaches_the_wrong_node_at_the_right_address() {
     let (file, [a, b, _]) = cluster();
     let (mut a, mut c) = (End::new(&file, A, a), End::new(&file, C, b));
