@@ -1,11 +1,27 @@
 # Twelve coordinators with very slow disks split their votes
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** A group of twelve replicas, whose syncs all take 3 s, lost its leader. In three runs of twelve in the simulator, no other served within a minute.
 
-**How it shows.** A group of twelve replicas, whose syncs all take 3 s, loses its leader. In three runs of twelve in the simulator, no other served within a minute. With syncs of 1.8 s it takes 6 to 10 s.
+**Cause.** A candidate asks for votes only after its sync, and a voter answers only after its own. The others [waited for one sync of theirs](very-slow-syncs-elect-nobody.md#groups-of-five-and-more), and then for a second or two.
+But a sync that queues behind others takes up to four times as long as one that does not. So the quicker replicas stood too, or began the next term just before the slower voters answered.
 
-**Cause.** A candidate asks for votes only after its sync. Others stand meanwhile, each votes for itself, and none gets seven.
+**Fix** (`crates/replica/src/leadership.rs`). Once an election has failed, a replica with slow syncs gives the next candidate four more syncs of its own, and after its vote gives the other voters four.
+The wait is counted in syncs, so it ends at once when the disks recover, and it ends when a leader is heard. It changes only when a replica stands, never how it votes.
 
-**Tried.** A replica with slow syncs [lets the first candidate go first](very-slow-syncs-elect-nobody.md#groups-of-five-and-more), once in a term. That is enough for five replicas. To give way once to each candidate was no better.
+| seconds until a leader serves, the worst of 40 runs | before | after |
+|---|--:|--:|
+| eleven of twelve, syncs of 3 s | over 90 | 29 |
+| eleven of twelve, 1.8 s | over 90 | 18 |
+| four of five, 3 s | 40 | 42 |
+| four of five, 1.8 s | 40 | 16 |
+| four of five, 0.5 s | 5.9 | 5.0 |
 
-**Expected to fail:** `twelve::eleven_of_twelve_elect_a_leader_though_syncs_take_three_seconds`, in the simulator.
+The medians did not change.
+
+**Test.** `twelve::eleven_of_twelve_elect_a_leader_though_syncs_take_three_seconds`, unchanged.
+
+**Cost.** With syncs of 100 ms or more, a second candidate that dies holds up its group for four more syncs.
+
+**Tried.** To give way once to each candidate was no better than once in a term. To draw out the first election too shortened the worst runs a little, and added a third to a half to the usual ones.
+
+**Checked.** Nobody else has tried to break it yet.

@@ -25,8 +25,7 @@ use tower::ServiceExt;
 use crate::answers::{Account, Collection};
 use crate::batched::Batched;
 use crate::stranger::{Sipped, Standing};
-use crate::unread::UNREAD_BYTES;
-use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
+use crate::{Api, caller::Need, held::holding, keyring::Bearer, router, unread};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
@@ -57,7 +56,7 @@ struct Door {
     /// Places for connections that are no longer strangers, for open calls, and for unread bytes.
     callers: Arc<Semaphore>,
     calls: Arc<Semaphore>,
-    unread: Semaphore,
+    unread: unread::Budget,
 }
 
 pub async fn for_ever(
@@ -76,7 +75,7 @@ pub async fn for_ever(
         crowded: Notify::new(),
         callers: Arc::new(Semaphore::new(connections - strangers)),
         calls: Arc::new(Semaphore::new(SHARED_CALLS)),
-        unread: Semaphore::new(UNREAD_BYTES),
+        unread: unread::Budget::default(),
     });
     // Without tokens any request is welcome, so there is no reason to hurry anyone.
     let strangers = if door.tls.is_some() { strangers } else { connections };

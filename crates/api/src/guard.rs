@@ -36,9 +36,8 @@ pub async fn admit(
     };
     let node = api.node.acting_for(&caller.lease);
     request.extensions_mut().insert(caller);
-    let inflow = request.extensions().get::<Arc<Inflow>>();
-    let reader = inflow.filter(|_| matches!(framing, Framing::Stream(_))).map(|it| it.open());
-    next.run(request.map(|body| api.uploads.meter(body, framing, node, reader))).await
+    let inflow = request.extensions().get::<Arc<Inflow>>().cloned();
+    next.run(request.map(|body| api.uploads.meter(body, framing, node, inflow))).await
 }
 
 /// For routes that anyone may call. Their bodies take nothing from the callers' budget for uploads.

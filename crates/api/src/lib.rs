@@ -17,6 +17,7 @@ mod batched;
 mod caller;
 mod channel;
 mod costly;
+mod frames;
 mod grpc;
 mod guard;
 mod held;

@@ -16,7 +16,7 @@ use ledgerline_security::APP_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::{batched::Excess, lease::Lease, unread::Inflow};
+use crate::{batched::Excess, frames::Frames, lease::Lease, unread::Inflow};
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
@@ -103,12 +103,17 @@ impl Standing {
 pub struct Sipped<S> {
     stream: S,
     standing: Arc<Standing>,
+    frames: Frames,
     has_just_read: bool,
 }
 
 impl<S> Sipped<S> {
     pub fn new(stream: S, standing: Arc<Standing>) -> Self {
-        Self { stream, standing, has_just_read: false }
+        Self { stream, standing, frames: Frames::default(), has_just_read: false }
+    }
+
+    fn count(&mut self, bytes: &[u8]) {
+        self.standing.inflow.count(bytes.len(), self.frames.count(bytes));
     }
 }
 
@@ -119,9 +124,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         if !self.standing.is_stranger() {
-            let room = buffer.remaining();
+            let before = buffer.filled().len();
             ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-            self.standing.inflow.count(room - buffer.remaining());
+            self.count(&buffer.filled()[before..]);
             return Poll::Ready(Ok(()));
         }
         if mem::take(&mut self.has_just_read) {
@@ -132,7 +137,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         let mut sip = ReadBuf::new(&mut sip[..buffer.remaining().min(SIP_BYTES)]);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut sip))?;
         buffer.put_slice(sip.filled());
-        self.standing.inflow.count(sip.filled().len());
+        self.count(sip.filled());
         self.has_just_read = true;
         Poll::Ready(Ok(()))
     }

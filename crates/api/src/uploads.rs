@@ -18,7 +18,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
-use crate::{NodeHandle, unread::Reader};
+use crate::NodeHandle;
+use crate::unread::{Inflow, Reader};
 
 const UNFINISHED_BYTES: usize = 128 << 20;
 /// So much of a message is free, since the count of open calls bounds it. An ordinary call is thus
@@ -56,14 +57,15 @@ impl Uploads {
         body: Body,
         framing: Framing,
         node: NodeHandle,
-        reader: Option<Arc<Reader>>,
+        inflow: Option<Arc<Inflow>>,
     ) -> Body {
         if body.is_end_stream() {
             return body;
         }
         let (budget, (rest, message, dismissal)) = (self.0.clone(), Default::default());
-        let body = Some(body);
-        Body::new(Metered { body, framing, budget, node, reader, rest, message, dismissal })
+        let (body, is_stream) = (Some(body), matches!(framing, Framing::Stream(_)));
+        let reader = inflow.as_ref().filter(|_| is_stream).map(|it| it.open());
+        Body::new(Metered { body, framing, budget, node, inflow, reader, rest, message, dismissal })
     }
 }
 
@@ -73,6 +75,7 @@ struct Metered {
     framing: Framing,
     budget: Arc<Semaphore>,
     node: NodeHandle,
+    inflow: Option<Arc<Inflow>>,
     reader: Option<Arc<Reader>>,
     /// What has been taken from the body, and not yet looked at.
     rest: Bytes,
@@ -108,6 +111,9 @@ impl Metered {
                 Poll::Ready(Some(frame)) => {
                     let frame = frame.map_err(|error| Status::from_error(error.into()))?;
                     self.rest = frame.into_data().unwrap_or_default();
+                    if let Some(inflow) = self.inflow.as_ref().filter(|_| !self.rest.is_empty()) {
+                        inflow.take_frame();
+                    }
                 }
                 Poll::Ready(None) => self.body = None,
                 Poll::Pending => return self.poll_patience(context).map(Err),

@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tonic::transport::Channel;
 
 use crate::harness::*;
-use crate::wire::{Wire, connect, frame, response};
+use crate::wire::{Stream, Wire, connect, frame, response};
 
 const PUT: &str = r#"{"ops": [{"op": "kv.put", "store": "seats", "partition": "A", "key": "1", "value": "eve"}]}"#;
 
@@ -151,11 +151,8 @@ async fn streams_that_last_keep_nothing_of_their_largest_messages() {
     assert!(grown < 250, "100 idle streams took {grown} MiB");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn what_is_sent_on_streams_that_cannot_be_read_shares_one_budget() {
-    let cluster = Cluster::small().await;
-    let wire = Wire::to(&cluster, cluster.group("catalog").members[0]);
-    // With no window for replies, one call is enough to stop a stream. Then 7 MiB follow it.
+/// With no window for replies, one call is enough to stop a stream. It is the connection's first.
+fn stopped_stream(wire: &Wire) -> Box<dyn Stream> {
     let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
     bytes.extend(frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]));
     bytes.extend(frame(
@@ -165,16 +162,39 @@ async fn what_is_sent_on_streams_that_cannot_be_read_shares_one_budget() {
         b"\x83\x86\x04\x20/ledgerline.v1.Ledgerline/Stream\x01\x09localhost",
     ));
     bytes.extend(frame(0, 0, 1, &[0, 0, 0, 0, 2, 0x0a, 0]));
+    let mut stream = wire.begin_with(&bytes);
+    // The node's settings and its window, which are acknowledged, and then its response.
+    let mut head = [0; 9];
+    while head[3] != 1 {
+        stream.read_exact(&mut head).unwrap();
+        stream.read_exact(&mut vec![0; head[2].into()]).unwrap();
+    }
+    let _ = stream.write_all(&frame(4, 1, 0, &[]));
+    stream
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn small_frames_on_a_stream_that_cannot_be_read_are_charged_for_what_lies_between_them() {
+    let cluster = Cluster::small().await;
+    let mut stream = stopped_stream(&Wire::to(&cluster, cluster.group("catalog").members[0]));
+    // That is 5 MB of the window, and over 300 MB of buffers.
+    let pair = [frame(0, 0, 1, &[0; 256]), frame(0xf0, 0, 0, &[0; 16_000])].concat();
+    let _ = (0..20_000).try_for_each(|_| stream.write_all(&pair));
+    let deadline = Instant::now() + Duration::from_secs(15);
+    while stream.write_all(&frame(6, 0, 0, &[0; 8])).is_ok() {
+        assert!(Instant::now() < deadline, "one connection holds more than the whole budget");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_sent_on_streams_that_cannot_be_read_shares_one_budget() {
+    let cluster = Cluster::small().await;
+    let wire = Wire::to(&cluster, cluster.group("catalog").members[0]);
     let flood = frame(0, 0, 1, &[0; 16 << 10]).repeat(7 * 64);
     let mut held = Vec::from_iter((0..60).map(|_| {
-        let mut stream = wire.begin_with(&bytes);
-        // The node's settings and its window, which are acknowledged, and then its response.
-        let mut head = [0; 9];
-        while head[3] != 1 {
-            stream.read_exact(&mut head).unwrap();
-            stream.read_exact(&mut vec![0; head[2].into()]).unwrap();
-        }
-        let _ = stream.write_all(&[&frame(4, 1, 0, &[])[..], &flood].concat());
+        let mut stream = stopped_stream(&wire);
+        let _ = stream.write_all(&flood);
         stream
     }));
     // Sooner than a connection is closed for collecting nothing.

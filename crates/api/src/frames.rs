@@ -1,0 +1,73 @@
+//! Counts the frames of data in a connection's input, since the HTTP/2 library does not say how many it holds.
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const HEADER_BYTES: usize = 9;
+const DATA: u8 = 0;
+
+pub enum Frames {
+    /// So much of the preface has come.
+    Preface(usize),
+    Header([u8; HEADER_BYTES], usize),
+    /// So much of it is left.
+    Payload(usize),
+    Http1,
+}
+
+impl Default for Frames {
+    fn default() -> Self {
+        Self::Preface(0)
+    }
+}
+
+impl Frames {
+    /// How many frames of data, other than empty ones, have the end of their header in these next bytes.
+    pub fn count(&mut self, mut bytes: &[u8]) -> usize {
+        let mut count = 0;
+        while let [byte, ..] = *bytes {
+            let mut used = 1;
+            match self {
+                Self::Http1 => break,
+                Self::Preface(at) if PREFACE[*at] != byte => *self = Self::Http1,
+                Self::Preface(at) if *at + 1 < PREFACE.len() => *at += 1,
+                Self::Preface(_) => *self = Self::Payload(0),
+                Self::Payload(0) => *self = Self::Header([byte; HEADER_BYTES], 1),
+                Self::Payload(left) => {
+                    used = bytes.len().min(*left);
+                    *left -= used;
+                }
+                Self::Header(header, at) if *at + 1 < HEADER_BYTES => {
+                    header[*at] = byte;
+                    *at += 1;
+                }
+                Self::Header([high, middle, low, kind, ..], _) => {
+                    let length = u32::from_be_bytes([0, *high, *middle, *low]) as usize;
+                    count += usize::from(*kind == DATA && length > 0);
+                    *self = Self::Payload(length);
+                }
+            }
+            bytes = &bytes[used..];
+        }
+        count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_of_data_are_counted_however_the_input_is_cut() {
+        let frame = |kind, length: u16| {
+            let [high, low] = length.to_be_bytes();
+            [vec![0, high, low, kind, 0, 0, 0, 0, 1], vec![0; length.into()]].concat()
+        };
+        let frames = [frame(4, 0), frame(0, 1), frame(0xee, 40), frame(0, 0), frame(0, 300)];
+        for (start, expected) in [(PREFACE, 2), (b"POST / HTTP/1.1\r\n\r\n", 0)] {
+            let bytes = [start, &frames.concat()].concat();
+            for size in 1..=bytes.len() {
+                let mut frames = Frames::default();
+                assert_eq!(bytes.chunks(size).map(|it| frames.count(it)).sum::<usize>(), expected);
+            }
+        }
+    }
+}
