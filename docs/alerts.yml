@@ -1,6 +1,6 @@
 # Example alert rules for Prometheus. They expect a job named `ledgerline` that scrapes /metrics
 # on every node, with keys/metrics.token as its bearer token if the cluster is secure.
-# The thresholds are starting points. docs/guide.md says what to do about each.
+# The thresholds are starting points. docs/guide.md, operations.md and recovery.md say what to do about each.
 groups:
   - name: ledgerline
     rules:
@@ -100,7 +100,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is down. Its groups cannot lose another replica."
+          summary: "{{ $labels.instance }} is down. Its groups have one replica less to spare."
 
       - alert: LedgerlineReplicaNotSound
         expr: ledgerline_sound == 0
