@@ -897,3 +897,13 @@ The expected failure that replayed `slog` seed 97362965420 is now a line in `reg
 | `a_stream_that_is_over_its_share_is_turned_away_without_being_decoded` runs on a paused clock | It failed twice in two runs on a busy machine. Once decoding its flood takes 750 ms, the node rightly counts as crowded and turns away part of the flood, whose reply then comes first. | The same calls and demands. Only the full queue can now turn the last call away. |
 | `nor_does_a_flood_on_thousands_of_streams_fill_a_gateway` opens 32,000 streams, not 16,000 | [It is no longer expected to fail](many-streams-fill-a-gateway.md). | Stricter. |
 | The recorder's expected failure for [resend-waits-out-a-flood](resend-waits-out-a-flood.md) is gone | It showed the bug only in some runs. | Two tests in the simulator show it every time. |
+
+## Vouches that need a flag
+
+`vouch --name` [now needs a flag](vouch-needs-no-flag.md) wherever it can lose a commit. Three tests relied on its needing none.
+
+| test | change | as strict? |
+|---|---|---|
+| The two expected failures in `vouching` | They give the order that now stands for a vouch with no flag. | They demand the same answer, and also that the order is rejected. |
+| `after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for` | It expects and passes `--yes`. | It also demands a refusal without the flag. The rest is unchanged. |
+| `await_a_vouch` in `testing/independent/operators.py` | It passes `--yes` for a rebooted replica, and `--accept-loss` for a coordinator's lost one. | Its checks are unchanged: nothing may be lost. |

@@ -11,7 +11,7 @@ the rest, and one group's newest commit is no bound on another's. Their word was
 **Fix.** The catalog's leader asks, with a nonce, and waits for every group (`crates/coordinator/src/confirmation.rs`). A decision leader answers once a majority has confirmed it. It names the highest timestamp that it has used or still holds,
 drops any that are on their way to it, and adds the fences in its log. The catalog logs those that it lacks before it opens.
 
-Meanwhile `status` shows the catalog as waiting, and names the group. `vouch --rebooted --yes`, or `vouch --name LEADER`, excuses the groups that are down. The catalog then goes on as it used to: after a second, if one group has answered and none has halted.
+Meanwhile `status` shows the catalog as waiting, and names the group. `vouch --rebooted --yes`, or `vouch --name LEADER --yes`, excuses the groups that are down. The catalog then goes on as it used to: after a second, if one group has answered and none has halted.
 
 **Tests.** `losses::a_restored_catalog_serves_no_stale_read_while_a_decision_group_is_silent` and the two after it, and `status_says_whom_a_rebooted_catalog_waits_for_and_the_same_command_ends_that`.
 
@@ -21,4 +21,4 @@ nothing new, since [each shard needs every group](shard-waits-for-unrelated-grou
 **Considered.** A silent group's replicas could name the newest commit in their logs. That helps only while a majority of them are up and wait for a `vouch` anyway, and they may have been restored with the catalog.
 The shards do not know of a commit that they had yet to log, and a store that lied could use up the catalog's terms.
 
-**Checked.** An independent check read it. It found only that a `vouch` is forgotten if the catalog changes its leader within a second. A restored catalog now has its election as soon as any group answers; after any other, the operator must repeat the command.
+**Checked.** An independent check read it. It found only that a `vouch` is forgotten if the catalog changes its leader within a second. That [is fixed](vouch-needs-no-flag.md#a-vouch-for-the-catalog-was-forgotten).

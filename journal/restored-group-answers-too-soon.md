@@ -7,7 +7,7 @@
 **Fix.** Until the group has served since all its machines booted, its leader waits for every shard, however long that takes. A restart does not end that wait, and does not begin one.
 A shard without a leader answers through a majority of its replicas, so one store machine that stays away after a power cut holds up no other shard.
 
-`status` says `its roll call needs` and names the shards. `vouch --rebooted --yes` or `vouch --name LEADER` ends the wait. The leader goes on asking, and halts if the shard later knows better.
+`status` says `its roll call needs` and names the shards. `vouch --rebooted --yes` or `vouch --name LEADER --yes` ends the wait. The leader goes on asking, and halts if the shard later knows better.
 
 The catalog had the same gap. The recorder restored it together with every decision group, and it issued timestamps a second time, so reads missed commits though the groups had halted.
 After all its machines have rebooted, it now issues none until every decision group serves and has named its newest commit. One that is down was at first waited for only briefly, which [was not safe](restored-catalog-outwaits-a-group.md).

@@ -1,10 +1,8 @@
-# A vouch can lose commits without a flag
+# A vouch could lose commits without a flag
 
-Open in part. The command now needs a flag for every loss that it can see, but [not for all](#still-open), and the HTTP route needs none.
+**How it showed.** An independent check noted that `vouch --name` let a halted or emptied replica go on, and only then printed what that had cost. The same words released a replica that had only rebooted.
 
-**How it showed.** An independent check noted that `vouch --name` let a halted or emptied replica go on, and only then printed what that had cost. The same words release a replica that has only rebooted, which loses nothing.
-
-**Fix** (`crates/cli/src/vouch.rs`). The command surveys the cluster first, and needs `--accept-loss` whenever it can see a loss, or the risk of one. It says which, and `status` prints the flag.
+**First fix** (`crates/cli/src/vouch.rs`). The command surveys the cluster first, and needs `--accept-loss` whenever it can see a loss, or the risk of one. It says which, and `status` prints the flag.
 
 | it refuses | since |
 |---|---|
@@ -18,23 +16,34 @@ For a replica that has only rebooted it uses the order that the replica itself c
 
 A sibling: a vouch for a decision group's lost replica also switched off its roll call, so it went on to deny commits that the shards had. It now halts if a shard knows better, and that takes the flag.
 
-**Tests.** `a_vouch_that_would_leave_the_last_copy_behind_needs_its_own_flag` and `a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches`, on real processes. `losses::a_shard_halts_when_a_decision_group_has_forgotten_its_commits` has the sibling.
+## Losses that nobody can see
 
-**Cost.** A script that vouches for a halted leader needs the flag. The command waits up to 2 s for nodes that do not answer. The HTTP route is as before.
+That left two cases, in which nobody who answers knows of the commit. A buyer is told of a sale, and the power fails on the two coordinators that have it, before the third or any shard has heard.
+The group waits, as it should. After a vouch with no flag, `resolve` said that the sale was aborted. And the HTTP route surveyed nothing, so it accepted every loss in the table above as well.
+
+| vouched for | how the sale was lost | it now needs |
+|---|---|---|
+| A replica that seems only to have rebooted | Its disk was restored, and the machine that still has the sale is away. | `--yes`, as `vouch --rebooted` always did |
+| A coordinator's lost replica, while every member answers and one has all that is known | Only the two missing disks had the sale. | `--accept-loss` |
+
+**Fix** (`crates/node/src/admin.rs`). The order now says which risk the operator takes, and the node refuses any other. `POST /v1/node/groups/{group}/vouch` takes none unless it has `?accept_loss=true`.
+The command prints the risk before it gives the order.
+
+An order that takes no risk is obeyed in one case: a *shard's* replica has lost data, both others have answered it, and one that has lost nothing has every marked entry. That is how scripts repair two wiped store disks, and it has been made harmless.
+A decision group keeps each commit until the shard has logged it, so a leader that lacks one finds a gap in the feed, and halts. Ending the halt needs the flag. And this order, unlike the others, voids no mark and overrules no history, so the missing disks can still be put back.
+
+**Considered and dropped.** Asking the shards before a decision group's vouch. A shard's leader holds the keys of a commit that it has not heard of, but only in memory, so after its restart nobody knows. An abort that a client was told of leaves no trace at all.
+
+## A vouch for the catalog was forgotten
+
+A rebooted catalog waits for every decision group, and a vouch excuses those that are down, a second later. Only the leader knew of the word, so a change of leader voided it, after the command had reported success.
+Every message between the catalog's replicas now passes it on. It is not logged, so it excuses nothing after the next power cut. It is still lost if the leader dies before any follower hears from it again.
+
+**Tests.** In the simulator, all of `vouching`, whose first two were expected failures. On real processes, `a_vouch_that_would_leave_the_last_copy_behind_needs_its_own_flag`, which also tries the HTTP route,
+`after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for` and `a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches`.
+`losses::a_shard_halts_when_a_decision_group_has_forgotten_its_commits` has the first fix's sibling. The planted bugs are `coordinator-is-vouched-for-without-a-flag` and `word-for-the-catalog-stays-with-its-leader`.
+
+**Cost.** A script that calls `vouch --name`, or the HTTP route, needs a flag in every other case. `vouch --rebooted --yes` is as before. The command waits up to 2 s for nodes that do not answer.
+The peer protocol has one more order and one more byte in each message between replicas, within version 7.
 
 **Who tried to break it.** No independent check has yet.
-
-## Still open
-
-The command needs no flag in two cases, in which nobody who answers knows of a commit that would be lost. It prints the risk, but only afterwards.
-In both tests a buyer is told of a sale, and the power fails on the two coordinators that have it, before the third or any shard has heard. The group waits, as it should. After the vouch, `resolve` says that the sale was aborted.
-
-| vouched for | how the sale is lost | expected to fail |
-|---|---|---|
-| A replica that seems only to have rebooted | Its disk was restored, and the machine that still has the sale is away. | `vouching::a_vouch_without_a_flag_for_a_rebooted_replica_loses_no_sale` |
-| A lost replica, while every member answers and one has all that is known | Only the two missing disks had the sale. | `vouching::nor_does_one_for_a_lost_replica_while_all_answer` |
-
-`POST /v1/node/groups/{group}/vouch` surveys nothing and has no flag, so it also accepts every loss in the first table. It gives the same order as the second test.
-
-No node can tell these histories from harmless ones. What is left to try is to ask first: have the order carry the operator's consent, and have the replica refuse it otherwise.
-That has not been tried, because operators' scripts call the command without a flag in just these cases. The tests run in the simulator, which has no command line: they check what the command looks at, and give the order that it would.

@@ -36,8 +36,8 @@ class Operators(Ambushes):
             episodes.append(self.a_decision_group_goes_back_and_reboots)
         return episodes
 
-    async def vouch_for(self, node):
-        if (result := await self.cluster.command("vouch", "--name", node.name)).returncode:
+    async def vouch_for(self, node, flags):
+        if (result := await self.cluster.command("vouch", "--name", node.name, *flags)).returncode:
             raise Stuck(f"could not vouch for {node.name}: {result.stderr}")
 
     async def await_a_vouch(self, kind, two_lost):
@@ -72,7 +72,8 @@ class Operators(Ambushes):
                 "have both lost data" if two_lost else "cannot tell whether its disk is current"
             )
             self.client.mark("waiting", since=since, groups=names, said=said, reason=reason)
-            await asyncio.gather(*map(self.vouch_for, doubtful))
+            flags = ["--yes"] if not two_lost else [] if kind == "shard" else ["--accept-loss"]
+            await asyncio.gather(*(self.vouch_for(node, flags) for node in doubtful))
         await self.cluster.start([node for node in first if node.killed])
 
     async def vouch_for_rebooted_stores(self):

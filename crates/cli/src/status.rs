@@ -9,7 +9,7 @@ use ledgerline_model::{Group, NodeId, Topology};
 
 use crate::cluster::{ClusterArg, survey};
 use crate::table::table;
-use crate::vouch::{rebooted::Members, visible_loss};
+use crate::vouch::{flag_for, rebooted::Members};
 
 /// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down. Exits with 3 if
 /// some group has no leader, or no majority of it answers
@@ -152,7 +152,7 @@ impl View<'_> {
                 return Some(format!(
                     "it needs {silent}, to confirm that its disks are not old. Repair {silent}. Or, if \
                      no decision group has halted, risk stale reads with \
-                     `ledgerline vouch --name {leader} --group {}`.",
+                     `ledgerline vouch --name {leader} --group {} --yes`.",
                     group.name
                 ));
             } else if self.members(group).any(ReplicaStatus::is_contradicted).is_some() {
@@ -164,7 +164,7 @@ impl View<'_> {
             }
             return Some(format!(
                 "its roll call needs {silent}, to confirm that its disks are not old. Bring back \
-                 {silent}, or risk wrong outcomes with `ledgerline vouch --name {leader}`."
+                 {silent}, or risk wrong outcomes with `ledgerline vouch --name {leader} --yes`."
             ));
         }
         Some(self.why_no_election(group))
@@ -225,8 +225,9 @@ impl View<'_> {
             ),
             ([], [], [suspect, ..]) if !behind.is_empty() => format!(
                 "{suspect} cannot tell whether its disk is current, and {} has lost data. If this \
-                 lasts and you know that {suspect} only rebooted, run `ledgerline vouch --name {suspect}`.",
-                behind[0]
+                 lasts and you know that {suspect} only rebooted, run `{}`.",
+                behind[0],
+                self.vouch(group, suspect)
             ),
             ([], [lost, ..], _) if let Some(cure) = cure => format!(
                 "{lost} has lost data, and too few of the others can tell that their disks are \
@@ -245,7 +246,8 @@ impl View<'_> {
                 let name = self.name(node);
                 format!(
                     "{name} cannot tell whether its disk is current, and too few of the others can say. \
-                     If this lasts and you know that it only rebooted, run `ledgerline vouch --name {name}`."
+                     If this lasts and you know that it only rebooted, run `{}`.",
+                    self.vouch(group, name)
                 )
             }
             _ if let Some(node) = self.members(group).stranded() => format!(
@@ -269,8 +271,8 @@ impl View<'_> {
     /// The command for that member.
     fn vouch(&self, group: &Group, name: &str) -> String {
         let replica = self.topology.node_named(name).and_then(|node| self.replica(group, node));
-        let loss = replica.and_then(|it| visible_loss(it, &self.members(group)));
-        format!("ledgerline vouch --name {name}{}", loss.map_or("", |_| " --accept-loss"))
+        let flag = replica.map_or("", |it| flag_for(it, &self.members(group)));
+        format!("ledgerline vouch --name {name}{flag}")
     }
 
     fn why_halted(&self, node: NodeId, halt: Halt) -> String {

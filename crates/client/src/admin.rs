@@ -191,12 +191,18 @@ impl NodeClient {
         self.order(&self.path(group, "bootstrap")).await
     }
 
-    /// Tells a waiting replica that its disk may be believed. A wrong word can lose commits.
+    /// Tells a waiting replica to go on. It is rejected unless that can lose no commit.
     pub async fn vouch(&self, group: GroupId) -> Result<(), Error> {
         self.order(&self.path(group, "vouch")).await
     }
 
-    /// The same, but rejected unless the replica has only rebooted and has found nothing wrong.
+    /// Tells a waiting or halted replica to go on, whatever commits that loses.
+    pub async fn vouch_accepting_loss(&self, group: GroupId) -> Result<(), Error> {
+        self.order(&self.path(group, "vouch?accept_loss=true")).await
+    }
+
+    /// Tells a replica that has only rebooted, and has found nothing wrong, that its disk is not an
+    /// older copy. A wrong word can lose commits.
     pub async fn vouch_rebooted(&self, group: GroupId) -> Result<(), Error> {
         self.order(&self.path(group, "vouch-rebooted")).await
     }

@@ -378,7 +378,7 @@ impl Coordinator {
     /// silent groups to say so. Returns whether it was waiting for just that.
     pub fn excuse_silent_groups(&mut self, group: GroupId) -> bool {
         match (group, &mut self.catalog) {
-            (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(self.shared.clock.now),
+            (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(),
             _ => find(&mut self.deciders, group).is_some_and(Decider::excuse_silent_shards),
         }
     }

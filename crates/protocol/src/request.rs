@@ -94,7 +94,7 @@ pub enum Admin {
     /// three have been told. Does nothing to a disk that was ever in use.
     Bootstrap(GroupId),
     /// An operator's word that the replica may stop waiting: for silent replicas if it is
-    /// suspect, or for its floor if it is catching up. A wrong word can lose commits.
+    /// suspect, or for its floor if it is catching up. It accepts whatever loss that takes.
     Vouch(GroupId),
     /// Hands over every leadership, and takes none until the node restarts.
     Drain,
@@ -105,6 +105,8 @@ pub enum Admin {
     VouchRebooted(GroupId),
     /// The same, and that a broken write at the end of its log was torn rather than damaged.
     VouchTorn(GroupId),
+    /// A word that accepts no risk. It is rejected unless no commit can be lost by it.
+    VouchIfSafe(GroupId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,10 +4,10 @@
 //! rounds large numbers and forgets the path. So an object is split into its fields, each still
 //! as written, and the variant that `op` names is read from those.
 
-use std::{collections::BTreeMap, convert::Infallible, fmt, iter, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, fmt, iter, str::FromStr, time::Duration};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::{StatusCode, request::Parts};
+use axum::http::{StatusCode, Uri, request::Parts};
 use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection, limits};
 use serde::de::value::{MapAccessDeserializer, MapDeserializer};
@@ -94,13 +94,21 @@ impl<S: Sync> FromRequestParts<S> for Timeout {
     }
 }
 
-pub fn number_in_query(uri: &axum::http::Uri, name: &str) -> Result<Option<u32>, Invalid> {
+pub fn number_in_query(uri: &Uri, name: &str) -> Result<Option<u32>, Invalid> {
+    in_query(uri, name, "must be a whole number")
+}
+
+pub fn flag_in_query(uri: &Uri, name: &str) -> Result<bool, Invalid> {
+    Ok(in_query(uri, name, "must be true or false")?.unwrap_or(false))
+}
+
+fn in_query<T: FromStr>(uri: &Uri, name: &str, rule: &str) -> Result<Option<T>, Invalid> {
     let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri)
         .map_err(|error| Invalid::new("query", error.body_text()))?;
     match &pairs[..] {
         [] => Ok(None),
         [(given, value)] if given == name => {
-            value.parse().map(Some).map_err(|_| Invalid::new(name, "must be a whole number"))
+            value.parse().map(Some).map_err(|_| Invalid::new(name, rule))
         }
         _ => Err(Invalid::new("query", format!("may have `{name}` once, and nothing else"))),
     }

@@ -15,7 +15,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Problem;
-use super::decode::{Segment, number_in_query};
+use super::decode::{Segment, flag_in_query, number_in_query};
 use crate::{Api, STATUS_TIMEOUT};
 
 const LOCKS_DEFAULT: u32 = 100;
@@ -138,19 +138,25 @@ pub async fn bootstrap(api: Api, group: Segment) -> Result<Json<Done>, Problem> 
 /// Vouch for a replica's disk
 ///
 /// The replica stops waiting to learn whether its disk is current, or a halted group's leader goes on
-/// without what is lost. A wrong word can lose commits.
+/// without what is lost. That can lose commits, so it is rejected unless `accept_loss` is true. The
+/// exception is a shard's replica that has lost data, while all answer and another has all that is known.
 #[utoipa::path(post, path = "/v1/node/groups/{group}/vouch",
-    params(("group" = String, Path, example = "catalog")),
+    params(
+        ("group" = String, Path, example = "catalog"),
+        ("accept_loss" = Option<bool>, Query, nullable = false),
+    ),
     responses((status = 200, description = "Done.", body = Done)),
 )]
-pub async fn vouch(api: Api, group: Segment) -> Result<Json<Done>, Problem> {
-    done(api.ask_me(Admin::Vouch(api.my_group(group)?)).await)
+pub async fn vouch(api: Api, group: Segment, uri: Uri) -> Result<Json<Done>, Problem> {
+    let word = if flag_in_query(&uri, "accept_loss")? { Admin::Vouch } else { Admin::VouchIfSafe };
+    done(api.ask_me(word(api.my_group(group)?)).await)
 }
 
 /// Vouch for a replica that has only rebooted
 ///
-/// The same, but rejected unless the replica waits for the others and has found nothing wrong with its
-/// own disk. So it never accepts a loss that is known, whatever has happened since you last looked.
+/// Your word that its disk was not restored or rolled back. If it was, commits can be lost. Rejected
+/// unless the replica waits for the others and has found nothing wrong with its own disk. So it never
+/// accepts a loss that is known, whatever has happened since you last looked.
 #[utoipa::path(post, path = "/v1/node/groups/{group}/vouch-rebooted",
     params(("group" = String, Path, example = "catalog")),
     responses((status = 200, description = "Done.", body = Done)),

@@ -1,5 +1,7 @@
 //! Disks that fail, forget or lie.
 
+use std::{cell::Cell, rc::Rc};
+
 use anyhow::{Result, ensure};
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId, Outcome, Transaction};
@@ -87,6 +89,39 @@ fn one_round_of_questions_is_not_enough() -> Result<()> {
     script.cut(&[leader], &[slow]);
     script.cluster.start(leader);
     script.run_for(ms(3_000));
+    script.finish()
+}
+
+/// The other follower answers one round, restarts, and answers the next. What it said in its first life
+/// is no longer known to be true of its disk, so a third round is needed.
+#[test]
+fn a_member_that_restarts_between_two_rounds_must_answer_again() -> Result<()> {
+    let (mut script, [_, asker, other]) = (Script::new(), SEATS);
+    let (rounds, mut nonces) = (Rc::new(Cell::new(1)), Vec::new());
+    let allowed = rounds.clone();
+    script.hold(move |link, message| {
+        let answer = message.split_once("Answer { nonce: ").filter(|_| link == (other, asker));
+        let Some((nonce, _)) = answer.and_then(|it| it.1.split_once(',')) else { return false };
+        if !nonces.iter().any(|it| it == nonce) {
+            nonces.push(nonce.to_owned());
+        }
+        nonces.iter().skip(allowed.get()).any(|it| it == nonce)
+    });
+    script.cluster.cut_power(asker);
+    script.cluster.start(asker);
+    script.run_for(ms(500));
+    script.restart(&[other]);
+    script.run_for(ms(100));
+    for (round, has_ended) in [(2, false), (3, true)] {
+        rounds.set(round);
+        script.run_for(ms(500));
+        let standing = script.standing(asker);
+        ensure!(
+            (standing == Some(Standing::Sound)) == has_ended,
+            "after {round} rounds: {standing:?}"
+        );
+    }
+    script.release();
     script.finish()
 }
 

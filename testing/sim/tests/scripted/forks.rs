@@ -309,7 +309,7 @@ impl Script {
         Ok(())
     }
 
-    fn expect_a_choice(&mut self, node: NodeId, group: GroupId) {
+    pub fn expect_a_choice(&mut self, node: NodeId, group: GroupId) {
         let status = self.cluster.replica(node, group).expect(LOST_TRACK);
         assert!(status.storage.is_forked, "no operator is asked to choose: {status:?}");
     }

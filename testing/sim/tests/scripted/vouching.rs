@@ -1,10 +1,9 @@
-//! What an operator's word can lose though `vouch --name` asks for no flag. The scripts check what the
-//! command looks at, and then give the order that it would give.
+//! An operator's word that accepts no risk must lose nothing, and one that has been given must last.
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{ReplicaStatus, Standing};
-use ledgerline_model::{GroupId, NodeId, Outcome, TxnId};
+use ledgerline_model::{GroupId, NodeId, Outcome, Topology, TxnId};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
@@ -43,17 +42,16 @@ impl Script {
     fn expect_no_abort_after(&mut self, word: Admin, id: TxnId) {
         let response = self.call(C1, Ask::Resolve(id), ms(1_000));
         assert!(matches!(response, Some(Response::Unavailable(_))), "{LOST_TRACK}");
-        self.cluster.admin(C0, word);
+        let answer = self.cluster.admin(C0, word);
         let response = self.call(C1, Ask::Resolve(id), ms(5_000));
         let is_aborted = matches!(response, Some(Response::Decided(Outcome::Aborted { .. })));
         assert!(!is_aborted, "it was acknowledged, and now it is {response:?}");
+        assert!(matches!(answer, Some(Response::Rejected(_))), "the operator is told {answer:?}");
     }
 }
 
 /// The disk was restored, and looks only rebooted. The machine that still has the sale is away.
-// Known issue: vouch-needs-no-flag
 #[test]
-#[should_panic(expected = "it was acknowledged, and now")]
 fn a_vouch_without_a_flag_for_a_rebooted_replica_loses_no_sale() {
     let mut script = Script::new();
     let [_, backup, _] = script.back_up(DECISIONS);
@@ -64,14 +62,12 @@ fn a_vouch_without_a_flag_for_a_rebooted_replica_loses_no_sale() {
     let standing = script.waiting(C0).unwrap().standing;
     assert!(matches!(standing, Standing::Suspect { lost: false, .. }), "{LOST_TRACK}");
 
-    script.expect_no_abort_after(Admin::VouchRebooted(DECISIONS), id);
+    script.expect_no_abort_after(Admin::VouchIfSafe(DECISIONS), id);
 }
 
 /// Both disks that had the sale are missing, and the third replica has not heard of it. Until the
 /// word is given, they could still be put back.
-// Known issue: vouch-needs-no-flag
 #[test]
-#[should_panic(expected = "it was acknowledged, and now")]
 fn nor_does_one_for_a_lost_replica_while_all_answer() {
     let mut script = Script::new();
     let id = script.sell_just_before_a_power_cut().unwrap();
@@ -85,5 +81,88 @@ fn nor_does_one_for_a_lost_replica_while_all_answer() {
     let is_lost = matches!(lost.standing, Standing::Suspect { lost: true, .. });
     assert!(is_lost && is_intact, "{LOST_TRACK}");
 
-    script.expect_no_abort_after(Admin::Vouch(DECISIONS), id);
+    script.expect_no_abort_after(Admin::VouchIfSafe(DECISIONS), id);
+}
+
+impl Script {
+    /// Returns the two disks of seats that it took out.
+    fn lose_two_disks_of_seats(&mut self) -> [Directory; 2] {
+        let (seats, [lost @ .., _]) = (self.group_of(SEATS[0]), SEATS);
+        lost.into_iter().for_each(|node| self.cluster.cut_power(node));
+        self.run_for(ms(15));
+        self.cluster.network.heal();
+        self.cluster.has_lost_data = true;
+        let disks = lost.map(|node| self.cluster.swap_files(node, seats, Directory::default()));
+        lost.into_iter().for_each(|node| self.cluster.start(node));
+        self.run_for(ms(1_000));
+        disks
+    }
+
+    fn takes_a_safe_word(&mut self, node: NodeId) -> bool {
+        let word = Admin::VouchIfSafe(self.group_of(node));
+        matches!(self.cluster.admin(node, word), Some(Response::Done))
+    }
+}
+
+#[test]
+fn two_lost_disks_of_a_shard_need_no_flag_once_the_third_has_answered() -> Result<()> {
+    let (mut script, [a, _, c]) = (Script::new(), SEATS);
+    script.sell_seat("1")?;
+    script.cluster.crash(c);
+    script.lose_two_disks_of_seats();
+    ensure!(!script.takes_a_safe_word(a), "it has not waited for the third");
+    script.cluster.start(c);
+    script.run_for(ms(500));
+    ensure!(script.takes_a_safe_word(a), "it has refused");
+    script.await_leader(GroupId(2))?;
+    script.finds_sold(&["1"])?;
+    script.finish()
+}
+
+/// Only the two missing disks have the sale, and no replica that answers knows of it.
+#[test]
+fn a_shard_that_needed_no_flag_halts_and_can_still_have_its_disks_back() -> Result<()> {
+    let (mut script, seats, [a, b, c]) = (Script::new(), GroupId(2), SEATS);
+    script.cut(&[c], &[a, b]);
+    script.sell_seat("1")?;
+    script.run_for(ms(300));
+    let disks = script.lose_two_disks_of_seats();
+    ensure!(script.takes_a_safe_word(a), "{LOST_TRACK}");
+    let (leader, _) = script.halts_within(ms(3_000))?;
+    ensure!(!script.takes_a_safe_word(leader), "it goes on without the sale");
+    script.run_for(ms(300));
+
+    script.expect_exposure(&SEATS, seats);
+    SEATS.into_iter().for_each(|node| script.cluster.cut_power(node));
+    for (node, files) in [a, b].into_iter().zip(disks) {
+        script.cluster.swap_files(node, seats, files);
+    }
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(2_000));
+    // The third began a term while the others were away, so an operator must choose.
+    script.expect_a_choice(a, seats);
+    script.cluster.admin(a, Admin::Vouch(seats));
+    script.wait(ms(5_000), |sim| sim.cluster.leader(seats).context("nobody serves"))?;
+    script.finds_sold(&["1"])
+}
+
+/// The word takes a second to have its effect. It must not outlast the next power cut, though.
+#[test]
+fn a_word_for_the_catalog_outlasts_its_leader() -> Result<()> {
+    let (mut script, catalog) = (Script::with_two_decision_groups(), Topology::CATALOG);
+    script.sell_seat("1")?;
+    script.hold(|_, message| message.starts_with("Replica(GroupId(2)"));
+    for _ in 0..2 {
+        [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
+        [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(3_000));
+        let status = script.cluster.replica(C0, catalog).context(LOST_TRACK)?;
+        ensure!(status.awaited_groups() == [GroupId(2)], "it has not waited: {status:?}");
+        script.cluster.admin(C0, Admin::VouchRebooted(catalog));
+        script.run_for(ms(100));
+        script.restart(&[C0]);
+        script.wait(ms(4_000), |sim| sim.cluster.leader(catalog).context("it waits again"))?;
+        script.finds_sold(&["1"])?;
+    }
+    Ok(())
 }
