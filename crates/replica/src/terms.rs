@@ -105,7 +105,9 @@ impl Terms {
     /// What a replica of that reach needs, to come to the same answer as from the whole outline.
     pub fn excerpt(&self, theirs: Reach) -> Self {
         let (older, latest) = self.spans.split_at(self.spans.len().saturating_sub(LATEST_TERMS));
-        let mut wanted = [self.reach().0, theirs.0];
+        // An entry that begins its term has no tag, so the one before it must show where that term began.
+        let before = theirs.0.map(|index| index.saturating_sub(1));
+        let mut wanted = [self.reach().0, theirs.0, before];
         wanted.as_flattened_mut().sort_unstable();
         let at = |&index: &u64| older.get(older.partition_point(|it| it.last < index));
         let found = wanted.as_flattened().iter().filter_map(at);
@@ -287,5 +289,67 @@ mod tests {
         let mut first_only = history(&[1], 1);
         first_only.note(Position { term: 2, index: 2 }, None, true);
         assert_eq!(verdicts(&one, &first_only), [None, None]);
+    }
+
+    /// The term and tag of each entry.
+    type Log = Vec<(u64, Option<Tag>)>;
+
+    /// Every way to add up to four entries, with and without more empty terms than an excerpt has. Only
+    /// the `first` history goes on in the term of the backup.
+    fn continuations(backup: &Log, is_first: bool) -> Vec<Log> {
+        let mut logs = vec![backup.clone()];
+        let mut next = 0;
+        while let Some(log) = logs.get(next).filter(|it| it.len() < backup.len() + 4).cloned() {
+            let term = log.last().unwrap().0;
+            let seed = u64::from(term > backup[0].0 && !is_first);
+            let same = (is_first || log != *backup).then(|| (term, Some(Tag::new(seed, term))));
+            let entries = [(term + 1, None), (term + 2, None)].into_iter().chain(same);
+            logs.extend(entries.map(|it| [&log[..], &[it]].concat()));
+            next += 1;
+        }
+        let idle = |log: &Log| {
+            let terms = (1..=LATEST_TERMS as u64 + 1).map(|it| (log.last().unwrap().0 + it, None));
+            log.iter().copied().chain(terms).collect()
+        };
+        Vec::from_iter(logs.iter().flat_map(|it| [it.clone(), idle(it)]))
+    }
+
+    #[test]
+    fn excerpts_show_every_small_fork_and_nothing_that_was_served_is_given_up() {
+        let backup = vec![(1, None), (1, Some(Tag::new(0, 1)))];
+        let [firsts, seconds] = [true, false].map(|is_first| {
+            let logs = continuations(&backup, is_first).into_iter();
+            Vec::from_iter(logs.flat_map(|log| [(log.clone(), 2), (log, usize::MAX)]).map(
+                |(log, served)| {
+                    let mut terms = Terms::default();
+                    for (index, &(term, tag)) in (1..).zip(&log) {
+                        terms.note(Position { term, index }, tag, index as usize <= served);
+                    }
+                    (log, served, terms)
+                },
+            ))
+        });
+        for (one, other) in firsts.iter().flat_map(|a| seconds.iter().map(move |b| (a, b))) {
+            let mut both = one.0.iter().zip(&other.0);
+            let shared = both.clone().take_while(|(a, b)| a == b).count();
+            let is_fork = shared < one.0.len().min(other.0.len());
+            let has_own =
+                |log: &Log, served| log.iter().take(served).skip(shared).any(|it| it.1.is_some());
+            let verdicts = verdicts(&one.2, &other.2);
+            let is_right = match &verdicts {
+                // Empty entries may differ unseen, as long as the logs meet again.
+                [None, None] => {
+                    both.clone().all(|(a, b)| a.1 == b.1)
+                        && both.next_back().is_some_and(|(a, b)| a == b)
+                }
+                [Some(Fork::Mine), Some(Fork::Theirs)] => is_fork && !has_own(&one.0, one.1),
+                [Some(Fork::Theirs), Some(Fork::Mine)] => is_fork && !has_own(&other.0, other.1),
+                [Some(Fork::Both { .. }), Some(Fork::Both { .. })] => {
+                    is_fork && one.1.min(other.1) > 2
+                }
+                _ => false,
+            };
+            assert!(is_right, "{verdicts:?} for {:?} and {:?}", one.2, other.2);
+        }
     }
 }
