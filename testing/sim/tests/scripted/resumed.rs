@@ -4,13 +4,13 @@
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{NodeId, Outcome, Query, ReadRequest, ledger};
-use ledgerline_protocol::Response;
+use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::cluster::resumption::WallClock::{self, Behind, Right};
 use ledgerline_sim::{Time, ms, us};
 
-use crate::{C0, C1, C2, LOST_TRACK, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 /// `C2` leads the first decision group, and `C0` the second and the catalog.
 fn settled() -> Script {
@@ -149,4 +149,55 @@ fn a_snapshot_that_only_other_groups_saw_go_further_helps_nobody_to_forget_a_sal
 #[should_panic(expected = "the sale was acknowledged")]
 fn a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale() {
     helps_nobody_to_forget_a_sale(false).unwrap();
+}
+
+/// The stores have voted, and the commit record is on its way to the followers. Of those only `C1` will
+/// ever get it, and `C2` is then cut off. `C1` is heard by nobody else meanwhile, and no store hears the outcome.
+fn about_to_decide() -> (Script, RequestId) {
+    let mut script = Script::new();
+    script.run_for(ms(1_000));
+    script.hold(|(from, _), text| from == C2 && text.starts_with("Replica(GroupId(1)"));
+    let sale = script.begin(C2, vec![ops::take("block", "1", "ann")]);
+    (script, sale)
+}
+
+/// Returns whether the seat is sold to a second buyer. `C1` stands still from the same moment either way.
+fn sells_after_a_snapshot(is_resumed: bool) -> Result<bool> {
+    let (mut script, sale) = about_to_decide();
+    let appends = script.lose_held();
+    let others = [&[C0], &SEATS[..], &PAYMENTS, &ORDERS].concat();
+    script.cut(&[C1, C2], &others);
+    if is_resumed {
+        let to_c1 = appends.into_iter().filter(|(link, _)| link.1 == C1);
+        to_c1.for_each(|(link, bytes)| script.cluster.release(link, bytes));
+        script.run_for(ms(15));
+        let answer = script.response(sale);
+        ensure!(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
+        script.cut(&[C2], &[C1]);
+        script.cluster.thaw(about_to_decide().0.cluster.freeze(C1), Behind);
+    } else {
+        script.cut(&[C2], &[C1]);
+        script.cluster.pause(C1);
+        script.run_for(ms(15));
+        script.cluster.resume_unaware(C1, Time::MAX);
+    }
+    script.cluster.network.mend(&both_ways(&[C1], &others));
+    let second = script.transaction(vec![ops::take("block", "1", "eve")]);
+    let answer = script.call(C0, second, ms(5_000));
+    Ok(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))))
+}
+
+/// No machine is harmed and a majority is in touch, so the seat must be on sale again within five seconds.
+#[test]
+fn a_seat_is_sold_if_the_first_buyers_commit_record_reached_no_follower() -> Result<()> {
+    ensure!(sells_after_a_snapshot(false)?, "it is not sold");
+    Ok(())
+}
+
+/// Every node but `C2` is in the state that it has in the test before.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "it is sold again")]
+fn but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot() {
+    assert!(!sells_after_a_snapshot(true).unwrap(), "it is sold again");
 }
