@@ -16,10 +16,10 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 
 | | part | planted bug | model without it |
 |---|---|---|---|
-| 1 | An answer is *verified* if its giver is sound, or is catching up and passes on its floor. One that has lost data must have had that floor from verified answers itself. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect`, `rebooted-vouch-through-the-lost` | loses |
-| 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `exposed-disk-counts-as-empty` | loses |
+| 1 | An answer is *verified* if its giver is sound, or is catching up and passes on its floor. One that has lost data must have had that floor from verified answers itself, or have followed a leader to it. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect`, `rebooted-vouch-through-the-lost`, `follower-without-a-table-is-not-believed` | loses |
+| 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `exposed-disk-counts-as-empty`, `rejoined-replica-takes-no-floor` | loses |
 | 3 | The last round counts only members that answered an earlier one in the same life. | `rejoin-in-one-round`, `answer-from-an-earlier-life-counts` | loses |
-| 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word` | loses |
+| 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word`, `floor-lowered-on-two-answers` | loses, or elects nobody |
 | 5 | **Marks.** Once its group serves, the leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
 | 6 | A replica that lacks anybody's marked entry neither stands nor leads. | `candidate-ignores-marks` | loses |
 | 7 | **Generations.** A replica that rejoins takes its seat's next generation, which those that answer log first. Whoever takes part with an earlier one has lost data. | `generation-never-claimed`, `copy-takes-no-generation`, `generation-not-logged` | loses |
@@ -28,19 +28,26 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
 | 11 | Until a group has served since all its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
 | 12 | A log that ends in a broken frame is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | not modelled |
+| 13 | **Past lives.** A replica that rejoins counts its vote in the highest term as spent. Nobody counts what it said before it restarted, once they know of that. | `rejoined-replica-votes-again`, `past-life-still-counts` | two leaders, or loses |
+| 14 | **Hearsay.** Those that it did not ask hear of it from those that it did, and then count nobody else until they have asked again. A restart is taken for such news. | `rejoin-unknown-to-the-fourth`, `news-lost-in-a-restart`, `leader-of-three-heeds-no-news` | two leaders, or loses |
+| 15 | A leader counts its own disk only beside followers that have [answered it since its sync](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write). | `paused-leader-counts-old-acknowledgments` | loses |
 
 The model is `testing/models/old-disks.rs`, and its results are beside it. It has one group, and a leader in it writes one entry, named by its
 term. So it cannot express two entries at one position (8), other groups (9, 11) or files (10, 12). Scripted tests cover those.
 In [a group of even size](coordinator-majority-is-not-enough.md), half will do for each majority of part 2.
 The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. They keep every wait that `714682b` had, and [the simulator counts those](operators-in-the-simulator.md).
-8 of the longest cases of five were last run before the [latest](reboot-waits-for-a-copy.md) [changes](newer-disks-count-as-lost.md) to parts 1 and 7.
-The model has no tables, so a replica in it is sound as soon as it reaches its floor. It therefore lacks the rule that one which has followed a leader to its floor is verified while it copies a table.
+Two more conditions can be taken out of the model without a loss:
+
+- *That a replica which has lost data is verified before it has a table* (part 1). That only [spares a wait](reboot-waits-for-a-copy.md), which its planted bug shows.
+- *That such a replica never lowers its floor.* The round that would lower it asks more of its answers than the inquiry that set it, and by the proof below any such round covers every commit, whoever asks.
+  With a majority of bad disks the condition saves nothing either: that round needs three sound replicas without the commit, which can elect a leader by themselves, or answers from everybody, on which the others
+  lower their floors too. So the planted bug `lost-replica-lowers-its-floor`, which no test caught, did no harm. `floor-lowered-on-two-answers` has taken its place.
 
 ## Why it is safe
 
 A commit is on a majority. Under 2(a), that majority contains a verified answerer. Under 2(b), it contains a good disk, which answered or is
 the asker's own. Part 3 makes all answers speak for one instant, when only a minority was bad. So the floor covers every commit, and the term
-every election. Parts 5 to 12 only add suspicion.
+every election. Parts 13 to 15 keep a commit or an election from being completed later with what a bad disk has forgotten. Parts 5 to 12 only add suspicion.
 
 ## What it costs
 
