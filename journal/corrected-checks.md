@@ -909,3 +909,7 @@ The expected failure that replayed `slog` seed 97362965420 is now a line in `reg
 | The two expected failures in `vouching` | They give the order that now stands for a vouch with no flag. | They demand the same answer, and also that the order is rejected. |
 | `after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for` | It expects and passes `--yes`. | It also demands a refusal without the flag. The rest is unchanged. |
 | `await_a_vouch` in `testing/independent/operators.py` | It passes `--yes` for a rebooted replica, and `--accept-loss` for a coordinator's lost one. | Its checks are unchanged: nothing may be lost. |
+## A shard no longer waits for a group that failed first
+
+`a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` is no longer expected to fail, and is otherwise unchanged. Its script has left `tests/test_known_issues.py`.
+The lying store in `lying.rs` fills in the answer's new fields with zeros. The grudges of `tangle` can name a group for more kinds of message, which that story does not use.

@@ -2,7 +2,7 @@
 
 **Open.** A fix was built, and was taken out again because it let a paid order be called aborted. The lie costs time, never a right answer.
 
-**How it shows.** A shard claims more commits than a decision group has made. At its next election the group halts, for all stores, and `status` names the shard. A vouch ends that, and the replicas that were told then ask no shard until they restart.
+**How it shows.** A shard claims more commits than a decision group has made. At its next election the group halts, for all stores, and `status` names the shard. A vouch ends that, for as long as that replica leads and the store keeps to its claim.
 
 **Cause.** That claim is how a group finds that it has gone back in time, and it is taken on the shard's word.
 

@@ -1,19 +1,57 @@
 # A shard waits for a decision group that it has nothing to do with
 
-**Open with groups of three or five.** It costs time, and has given no wrong answer.
+**Fixed if the group fails first. Open, and it cannot be fixed without a second forced write, if the two fail together.** It costs time, and has given no wrong answer.
 
-**How it shows.** While any decision group has no majority, a shard that changes leader stops too, though most coordinators are up.
+**How it showed.** While any decision group had no majority, a shard that changed leader stopped too, though most coordinators were up.
 
-**Cause.** A shard's new leader must fence its predecessors at every decision group, and read their feeds. [A vote is not logged](one-forced-write.md), so it cannot know that a group had nothing to do with it.
+**Cause.** A shard's new leader must fence its predecessors at every decision group, and read their feeds. [A vote is not logged](one-forced-write.md), so it could not know that a group had nothing to do with it.
 
-**Why it has to wait.** A decision group and the shard's leader fail together. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
+**Fix.** A decision leader tells the shards every 100 ms that it serves. A shard's leader that hears nothing from a group for 300 ms *suspends* it: it logs the votes that it holds for that group, behind every commit that it has applied.
+A successor gives the group half a second, then claims those votes' keys again and serves the rest. When the group is back, the leader fences it if it has yet to, and logs that the suspension is *lifted*.
+From then on the inherited votes are like any others in doubt: it asks about them, and applies the commits in the feed's order. The code is in `crates/participant/src/leader/suspension.rs`.
+
+**Why it is safe.** From the moment that a leader decides on a suspension until it has applied the entry that lifts it, it and every successor keep two rules. (1) They evaluate no branch of that group. (2) They hold exactly the logged votes, and act on no decision about them.
+Only a leader whose fence is in the group may suspend it, or lift that.
+
+- *No commit is missed.* Leaders before the one that suspended are fenced. That one and its successors give no further vote, by rule 1, and a deposed one can log no lifting. So beyond the log's place, the feed can only ever have commits of the logged votes.
+- *Nothing depends on an outcome that a successor lacks.* By rule 2 those keys are held all the time. Whatever other groups commit was granted beside those claims, so it replays alike without them, and the claims can then be made again unchecked.
+- *Refusals are true.* The group may still accept one from an old leader. That was made before the suspension, so before any successor served, and a successor counts every key as read by its predecessors.
+- *Reads and timestamps.* An inherited vote keeps its bound on the commit's timestamp. So a read waits for it just as at the old leader, and a counter's versions keep a true floor. Reads are fenced in the catalog, which is never suspended.
+- *An inquiry's "aborted" is true.* A commit leaves the feed only when the shard has logged it, which takes a lifting, and so a fence against whoever might still ask.
+- *Old disks are still found.* A shard that has gone back could have lost the lifting. So a suspension records the generations of the shard's disks, and counts for nothing once a majority of them have rebooted or been replaced, or any has been vouched for. A group that comes back with a feed that does not fit makes the leader hand over, and the next one halts.
+  A group's roll call is answered as before, with the commits that wait for a lifting counted in.
+- *A leader that is resumed from a snapshot* may have forgotten the suspension. After any new connection it already put off new branches until a majority had confirmed it. Now it does so with those that were waiting, too.
+  And a group commits on no vote of a leader that the catalog has fenced, which it hears with each timestamp. After a vote that took 300 ms or more, it asks afresh.
+  What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption, and the leader votes before it has a successor.
+
+**What stays open.** A decision group and the shard's leader fail together, or within about 350 ms. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
 The shard's other replicas hold the same bytes in both, whichever seat it was. So they can serve no key. Only a vote that is logged before it is given would tell them, which is a second forced write in every commit.
 
-**What ends it.** [Groups that have every coordinator](coordinator-majority-is-not-enough.md). No decision group then lacks a majority while the coordinators have one, which is all that the five seconds ask.
-`twelve::a_shard_changes_its_leader_with_any_majority_of_the_coordinators` shows that.
+A shard also still waits if a majority of its own machines have rebooted since the suspension, or after a vouch, or if its leader made none: because its log was slow or short of room, or the votes took over 8 MiB (less with more than four groups).
+With [groups that have every coordinator](coordinator-majority-is-not-enough.md), none of this can happen while a majority of them is up.
 
-**Designed, and not built.** If the group fails first, the shard's leader could log that it votes for that group no more, and its successors need not wait for it. That would pass both tests below, whose shard is idle.
-But under load the group leaves votes in doubt, and then the leader can log no such thing. It would have to log those branches too. Its successors would claim their keys again, and merge them with later commits when the group returns.
-That is a second way to take over, on the path that keeps a seat from being sold twice, and it would still not help when both fail together.
+**Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and fourteen planted bugs go with them.
+The simulator's new story, `hush`, silences groups under load while leaders change and linger: in about half of its runs a successor claims votes in doubt. In the routine stories that is one run in thirty.
+`testing/models/timestamps.rs` has suspensions too. Of a million random histories of each variant, so many broke each check:
 
-**Expected to fail:** `testing/defects/shard-waits-for-unrelated-group.py`, and `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node`, in the simulator.
+| variant | real time | commits | reads | refusals | replay |
+|---|--:|--:|--:|--:|--:|
+| **suspensions** | 0 | 0 | 0 | 0 | 0 |
+| without rule 1 | 10 | 15,071 | 24,053 | 4,242 | 38 |
+| decisions are acted on | 0 | 8 | 0 | 10 | 113 |
+| votes are not inherited | 0 | 2,993 | 6,287 | 874 | 6 |
+| the entry overtakes commits | 0 | 1,733 | 2,984 | 883 | 423 |
+
+**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`.
+
+**Cost.** Each decision leader sends each shard ten small messages a second, where it sent two. A silence of 300 ms, which an election can take, costs every shard three log entries, and the group's first branches and decisions afterwards wait for the last.
+The first entry only times the log. If it takes over 100 ms, the shard suspends the group only after two seconds of silence.
+Branches that were queued at the shard are dropped, as are those that reach a successor before its fence is through, and are sent again within 400 to 800 ms. Shards' entries and checkpoints have a new field, and so have every replica's marks, in directory format 11 and peer protocol 7.
+
+**Considered.** Successors could log only keys, and run the branches again when the group returns. That would be a second kind of replay, among live locks. With the intents in the log, there is none.
+
+**Checked.** An independent check read an earlier version, and found no hole in the two rules. In the simulator it sold a seat twice in two ways, and found a delay. Each now has its test:
+
+- A leader was resumed from before the suspension, and the group, which had no fence against it, took its vote. Hence the catalog's fence.
+- Only a reboot of the whole shard voided a suspension, and a laggard that had never rebooted led two old disks. Hence the generations.
+- An ordinary election of a decision leader cost three syncs of a shard with slow disks, up to 4.7 s. Hence the timed entry.

@@ -27,7 +27,7 @@ pub struct Feeds(Vec<Feed>);
 pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
-    /// Of the takeover that set the fence.
+    /// Of the takeover that set the fence. `None` if a roll call did, and that takeover may yet come.
     pub fenced_by: Option<Nonce>,
     pub end: Place,
     commits: VecDeque<Kept>,
@@ -142,6 +142,11 @@ impl Feeds {
 }
 
 impl Feed {
+    /// Whether a takeover of this term needs no record of its own.
+    pub fn can_answer(&self, term: Term) -> bool {
+        term < self.fence || term == self.fence && self.fenced_by.is_some()
+    }
+
     pub fn push(
         &mut self,
         term: Term,

@@ -235,14 +235,14 @@ impl Coordinator {
                     decider.handle_surveyed(shard, logged, &mut self.shared);
                 }
             }
-            (ToCoordinator::SurveyedByLeader { group, nonce, reached }, Some(shard)) => {
+            (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {
                 if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed_by_leader(shard, nonce, reached);
+                    decider.handle_surveyed_by_leader(shard, nonce, reached, memory);
                 }
             }
-            (ToCoordinator::SurveyedAlone { group, nonce, logged }, Some(_)) => {
+            (ToCoordinator::SurveyedAlone { group, nonce, logged, term }, Some(shard)) => {
                 if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed_alone(from, nonce, logged);
+                    decider.handle_surveyed_alone((shard, from), nonce, logged, term);
                 }
             }
             (ToCoordinator::WhoServes { group, nonce }, None) => {

@@ -45,6 +45,8 @@ pub enum Record<'a> {
     Expire(Tick),
     /// Changes nothing. It shows the leader that its log is moving.
     Probe(AttemptId),
+    /// As a fence, on the word of the shard's answer to a roll call.
+    Recall(GroupId, Term),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -65,6 +67,7 @@ pub enum Applied {
     /// So many bytes have left the shard's feed.
     Dropped(GroupId, usize),
     Probed(AttemptId),
+    Recalled,
     Ticked,
 }
 
@@ -126,6 +129,11 @@ impl State {
                 let feed = self.feeds.of_mut(fence.shard);
                 (feed.fence, feed.fenced_by) = (fence.leader.term, Some(fence.nonce));
                 return Applied::Fenced(fence);
+            }
+            Record::Recall(shard, term) => {
+                let feed = self.feeds.of_mut(shard);
+                (feed.fence, feed.fenced_by) = (term, None);
+                return Applied::Recalled;
             }
             Record::Logged(shard, place) => {
                 return Applied::Dropped(shard, self.feeds.of_mut(shard).drop_through(place));

@@ -26,7 +26,7 @@ pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use message::{
     AttemptId, Decision, Detour, Finish, Inquiry, Leader, Message, Nonce, Outbox, ReadFailure,
-    Readings, Reply, ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
+    Readings, Reply, ShardMemory, ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
 pub use request::{

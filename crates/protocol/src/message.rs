@@ -142,12 +142,15 @@ pub enum ToCoordinator {
         group: GroupId,
         nonce: Nonce,
         reached: Place,
+        memory: ShardMemory,
     },
     /// The same from a replica that has no leader, of all that its own log holds.
     SurveyedAlone {
         group: GroupId,
         nonce: Nonce,
         logged: Place,
+        /// Of its last entry.
+        term: Term,
     },
     /// From the leader of a catalog that may be on old disks, to a decision group's replicas.
     WhoServes {
@@ -216,6 +219,17 @@ pub enum ToCoordinator {
         group: GroupId,
         count: u64,
     },
+}
+
+/// What a shard's leader knows, besides commits, that coordinators on old disks would have forgotten.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ShardMemory {
+    /// Its own term. Earlier leaders may have missed commits, and still be running.
+    pub term: Term,
+    /// The asking group's latest term that it has heard of. It ignores leaders of earlier ones.
+    pub group_term: Term,
+    /// As in [`Vote::above`].
+    pub issued: Timestamp,
 }
 
 /// A batch's timestamps.

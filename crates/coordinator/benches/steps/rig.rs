@@ -195,8 +195,12 @@ impl Rig {
                 self.tell(shard, from, ToCoordinator::Surveyed { group, logged });
             }
             ToShard::RollCall(group, nonce) => {
-                let reached = *end;
-                self.tell(shard, from, ToCoordinator::SurveyedByLeader { group, nonce, reached });
+                let (reached, memory) = (*end, Default::default());
+                self.tell(
+                    shard,
+                    from,
+                    ToCoordinator::SurveyedByLeader { group, nonce, reached, memory },
+                );
             }
             _ => {}
         }

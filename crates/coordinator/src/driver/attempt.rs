@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
-use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, TIMELY};
+use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, SUSPEND_AFTER, TIMELY};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
     Unavailable, WritesHash, probe, work,
@@ -236,6 +236,14 @@ impl Attempt {
     }
 }
 
+/// Tells the shard's leader of a fence that is not a takeover's here. It may be from a history that the
+/// shard has given up, and then no election would ever pass it.
+fn supersede(shard: GroupId, fence: Term, cx: &mut Context) {
+    if let Some(leader) = cx.shared.directory.leader_of(shard).filter(|it| it.term < fence) {
+        cx.shared.send(leader.node, ToShard::Superseded(fence));
+    }
+}
+
 impl Driver {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.next_sequence;
@@ -284,10 +292,17 @@ impl Driver {
             return;
         } else if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
+            if self.recalled.contains(&shard) {
+                supersede(shard, self.fences[usize::from(shard.0)], cx);
+            }
             cx.shared.directory.doubt(shard);
             return self.restart(sequence, cx);
         }
         if let Reply::Voted(vote) = reply {
+            if cx.now - attempt.phase_began >= SUSPEND_AFTER {
+                // So that the catalog's fences are recent too.
+                attempt.bounds.batch = cx.shared.stamper.order();
+            }
             self.stamping.note_vote(
                 (shard, term),
                 heard,
@@ -359,6 +374,13 @@ impl Driver {
         self.admission.answered(Topology::CATALOG, sequence, cx.now);
         if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a vote is fenced before its commit");
+            cx.shared.directory.doubt(shard);
+            return self.restart(sequence, cx);
+        } else if let Some(shard) = attempt.shard_behind(|it| cx.shared.stamper.fence_of(it)) {
+            // A successor has no fence in a group that is suspended, and a leader that is resumed from
+            // a snapshot may have forgotten the suspension.
+            probe!("the catalog knows that a vote is fenced");
+            supersede(shard, cx.shared.stamper.fence_of(shard), cx);
             cx.shared.directory.doubt(shard);
             return self.restart(sequence, cx);
         } else if attempt.plan.snapshot >= Some(at) {

@@ -65,6 +65,8 @@ pub struct Driver {
     rerouting: Walk,
     /// Indexed by group: the latest fence that is in the log, or on its way there.
     fences: Vec<Term>,
+    /// The shards for which that is not a takeover's.
+    recalled: BTreeSet<GroupId>,
     pub room: Room,
     proposals: Proposals,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
@@ -134,7 +136,11 @@ impl Driver {
             next_sequence: first_sequence(shared.clock.unix_ms),
             timers: Timers::default(),
             rerouting: Walk::default(),
-            fences: groups.map(|group| state.feeds.of(group.id).fence).collect(),
+            fences: groups.clone().map(|group| state.feeds.of(group.id).fence).collect(),
+            recalled: groups
+                .map(|it| it.id)
+                .filter(|&it| state.feeds.of(it).fenced_by.is_none())
+                .collect(),
             room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
             proposals: Proposals::new(shared.tuning.turn_work),
             lookups: VecDeque::new(),
@@ -294,9 +300,21 @@ impl Driver {
 
     pub fn fence(&mut self, fence: Fence) {
         let latest = &mut self.fences[usize::from(fence.shard.0)];
-        if *latest < fence.leader.term {
+        let was_recalled = *latest <= fence.leader.term && self.recalled.remove(&fence.shard);
+        if *latest < fence.leader.term || was_recalled {
             *latest = fence.leader.term;
             self.proposals.push(&Record::Fence(fence), cost::VISIT);
+        }
+    }
+
+    /// The shard has had a leader in this term, whose fence an old log may lack.
+    pub fn recall_fence(&mut self, shard: GroupId, term: Term) {
+        let latest = &mut self.fences[usize::from(shard.0)];
+        if *latest < term {
+            probe!("a roll call raises a fence");
+            *latest = term;
+            self.recalled.insert(shard);
+            self.proposals.push(&Record::Recall(shard, term), cost::VISIT);
         }
     }
 

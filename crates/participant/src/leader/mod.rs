@@ -17,6 +17,7 @@ mod reads;
 mod room;
 mod session;
 mod stage;
+mod suspension;
 mod takeover;
 mod waiting;
 
@@ -26,7 +27,7 @@ use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
-    AttemptId, BranchBody, Every, Inquiry, Moment, Nonce, Outbox, Page, Place, Reply,
+    AttemptId, BranchBody, Every, Inquiry, Moment, Nonce, Outbox, Page, Place, Reply, ShardMemory,
     ToCoordinator, ToShard,
 };
 use ledgerline_replica::{Fetches, Replica};
@@ -65,6 +66,7 @@ pub struct Leader {
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
+    suspensions: suspension::Suspensions,
     /// The highest timestamp of any read or commit that it has seen. Its votes are for commits above it.
     issued: Timestamp,
     /// The last turn ended with work still to do.
@@ -118,6 +120,7 @@ impl Leader {
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(state.progress.clone()),
             inquirer: inquiry::Inquirer::new(),
+            suspensions: suspension::Suspensions::new(setup),
             issued: Timestamp::default(),
             has_more: false,
             heat: observe::Heat::default(),
@@ -166,12 +169,18 @@ impl Leader {
             Phase::TakingOver(takeover) => takeover.last_read(group),
             Phase::Serving { .. } => None,
         };
-        let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
-        waiting.fold(self.batches.progress.place(group), Place::max)
+        let waiting = [read, self.holders.last_early(group), self.suspensions.last_heard(group)];
+        waiting.into_iter().flatten().fold(self.batches.progress.place(group), Place::max)
+    }
+
+    pub fn memory_of(&self, group: GroupId) -> ShardMemory {
+        let issued = self.issued.max(self.batches.progress.newest);
+        ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued }
     }
 
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.
-    pub fn note_term(&mut self, group: GroupId, term: Term) {
+    pub fn hear_from(&mut self, group: GroupId, term: Term) {
+        self.suspensions.hear_from(group);
         if self.sessions.note_term(group, term) {
             self.inquirer.note_new_leader(group, term);
         }
@@ -187,6 +196,9 @@ impl Leader {
     /// Does at least one round of pending work, and more while the turn's allowance lasts.
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         self.fetches.advance(cx.replica);
+        if self.is_serving() {
+            self.watch_groups(cx);
+        }
         loop {
             self.has_more = self.take_over(cx)? || self.is_serving() && self.serve(cx)?;
             if !self.has_more || cx.turn.is_spent() {
@@ -285,10 +297,12 @@ impl Leader {
 
     fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
         let (group, as_of) = (page.group, page.as_of);
-        if let Phase::TakingOver(takeover) = &mut self.phase
-            && takeover.handle_page(from, page, &self.batches.progress, cx)
-        {
-            self.note_term(group, as_of);
+        let takeover = match (self.suspensions.takeover_of(group), &mut self.phase) {
+            (None, Phase::TakingOver(takeover)) => Some(&mut **takeover),
+            (inherited, _) => inherited,
+        };
+        if takeover.is_some_and(|it| it.handle_page(from, page, cx)) {
+            self.hear_from(group, as_of);
             self.sessions.note_page(group, as_of);
         }
     }
@@ -296,8 +310,15 @@ impl Leader {
     /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
     fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
         let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
+        for (group, rest) in takeover.end_fencing(&mut self.batches, cx) {
+            self.suspensions.inherit(group, rest, cx);
+        }
         let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
-        if takeover.is_done() {
+        if !takeover.is_done() {
+            return Ok(has_more);
+        }
+        let has_more = self.claim_inherited_votes(cx)?;
+        if !self.suspensions.has_unclaimed_votes() {
             self.phase = Phase::Serving { since: cx.now };
             // A branch that depends on one of the predecessors' commits must commit above it.
             self.issued = self.issued.max(self.batches.progress.newest);
@@ -310,7 +331,7 @@ impl Leader {
 
     /// Takes in what a message says of its sender's term and floor.
     fn track(&mut self, attempt: AttemptId, floor: u64) -> AttemptState {
-        self.note_term(attempt.group, attempt.term);
+        self.hear_from(attempt.group, attempt.term);
         self.sessions.note_floor(attempt, floor);
         self.sessions.state_of(attempt)
     }

@@ -59,6 +59,10 @@ impl Sessions {
         is_news
     }
 
+    pub fn term_of(&self, group: GroupId) -> Term {
+        self.0.get(&group).map_or(Term::default(), |session| session.term)
+    }
+
     /// The feed may have commits of this term, which the group's earlier leaders know nothing of.
     pub fn note_page(&mut self, group: GroupId, term: Term) {
         let session = self.0.entry(group).or_default();

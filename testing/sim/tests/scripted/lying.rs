@@ -126,7 +126,8 @@ fn a_store_that_claims_commits_which_never_were_halts_no_other() {
             else {
                 panic!("{LOST_TRACK}")
             };
-            let claim = ToCoordinator::SurveyedByLeader { group, nonce, reached: Place(5) };
+            let (reached, memory) = (Place(5), Default::default());
+            let claim = ToCoordinator::SurveyedByLeader { group, nonce, reached, memory };
             script
                 .cluster
                 .release((to, from), codec::encode(&Message::Protocol(Coordinator(claim))));

@@ -1,0 +1,30 @@
+# A restored decision group took a deposed leader's vote
+
+An independent check found these four by reading, and reproduced the first three in the simulator. All are things that coordinators on old disks forget, and that the roll call did not ask about.
+
+**A seat was sold twice.** A decision group is backed up. A shard's leader is paused, and its successor sells a seat through another group. The first group is restored. It has lost no commit, so its roll call passed, but it has lost the successor's fence.
+The old leader woke, and its vote for the same seat counted.
+
+*Fix.* A shard's answer names its term: the leader's own, or that of a replica's last entry. The group logs that as a fence, and after a reboot it does not serve until the record is applied. A takeover of that same term still logs its own fence.
+A halted leader goes on asking, so that it has the fences by the time of a vouch.
+
+**Every commit of a restored group was aborted as `unavailable`,** with nothing amiss in `status`. The shards' leaders had heard of a later term of it, and ignored its requests.
+
+*Fix.* The answer names that term, and the group moves beyond it. It believes this only until it has served since the reboot, during which a store that lies [could hold it up anyway](silent-store-holds-up-rebooted-groups.md). The log names the shard.
+If the shard answers only later, as after a vouch or when one member never rebooted, its leader must still be restarted, as [recovery.md](../docs/recovery.md#a-whole-group-on-old-disks) says.
+
+**A restored catalog opened below a read's timestamp.** It asks the decision groups for their newest, and only a read had had one of its later terms. The shard then demanded more than the catalog would ever issue. After a change of the shard's leader, commits went into the old snapshot.
+
+*Fix.* The answer names the highest timestamp that the shard has seen, and the group passes that on to the catalog. It believes at most 4,096 terms beyond its own newest commit, so that a store cannot use them up.
+A read is not logged, so this needs the shard's leader to have stayed up, and some decision group to have held a roll call since. A coordinator that stayed up reminds the catalog too. If none of those remembers the read, its snapshot can change, as [recovery.md](../docs/recovery.md#a-whole-group-on-old-disks) says.
+
+**A vouch lasted as long as the process.** The replica that was told never held a roll call again, so after a second loss it called a paid order aborted.
+
+*Fix.* It goes on asking, leader or not, without holding anything up. Once every shard's leader has answered with a place that is not ahead, the vouch has lapsed.
+
+**Tests.** `forgotten.rs` in the simulator has one for each, and five planted bugs go with them.
+
+**Cost.** The answers have more fields, in peer protocol 7, and decision logs one more kind of record, in directory format 11. After a power cut of the whole cluster a decision group makes one more write before it serves.
+A store that lies can end a vouch by agreeing once, and then [halt that replica again](lying-store-halts-decisions.md).
+
+**Checked.** The same check found that its four tests pass, and that a liar could hold a rebooted group up unnamed by naming ever higher terms. Only its first answer now counts for that.

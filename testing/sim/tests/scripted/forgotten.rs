@@ -1,0 +1,120 @@
+//! Coordinators on old disks have forgotten more than commits: fences, terms, and the timestamps of reads.
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology};
+use ledgerline_protocol::Response;
+use ledgerline_sim::cluster::{Cluster, network::both_ways};
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::{C0, C1, C2, SEATS, Script};
+
+const GROUP: GroupId = GroupId(1);
+const COORDINATORS: [NodeId; 3] = [C0, C1, C2];
+
+impl Script {
+    fn restart_leaders(&mut self, group: GroupId, count: usize) -> Result<()> {
+        for _ in 0..count {
+            let leader = self.await_leader(group)?;
+            self.restart(&[leader]);
+        }
+        self.run_for(ms(2_000));
+        Ok(())
+    }
+}
+
+/// The group has lost no commit, only the fence of the shard's second leader. That one has sold the seat
+/// through the other group, while the first leader slept.
+#[test]
+fn a_restored_decision_group_takes_no_vote_from_a_deposed_shard_leader() -> Result<()> {
+    for (has_a_leader, elects_again) in [(true, false), (true, true), (false, false)] {
+        let mut script = Script::with_two_decision_groups();
+        let backup = script.back_up(GROUP);
+        script.cluster.pause(SEATS[0]);
+        script.cut(&SEATS[..1], &[&SEATS[1..], &COORDINATORS].concat());
+        script.run_for(ms(2_000));
+        let sale = script.led_by(C0, vec![ops::take("block", "1", "ann")]);
+        script.decide(C0, sale)?;
+        script.run_for(ms(500));
+        if !has_a_leader {
+            script.cut(&SEATS[1..2], &SEATS[2..]);
+        }
+        script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Leads("));
+        script.swap(GROUP, backup, Cluster::cut_power);
+        script.run_for(ms(3_000));
+        script.cluster.hold = None;
+        script.cut(&SEATS[1..], &COORDINATORS);
+        script.restart_leaders(GROUP, elects_again.into())?;
+        script.await_leader(GROUP)?;
+
+        script.cluster.network.mend(&both_ways(&SEATS[..1], &COORDINATORS));
+        script.cluster.resume(SEATS[0], ms(0));
+        let sale = script.led_by(C2, vec![ops::take("block", "1", "bob")]);
+        let response = script.call(C2, sale, ms(2_000));
+        let is_sold = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
+        ensure!(!is_sold, "it is sold twice");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// The shards' leaders ignore whoever has an earlier term than they have heard of.
+#[test]
+fn a_decision_group_that_is_restored_to_an_earlier_term_commits_again() -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    script.restart_leaders(GROUP, 4)?;
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.sell_seat("1")?;
+    script.finish()
+}
+
+/// Only a read has had a timestamp of its later terms. The shard votes only for commits above that.
+#[test]
+fn a_catalog_that_is_restored_to_before_a_read_commits_again_and_above_it() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    let backup = script.back_up(Topology::CATALOG);
+    script.restart_leaders(Topology::CATALOG, 4)?;
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "2")] });
+    let Some(Response::Read(_)) = script.call(C0, read, ms(1_000)) else { bail!("no read") };
+    script.swap(Topology::CATALOG, backup, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.sell_seat("2")?;
+    script.finish()
+}
+
+/// The replica that was vouched for has run ever since, and has missed the sale that is then lost.
+#[test]
+fn a_vouch_does_not_excuse_a_later_loss() -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    script.sell_seat("1")?;
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.vouch_once_halted(GROUP)?;
+    script.begin(C0, vec![ops::put("block", "2", "bob")]);
+    script.run_for(ms(4_000));
+    script.vouch(script.group_of(SEATS[0]));
+    script.sell_seat("3")?;
+    let vouched = script.await_leader(GROUP)?;
+    let others = Vec::from_iter(COORDINATORS.into_iter().filter(|&it| it != vouched));
+
+    let backup = script.back_up(GROUP);
+    script.cut(&[vouched], &COORDINATORS);
+    script.run_for(ms(2_000));
+    let sale = script.transaction(vec![ops::take("block", "4", "dee")]);
+    let id = sale.id().expect("it is a commit");
+    script.decide(others[0], sale)?;
+    script.run_for(ms(500));
+    others.iter().for_each(|&node| script.cluster.cut_power(node));
+    for (node, files) in script.setup.topology.group(GROUP).members.into_iter().zip(backup) {
+        if node != vouched {
+            script.cluster.swap_files(node, GROUP, files);
+            script.cluster.start(node);
+        }
+    }
+    script.cluster.heal();
+    script.run_for(ms(3_000));
+    script.denies_no_sale(id)
+}
