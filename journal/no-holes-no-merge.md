@@ -1,12 +1,24 @@
-# A nearly full group stays full on a file system that cannot punch holes
+# A nearly full group stayed full on a file system that cannot punch holes
 
-**This is open.** It stops writes, and has lost no data.
+**How it showed.** If another program left a majority of a group's disks with less than about 80 MB free, the group refused writes until somebody added space, however much of its data had been deleted or had expired.
+It did not happen on Linux with ext4, XFS, Btrfs or tmpfs. On other operating systems, Ledgerline punches no holes.
 
-**How it shows.** If a majority of a group's disks have less than about 80 MB free, the group refuses writes until somebody adds space, however much of its data has been deleted or has expired.
-It does not happen on Linux with ext4, XFS, Btrfs or tmpfs. On other operating systems, Ledgerline punches no holes.
+**Cause.** A merge that is short of room [frees its inputs as it goes](no-room-to-merge.md), by punching holes in them. Where that fails, a run's room comes back only once the merge has passed all of it. The table did not know,
+so it began wide merges that took the last room and could never end.
 
-**Cause.** A merge that is short of room frees its inputs as it goes, by punching holes in them. Where that fails, a run's room comes back only once the merge has passed all of it. So it needs room for a whole run of each input.
+**Fix.** A start finds out whether the file system can punch holes. If it cannot:
 
-**Tried.** This is what remains of [no-room-to-merge](no-room-to-merge.md). Giving merges more of the reserve, the log's spare files and a file of ballast helps, but is not enough. Nothing else has been tried for such file systems.
+- Nothing is trimmed, and a merge begins only with room for a whole run of each input.
+- A merge that loses that room is left as it is, which is a complete table. Narrower merges take its place.
+- The ballast for merges is twice the room that any two layers need. With so much, the whole table can be merged by degrees. It is also given up for a copy that does not fit.
 
-**Expected to fail:** `cramped::so_it_does_if_it_cannot_punch_holes_in_those_runs`, in the simulator. The test before it has the same history with holes, and passes.
+**Tests.** `cramped::so_it_does_if_it_cannot_punch_holes_in_those_runs` in the simulator, and the table's `without_holes_a_merge_that_has_lost_its_room_gives_way_to_narrower_ones`. Both fail without the fix.
+
+**Cost.** On such file systems only, about 160 MB of ballast for each replica, and about 1.3 GB for a table of over 128 GB. No format changed.
+
+**Limits.** The ballast takes at most a quarter of the room beyond the reserve. So a table whose runs were written while the disk was roomy is protected, and one that was copied to a disk with little to spare may not be.
+That follower then has its table replaced by a compacted copy, as before.
+
+**Not done.** Splitting a run into several files by truncating it from the end would need no ballast. But it would rewrite the only local copy of the data in place, and change the format.
+
+**Who tried to break it.** No independent check has yet.

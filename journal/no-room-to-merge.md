@@ -20,11 +20,11 @@ there was. And a job that found the disk full waited with its half-written file,
 
 **Cost.** The ballast. Runs and checkpoints have a new format, within the unreleased directory format 10. A step that trims reads what it trims once more.
 
-**Limits.** A file system that cannot punch holes [still needs the 80 MB](no-holes-no-merge.md). A program that takes every byte as soon as it is freed stops a replica until it is stopped itself. And rows that have expired only since the last checkpoint
+**Limits.** A file system that cannot punch holes [needs more ballast](no-holes-no-merge.md). A replica [waits out](greedy-neighbour.md) a program that takes every byte as soon as it is freed. Rows that have expired only since the last checkpoint
 cannot be dropped before the next, which needs room for the rows in memory: up to 16 MiB, which the log's spare files and the ballast usually cover.
 
 **Tried before.** Letting merges take more of the reserve, and giving up the log's spare files. Both are kept, and were not enough.
 
 **Who tried to break it.** An independent check brought the old fault about on disks of 800 MB, by restarting replicas in turn under overwrites. With the fix, its script ends with writes going on.
 A second read the trimming, and filled disks of 240 to 300 MB to the last byte again and again under overwrites and deletions, with 257 kills of replicas that had trimmed runs, and 12 wipes. No row was lost, and all ended healthy.
-It found that a copy did not rest on a full disk, and that a failed sync of the directory could pass for a lack of room. Both are fixed, and the first has a test.
+It found that a copy did not rest on a full disk, and that a failed sync of the directory could pass for a lack of room. Both are fixed, and have tests.

@@ -17,3 +17,5 @@ A file with unsynced writes is never closed, since its sync must see any error.
 
 **Who tried to break it.** An independent check read the locking, and ran nodes with the lowest limit that they accept, with up to 96 runs, 103 kills and 7 wipes. Every row was right. It found by reading that
 the renaming could fail on a full disk, and the file is now kept open in that case. Its runs never needed a renaming.
+
+A rename can fail on a full disk, and the file is then kept open instead. `such_runs_are_removed_although_the_disk_has_no_room_to_rename_them` fails without that.

@@ -3,8 +3,10 @@
 //! A reserve is only a promise that replicas make to themselves. Ballast is files that really take the room.
 //! One is removed by a start that must rebuild the replica, and the other when merges cannot go on without it.
 //! If even the log then has no room, the first goes too: until the log can be written, nothing can be deleted.
+//!
+//! On a file system that cannot punch holes, the one for merges is large enough for two layers' runs.
 
-use std::{mem, time::Duration};
+use std::{iter, mem, time::Duration};
 
 use ledgerline_storage::directory::{self, BALLAST, MERGE_BALLAST};
 use ledgerline_storage::{Job, Lane};
@@ -37,9 +39,8 @@ impl Replica {
             self.ballast.is_spent = false;
             self.lay_ballast(BALLAST, least_bytes);
         }
-        let share = (self.table.disk_bytes() / TABLE_DIVISOR).next_power_of_two();
-        let bytes = share.clamp(least_bytes, MOST_MERGE_BYTES);
-        if self.ballast.merge_bytes < bytes && self.room.fits(self.room.copy_bytes + 4 * bytes) {
+        let bytes = self.merge_ballast_bytes(least_bytes);
+        if self.ballast.merge_bytes < bytes && self.has_room_for_ballast(bytes) {
             (self.ballast.merge_bytes, self.ballast.is_removed) = (bytes, false);
             self.lay_ballast(MERGE_BALLAST, bytes);
         }
@@ -50,7 +51,13 @@ impl Replica {
             && self.has_merge_left()
             && !self.is_freeing_room()
             && self.transfers.offered_below() == 0;
-        if (is_full || is_for_merge) && !mem::replace(&mut self.ballast.is_removed, true) {
+        // Ballast for whole runs is large enough to keep a copy from fitting.
+        let is_for_copy = self.table.room_for_whole_runs().is_some()
+            && self.is_copying()
+            && !self.room.fits(self.room.copy_bytes);
+        if (is_full || is_for_merge || is_for_copy)
+            && !mem::replace(&mut self.ballast.is_removed, true)
+        {
             self.ballast.merge_bytes = 0;
             // A start that finds no room may be unable to write even its first frame.
             let is_starting = is_full && self.ticks <= 1;
@@ -63,6 +70,21 @@ impl Replica {
             (self.ballast.is_laid, self.ballast.is_spent) = (false, true);
             self.remove_ballast(&[BALLAST]);
         }
+    }
+
+    fn merge_ballast_bytes(&self, least_bytes: u64) -> u64 {
+        let share = (self.table.disk_bytes() / TABLE_DIVISOR).next_power_of_two();
+        let usual = share.clamp(least_bytes, MOST_MERGE_BYTES);
+        let Some(needed) = self.table.room_for_whole_runs() else { return usual };
+        // Merges may get only half of it. It is rounded, so that the file is seldom written again.
+        let wanted = (2 * needed).next_multiple_of(usual.max(needed.next_power_of_two() / 4));
+        let halves = iter::successors(Some(wanted), |bytes| Some(bytes / 2));
+        let mut halves = halves.take_while(|&bytes| bytes > usual);
+        halves.find(|&bytes| self.has_room_for_ballast(bytes)).unwrap_or(usual)
+    }
+
+    fn has_room_for_ballast(&self, bytes: u64) -> bool {
+        self.room.fits(self.room.copy_bytes + 4 * bytes)
     }
 
     /// Removes the first of these that is there.

@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use ledgerline_model::GroupKind;
 use ledgerline_protocol::{Moment, probe, work::Allowance};
 use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Lane, Table};
@@ -235,12 +236,21 @@ impl Replica {
             || self.lacks_room_for_rows() && self.table.unflushed_bytes() > 0
             || self.room.is_short() && !self.has_room_to_apply();
         // While merges are far behind, the table grows overfull, which holds back the writes.
-        let is_needed =
-            self.is_checkpoint_awaited() || is_full && !self.table.has_too_many_layers();
+        let is_held_back = match self.is_behind_with_outcomes() {
+            true => self.table.has_utmost_layers(),
+            false => !self.table.may_add_layer(),
+        };
+        let is_needed = self.is_checkpoint_awaited() || is_full && !is_held_back;
         taking.is_none()
             && !self.is_copying()
             && (is_needed && self.applied > latest.manifest.position
                 || *compaction == Compaction::AwaitsCheckpoint)
+    }
+
+    /// A shard finishes transactions in memory, but a decision group only by logging their outcomes. So while its
+    /// merges are far behind, it goes on flushing for as long as it can. Its leader hands over, or else sheds new commits.
+    pub(crate) fn is_behind_with_outcomes(&self) -> bool {
+        matches!(self.group.kind, GroupKind::Decision) && self.table.has_too_many_layers()
     }
 
     /// By a hollow peer, or by this replica, which has closed its own gap but would find it again after a crash.

@@ -43,7 +43,7 @@ pub struct Holding {
 impl Replica {
     /// The log is close to its bound, because nothing is being secured. The owner must refuse new
     /// work, so that the rest of the room can go to finishing what has been begun.
-    pub fn is_short_of_log(&self) -> bool {
+    pub(crate) fn is_short_of_log(&self) -> bool {
         self.raft.store().bytes() > self.tuning.log_bytes / 4 * 3
     }
 

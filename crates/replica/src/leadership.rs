@@ -271,6 +271,7 @@ impl Replica {
             true => self.leadership.unwanted_term == Some(self.raft.raft.term),
             false => self.disk_wait() >= STALL,
         } || self.is_stopped_by_a_hung_job()
+            || self.is_behind_with_outcomes()
             || self.is_held_up_by_room();
         if self.is_hollow() {
             Fitness::Hollow

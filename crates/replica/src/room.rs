@@ -208,7 +208,7 @@ impl Room {
 }
 
 impl Replica {
-    /// Why a leader must refuse new work, if it must. Either cause lasts too long to wait for. It
+    /// Why a leader must refuse new work, if it must. Each cause lasts too long to wait for. It
     /// must still log whatever finishes the work that has begun.
     pub fn refusal(&self) -> Option<Reason> {
         // A leader that is short hands over, but there may be nobody to take over.
@@ -216,7 +216,8 @@ impl Replica {
         if self.lacks_majority_with_room() || self.room.is_well_into_reserve(owed_bytes) {
             return Some(Reason::DiskFull);
         }
-        self.is_short_of_log().then_some(Reason::Busy)
+        let is_far_behind = self.is_behind_with_outcomes() && self.table.is_near_utmost_layers();
+        (self.is_short_of_log() || is_far_behind).then_some(Reason::Busy)
     }
 
     pub(crate) fn lacks_majority_with_room(&self) -> bool {

@@ -178,6 +178,15 @@ mod linux {
         Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset)?)
     }
 
+    /// It tries to beyond the end of the file, where that changes nothing.
+    pub fn can_punch_holes(file: &fs::File) -> bool {
+        let Ok(metadata) = file.metadata() else { return true };
+        let beyond = (metadata.len() + 1).next_multiple_of(1 << 20);
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let tried = fallocate(file, flags, beyond, 1 << 20).map_err(io::Error::from);
+        !tried.is_err_and(|error| error.kind() == io::ErrorKind::Unsupported)
+    }
+
     pub const BACKGROUND_NICENESS: i32 = 15;
 
     pub fn lower_thread_priority() {
@@ -236,6 +245,10 @@ mod portable {
 
     pub fn punch_below(_: &fs::File, _offset: u64) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn can_punch_holes(_: &fs::File) -> bool {
+        false
     }
 
     pub fn lower_thread_priority() {}

@@ -26,7 +26,12 @@ pub trait Disk: Send + Sync {
         }
     }
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// A new name can need room, so it may wait for as long as the disk is full.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// It fails instead of waiting.
+    fn rename_if_room(&self, from: &str, to: &str) -> io::Result<()> {
+        self.rename(from, to)
+    }
     /// Whoever has the file open can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn remove_if_there(&self, name: &str) -> io::Result<()> {
@@ -38,6 +43,10 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Of the whole file system. It must not wait for the device.
     fn space(&self) -> io::Result<Space>;
+    /// Whether [`File::punch_below`] frees any room here. The directory must be in use.
+    fn can_punch_holes(&self) -> bool {
+        true
+    }
 
     /// A few bytes kept *outside* the directory, that outlive the process but not the boot.
     /// They are how a replica knows that its directory was not replaced by an older one.

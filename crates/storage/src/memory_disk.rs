@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use crate::{Access, Disk, File, Space};
@@ -10,6 +11,10 @@ use crate::{Access, Disk, File, Space};
 pub struct MemoryDisk {
     files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
     witness: Mutex<Option<Vec<u8>>>,
+    /// The directory itself has no room, so it takes no new name for a file, and cannot be synced.
+    pub is_directory_full: AtomicBool,
+    /// It only says so.
+    pub cannot_punch_holes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -29,6 +34,11 @@ impl MemoryDisk {
         let files = self.files.lock().unwrap();
         files.iter().map(|(name, file)| (name.clone(), file.0.lock().unwrap().clone())).collect()
     }
+
+    fn grow_directory(&self) -> io::Result<()> {
+        let is_full = self.is_directory_full.load(Relaxed);
+        if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
 }
 
 impl Disk for MemoryDisk {
@@ -46,6 +56,7 @@ impl Disk for MemoryDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.grow_directory()?;
         let mut files = self.files.lock().unwrap();
         let file = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
         files.insert(to.into(), file);
@@ -57,11 +68,15 @@ impl Disk for MemoryDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        Ok(())
+        self.grow_directory()
     }
 
     fn space(&self) -> io::Result<Space> {
         Ok(Space { total_bytes: u64::MAX, free_bytes: u64::MAX })
+    }
+
+    fn can_punch_holes(&self) -> bool {
+        !self.cannot_punch_holes.load(Relaxed)
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {

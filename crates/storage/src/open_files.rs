@@ -156,7 +156,7 @@ impl SharedDisk {
         let may_keep = Arc::strong_count(&self.files.kept) <= self.files.most / KEPT_DIVISOR;
         let hidden = format!("{REMOVED}{}", self.removals.fetch_add(1, Relaxed));
         // A new name can need room on the disk, which a removal must not.
-        if !may_keep && self.disk.rename(name, &hidden).is_ok() {
+        if !may_keep && self.disk.rename_if_room(name, &hidden).is_ok() {
             *place = Place::Renamed(hidden);
             return Ok(());
         }
@@ -211,6 +211,10 @@ impl Disk for SharedDisk {
 
     fn space(&self) -> io::Result<Space> {
         self.disk.space()
+    }
+
+    fn can_punch_holes(&self) -> bool {
+        self.disk.can_punch_holes()
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {

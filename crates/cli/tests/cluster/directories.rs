@@ -152,3 +152,38 @@ async fn a_failed_sync_ends_the_node_and_is_not_tried_again() {
     assert!(exists(&cluster.get(orders().get("ann", "1")).await));
     cluster.assert_replicas_equal().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_waits_for_the_room_to_make_a_directory_a_name_or_a_witness() {
+    if !Traced::is_possible("a_start_waits_for_the_room_to_make_a_directory_a_name_or_a_witness") {
+        return;
+    }
+    let cluster = Cluster::small().await;
+    let (shard, node) = (cluster.group("orders-0"), cluster.group("orders-0").members[2]);
+    for member in shard.members {
+        cluster.until_sound(shard, member).await;
+    }
+    cluster.kill(node);
+    let directory = cluster.data_dir(node).join("orders-0");
+    fs::remove_dir_all(&directory).unwrap();
+    let witnesses = ledgerline_server::witness_directory(&cluster.topology().file().id).unwrap();
+    let witness = witnesses.join(format!("{}.orders-0", cluster.name(node)));
+    let paths = [directory.join("identity.new"), directory, witness];
+
+    let calls = "/^(mkdir|rename|pwrite)";
+    let (trace, inject) = (format!("trace={calls}"), format!("inject={calls}:error=ENOSPC:when=1"));
+    let mut options = vec!["-e", &trace, "-e", &inject];
+    options.extend(paths.iter().flat_map(|path| ["-P", path.to_str().unwrap()]));
+    let mut traced = Traced::start(&cluster, node, &options);
+    until("a retry of each", async || {
+        let calls = Traced::calls(&cluster);
+        assert!(traced.0.try_wait().unwrap().is_none(), "the node has ended: {calls}");
+        let count = |words: [&str; 2]| {
+            calls.lines().filter(|line| words.iter().all(|word| line.contains(word))).count()
+        };
+        let kinds = [["mkdir", ""], ["rename", ""], ["pwrite", ".orders-0>"]];
+        kinds.into_iter().all(|kind| count(kind) >= 2)
+    })
+    .await;
+    cluster.until_sound(shard, node).await;
+}

@@ -421,7 +421,7 @@ impl Driver {
         let tuning = &cx.shared.tuning;
         if !self.has_room_for_a_commit(tuning.transactions)
             || self.pending_bytes >= tuning.transaction_bytes
-            || cx.replica.is_short_of_log()
+            || cx.replica.refusal().is_some()
         {
             return Err(shed(Unavailable::Overloaded, cx));
         }

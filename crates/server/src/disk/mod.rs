@@ -21,7 +21,7 @@ pub use witness::witness_directory;
 
 use self::file::{RealFile, lost_if_unreadable, wait_for_room};
 use self::witness::Witness;
-use crate::outwait_predecessor;
+use crate::{os, outwait_predecessor};
 
 pub struct DataDir {
     replicas: BTreeMap<GroupId, Arc<dyn Disk>>,
@@ -115,11 +115,16 @@ impl Disk for ReplicaDir {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        wait_for_room(|| self.rename_if_room(from, to))
+    }
+
+    fn rename_if_room(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        // A file system that copies on write may need room even for this.
+        wait_for_room(|| fs::remove_file(self.path.join(name)))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -132,6 +137,11 @@ impl Disk for ReplicaDir {
         let blocks = [it.f_blocks - it.f_bfree + it.f_bavail, it.f_bavail];
         let [total_bytes, free_bytes] = blocks.map(|count| count * it.f_frsize);
         Ok(Space { total_bytes, free_bytes })
+    }
+
+    fn can_punch_holes(&self) -> bool {
+        let identity = private_file().open(self.path.join(directory::IDENTITY));
+        identity.map_or(true, |file| os::can_punch_holes(&file))
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {
@@ -154,7 +164,7 @@ fn private_file() -> OpenOptions {
 }
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
+    wait_for_room(|| DirBuilder::new().recursive(true).mode(0o700).create(path))
 }
 
 /// A synced file is of no use if a power loss can take its directory. One that exists already may have
@@ -236,6 +246,18 @@ mod tests {
         file.read_at(0, &mut vec![0; bytes.len()]).unwrap();
         assert!(file.read_if_cached(0, &mut read).unwrap() && read == bytes);
         assert!(!file.read_if_cached(1, &mut read).unwrap_or(false));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_directory_knows_whether_it_can_have_holes_and_asking_changes_no_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = replica_in(dir.path());
+        directory::write_identity(&disk, b"mine").unwrap();
+        let run = disk.create("run", Access::Bulk).unwrap();
+        run.write_at(0, &[1; 2 * PAGE_BYTES]).unwrap();
+        assert_eq!(disk.can_punch_holes(), run.punch_below(PAGE_BYTES as u64).is_ok());
+        assert_eq!(directory::identity(&disk).unwrap(), b"mine");
     }
 
     /// An error would have the start set the good files aside too, and then fail again.

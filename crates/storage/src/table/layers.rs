@@ -15,7 +15,8 @@
 //! of a long merge there is time for a short one, of the layers that have been flushed meanwhile.
 //!
 //! Even so, the disk holds twice what has been merged of each input's first run. If it has no room for that,
-//! each step *trims* those runs, and the merge then needs little more room than one step writes.
+//! each step *trims* those runs, and the merge then needs little more room than one step writes. Where
+//! the file system cannot do that, the merge is left as it is, and narrower ones take its place.
 
 use std::{hint, mem, ops::Range, sync::Arc};
 
@@ -36,6 +37,8 @@ pub struct Layers {
     merges: Vec<Merge>,
     /// About the most that the step under way will write.
     step_bytes: Option<u64>,
+    /// A step has ended since the last flush began.
+    pub has_merged_since_flush: bool,
     /// See [`Table::lend_below`](super::Table::lend_below).
     lent_below: u64,
     cache_size: CacheSize,
@@ -78,7 +81,15 @@ impl Layers {
             Some(Merge { inputs: first..first + count, growth_bytes })
         });
         let merges = merges.collect();
-        Self { layers, merges, step_bytes: None, lent_below: 0, cache_size, hand: (0, 0) }
+        Self {
+            layers,
+            merges,
+            step_bytes: None,
+            has_merged_since_flush: false,
+            lent_below: 0,
+            cache_size,
+            hand: (0, 0),
+        }
     }
 
     /// All that [`new`](Self::new) needs to go on with the merges. To begin them again would take more room.
@@ -184,6 +195,9 @@ impl Layers {
             return false;
         }
         let by_trimming = || {
+            if !policy.can_trim {
+                return None;
+            }
             let left = self.layers.iter().map(|layer| LayerSize {
                 largest_run_bytes: largest(layer, Run::untrimmable_bytes),
                 ..measure(layer)
@@ -208,10 +222,19 @@ impl Layers {
         if self.step_bytes.is_some() {
             return None;
         }
+        // It might take all of the room and still not end.
+        let lacks_room = |merge: &mut Merge| !policy.can_trim && room_bytes < merge.growth_bytes;
+        while self.merges.pop_if(lacks_room).is_some() {
+            self.remove_empty_layers();
+        }
         let mut sizes = self.sizes();
         let first_mergeable = self.first_mergeable(&sizes, room_bytes);
         let first_free = self.first_outside_merges().max(first_mergeable);
-        if let Some(inputs) = policy.choose(&sizes, first_free, is_read_often, room_bytes) {
+        let chosen = policy.choose(&sizes, first_free, is_read_often, room_bytes);
+        let may_begin = |it: &Range<usize>| {
+            self.merges.is_empty() || policy.may_overtake(it.len(), &sizes, room_bytes)
+        };
+        if let Some(inputs) = chosen.filter(may_begin) {
             if !self.merges.is_empty() {
                 probe!("a merge begins between two steps of another");
             }
@@ -227,7 +250,8 @@ impl Layers {
         }
         self.step_bytes = Some(step_bytes);
         Some(Step {
-            trims: room_bytes < merging::room_needed(&sizes[inputs.clone()], run_bytes),
+            trims: policy.can_trim
+                && room_bytes < merging::room_needed(&sizes[inputs.clone()], run_bytes),
             is_oldest: self.layers[..inputs.start - 1].iter().all(|layer| layer.runs.is_empty()),
             inputs: self.layers[inputs].iter().map(Layer::uncached).collect(),
             run_bytes,
@@ -240,7 +264,7 @@ impl Layers {
     /// Returns the runs that have left the table.
     pub fn end_step(&mut self, run: Option<Run>, next_key: Option<&[u8]>) -> Vec<Reader> {
         let inputs = self.merges.last().expect("a step is of the latest merge").inputs.clone();
-        self.step_bytes = None;
+        (self.step_bytes, self.has_merged_since_flush) = (None, true);
         let written_bytes = run.as_ref().map_or(0, |run| run.info.bytes);
         let output = run.map(|run| Reader::cached(Arc::new(run), &self.cache_size));
         self.layers[inputs.start - 1].runs.extend(output);
@@ -324,7 +348,7 @@ impl Layers {
         last_lent.filter(|_| merging::is_cramped(sizes, room_bytes)).map_or(0, |last| last + 1)
     }
 
-    fn sizes(&self) -> Vec<LayerSize> {
+    pub fn sizes(&self) -> Vec<LayerSize> {
         self.layers.iter().map(measure).collect()
     }
 

@@ -13,8 +13,10 @@ const UNREAD_PATIENCE: usize = 6;
 /// A patient table has up to a pile of layers in each of its tiers, and a terabyte has three or
 /// four tiers. With more piles than this, merges have fallen behind and stop standing back.
 const URGENT_PILES: usize = 3;
-/// With this many, no more layers are added until merges have caught up.
+/// With this many, a layer is added only after each step of a merge.
 const MOST_PILES: usize = 6;
+/// With this many, none is added until a merge has ended.
+const UTMOST_PILES: usize = 2 * MOST_PILES;
 
 /// A merge writes runs of at least the usual size. In a large table they are larger, by up to
 /// [`LARGEST_RUN_FACTOR`] times, so that there are about this many files.
@@ -31,6 +33,8 @@ pub struct Policy {
     /// How many layers of like size make a merge.
     pub width: usize,
     pub run_bytes: u64,
+    /// The file system can free a part of a file.
+    pub can_trim: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +50,23 @@ impl Policy {
 
     pub fn is_overrun(self, layers: usize) -> bool {
         layers >= MOST_PILES * UNREAD_PATIENCE * self.width
+    }
+
+    /// Whether a merge of so many inputs may go before one that is under way. In a table that is overrun each
+    /// step lets in a layer, so narrow merges of those would take every step. But on a cramped disk the
+    /// other may be unable to go on.
+    pub fn may_overtake(self, inputs: usize, layers: &[LayerSize], room_bytes: u64) -> bool {
+        !self.is_overrun(layers.len())
+            || is_cramped(layers, room_bytes)
+            || inputs >= UNREAD_PATIENCE * self.width
+    }
+
+    pub fn is_near_utmost(self, layers: usize) -> bool {
+        layers >= MOST_PILES.midpoint(UTMOST_PILES) * UNREAD_PATIENCE * self.width
+    }
+
+    pub fn is_at_utmost(self, layers: usize) -> bool {
+        layers >= UTMOST_PILES * UNREAD_PATIENCE * self.width
     }
 
     /// The size at which a merge ends one run and begins the next.
@@ -160,7 +181,7 @@ fn like_sized(layers: &[LayerSize], enough: usize) -> Option<Range<usize>> {
 mod tests {
     use super::*;
 
-    const POLICY: Policy = Policy { width: 3, run_bytes: 10 };
+    const POLICY: Policy = Policy { width: 3, run_bytes: 10, can_trim: true };
     const PLENTY: u64 = u64::MAX;
 
     fn layers(sizes: &[u64]) -> Vec<LayerSize> {

@@ -122,11 +122,12 @@ impl Table {
         let runs = runs.iter().map(|info| Run::open(&*disk, *info).map(Arc::new));
         let layers = Layers::new(runs.collect::<Result<_, _>>()?, layers);
         let names = directory::numbered(&*disk, "run-")?;
+        let can_trim = disk.can_punch_holes();
         Ok(Self {
             disk,
             block_bytes: tuning.block_bytes,
             cache_bytes: tuning.index_cache_bytes,
-            policy: Policy { width: tuning.merge_runs, run_bytes: tuning.run_bytes },
+            policy: Policy { width: tuning.merge_runs, run_bytes: tuning.run_bytes, can_trim },
             active: Memtable::new(tuning.memtable_bytes()),
             frozen: None,
             is_flush_abandoned: Arc::default(),
@@ -419,6 +420,11 @@ impl Table {
         self.layers.room_to_merge(self.policy, self.memtable_bytes())
     }
 
+    /// If its runs cannot be trimmed: the least room in which it can be merged at all, two layers at a time.
+    pub fn room_for_whole_runs(&self) -> Option<u64> {
+        (!self.policy.can_trim).then(|| self.policy.room_for_any_two(&self.layers.sizes()))
+    }
+
     /// Whether a step of a merge has been handed out, and its result has not been adopted.
     pub fn is_merging(&self) -> bool {
         self.layers.step_bytes().is_some()
@@ -439,9 +445,25 @@ impl Table {
         self.layers.has_unfinished_merge()
     }
 
-    /// Whether merges are so far behind that the owner should flush nothing more for now.
+    /// Whether merges are so far behind that the owner should flush only [in step](Self::may_add_layer) with them.
     pub fn has_too_many_layers(&self) -> bool {
         self.policy.is_overrun(self.layers.len())
+    }
+
+    /// Whether an owner that has gone on flushing all the same must now take no new work.
+    pub fn is_near_utmost_layers(&self) -> bool {
+        self.policy.is_near_utmost(self.layers.len())
+    }
+
+    /// Whether it should not even flush what finishes the work that it has taken.
+    pub fn has_utmost_layers(&self) -> bool {
+        self.policy.is_at_utmost(self.layers.len())
+    }
+
+    /// A merge removes no layer before its last step, which can be minutes away. So each step lets one more in.
+    pub fn may_add_layer(&self) -> bool {
+        !self.has_too_many_layers()
+            || self.layers.has_merged_since_flush && !self.has_utmost_layers()
     }
 
     /// Freezes everything that is logged. Once the job's result is [adopted](Self::adopt), the runs
@@ -451,6 +473,7 @@ impl Table {
         if self.unflushed_bytes() > 0 {
             self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
         }
+        self.layers.has_merged_since_flush = false;
         self.frozen = Some(self.active.freeze());
         self.flush_again(retention)
     }

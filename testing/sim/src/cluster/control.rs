@@ -1,6 +1,6 @@
 //! Starting, stopping and harming hosts.
 
-use std::time::Duration;
+use std::{io::ErrorKind, time::Duration};
 
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_node::Node;
@@ -192,8 +192,13 @@ impl Cluster {
         };
         let is_harmed = host.doubts.values().any(|doubt| *doubt == Doubt::Harmed);
         let cuts_power = blown && host.fuse_cuts_power;
+        // A start that finds no room is tried again, which stands for its wait.
+        let must_wait = host.is_up() && host.drive.state().capacity_bytes.is_some();
         match fault {
             _ if blown => {}
+            Some(Fault::Io(error)) if must_wait && error.kind() == ErrorKind::StorageFull => {
+                panic!("node {node} stopped for lack of room")
+            }
             Some(Fault::Io(_)) if has_failed => {}
             Some(Fault::Damaged(_)) if is_harmed => {
                 let led = &self.hosts[usize::from(node.0)].led;

@@ -33,6 +33,11 @@ pub struct DriveState {
     pub cannot_punch_holes: bool,
     /// No file can grow once all of them together have this size. Without it the drive is huge.
     pub capacity_bytes: Option<u64>,
+    /// Another program takes every byte of that capacity as soon as it is free.
+    pub has_greedy_neighbour: bool,
+    /// While a job runs: whether it has had to wait for room, as a server's would. A simulated job cannot
+    /// block. So its write goes beyond the capacity, and the job ends only once that has been made up for.
+    pub(super) has_job_waited: Option<bool>,
     /// It has been found `full`, or with a capacity.
     pub has_been_limited: bool,
     /// Whether a replica's own writes must never use up the capacity: see `room` in the replica's crate.
@@ -90,10 +95,21 @@ impl DriveState {
 
     pub fn space(&mut self) -> Space {
         self.has_been_limited |= self.full || self.capacity_bytes.is_some();
-        let used = || self.directories.values().map(|it| it.bytes() as u64).sum();
+        if self.has_greedy_neighbour {
+            self.capacity_bytes = self.capacity_bytes.map(|it| it.min(self.used_bytes()));
+        }
         let total_bytes = self.capacity_bytes.unwrap_or(1 << 40);
-        let free_bytes = self.capacity_bytes.map_or(total_bytes, |it| it.saturating_sub(used()));
+        let free_bytes =
+            self.capacity_bytes.map_or(total_bytes, |it| it.saturating_sub(self.used_bytes()));
         Space { total_bytes, free_bytes: if self.full { 0 } else { free_bytes } }
+    }
+
+    pub(super) fn is_overdrawn(&self) -> bool {
+        self.capacity_bytes.is_some_and(|it| it < self.used_bytes())
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.directories.values().map(|it| it.bytes() as u64).sum()
     }
 
     fn make_room(&mut self) -> io::Result<()> {
@@ -172,6 +188,10 @@ impl Disk for Mount {
         Ok(self.drive.state().space())
     }
 
+    fn can_punch_holes(&self) -> bool {
+        !self.drive.state().cannot_punch_holes
+    }
+
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {
         Ok(self.begin(Operation::Read)?.witnesses.get(&self.group).cloned())
     }
@@ -205,6 +225,30 @@ impl Handle {
         let is_aligned = (offset | len).is_multiple_of(PAGE_BYTES);
         assert!(is_aligned || self.access == Access::Bulk, "the log is used in whole pages");
         offset..offset + len
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8], may_wait: bool) -> io::Result<()> {
+        let range = self.range(offset, bytes.len());
+        let mut drive = self.drive.state();
+        let (free_bytes, mut content) = (drive.space().free_bytes, self.inode.content());
+        let was_alive = !drive.blown;
+        let mut result = drive.begin(Operation::Write);
+        if result.is_ok() && content.growth(&range) as u64 > free_bytes {
+            assert!(!drive.must_keep_room, "a replica has filled its own disk");
+            if may_wait && !drive.full && drive.has_job_waited.is_some() {
+                drive.has_job_waited = Some(true);
+            } else {
+                result = drive.fail(ErrorKind::StorageFull);
+            }
+        }
+        // A write that fails or is interrupted may have got some pages in.
+        let partial = bytes.len() / 2 / PAGE_BYTES * PAGE_BYTES;
+        match result {
+            Ok(()) => content.write(range.start, bytes),
+            Err(_) if was_alive && partial > 0 => content.write(range.start, &bytes[..partial]),
+            Err(_) => {}
+        }
+        result
     }
 }
 
@@ -244,30 +288,14 @@ impl File for Handle {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let range = self.range(offset, bytes.len());
-        let mut drive = self.drive.state();
-        let (free_bytes, mut content) = (drive.space().free_bytes, self.inode.content());
-        let was_alive = !drive.blown;
-        let mut result = drive.begin(Operation::Write);
-        if result.is_ok() && content.growth(&range) as u64 > free_bytes {
-            assert!(!drive.must_keep_room, "a replica has filled its own disk");
-            result = drive.fail(ErrorKind::StorageFull);
-        }
-        // A write that fails or is interrupted may have got some pages in.
-        let partial = bytes.len() / 2 / PAGE_BYTES * PAGE_BYTES;
-        match result {
-            Ok(()) => content.write(range.start, bytes),
-            Err(_) if was_alive && partial > 0 => content.write(range.start, &bytes[..partial]),
-            Err(_) => {}
-        }
-        result
+        self.write(offset, bytes, true)
     }
 
     fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if self.drive.state().has_no_room_for_runs {
             return self.drive.state().fail(ErrorKind::StorageFull);
         }
-        self.write_at(offset, bytes)
+        self.write(offset, bytes, false)
     }
 
     fn punch_below(&self, offset: u64) -> io::Result<()> {

@@ -360,13 +360,16 @@ impl Cluster {
         if host.paused || host.stalled.contains(&lane) {
             return;
         }
-        let done = match queue.returning.take() {
-            Some(done) => Some(done),
+        queue.awaits_room = queue.awaits_room && host.drive.state().is_overdrawn();
+        let done = match queue.returning {
+            Some(_) => queue.returning.take_if(|_| !queue.awaits_room),
             None => {
                 trace!(self.now, "{node} runs a job of group {group} in lane {lane:?}");
+                host.drive.state().has_job_waited = Some(false);
                 queue.returning = queue.jobs.pop_front().map(|job| job.run());
+                queue.awaits_room = host.drive.state().has_job_waited.take() == Some(true);
                 // Sometimes the node hears of a job well after the disk has changed.
-                queue.returning.take_if(|_| self.dice.percent(80))
+                queue.returning.take_if(|_| self.dice.percent(80) && !queue.awaits_room)
             }
         };
         if host.drive.state().blown {

@@ -220,25 +220,69 @@ fn so_it_does_if_its_runs_are_larger_than_all_the_room_that_it_can_find() -> Res
     script.finish_in_health()
 }
 
-/// The same history, on another file system.
-// Known issue: no-holes-no-merge
+/// The same history, on another file system. The room that its ballast leaves would pass for that of
+/// freed rows, so it is then given more new rows than would fit beside the expired ones.
 #[test]
-#[should_panic(expected = "it is still not so that they have freed their rows")]
-fn so_it_does_if_it_cannot_punch_holes_in_those_runs() {
+fn so_it_does_if_it_cannot_punch_holes_in_those_runs() -> Result<()> {
     let mut setup = with_small_disks(60).setup.clone();
     (setup.tuning.run_bytes, setup.tuning.merge_runs) = (512 << 10, 2);
     let mut script = Script::with(setup);
     script.limit_disks(&SEATS, 100 * DISK_BYTES);
-    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64))).expect(LOST_TRACK);
-    script.run_for(ms(65_000));
     for node in SEATS {
         script.cluster.host(node).drive.state().cannot_punch_holes = true;
-        script.leave_free(node, 16 << 10);
+        script.restart_at_once(node);
     }
+    (0..300).try_for_each(|n| script.commit(C0, put(n % 150, n as u64)))?;
+    script.run_for(ms(65_000));
+    SEATS.iter().for_each(|&node| script.leave_free(node, 16 << 10));
     let have_room = |script: &mut Script| SEATS.iter().all(|&it| script.percent_full(it) < 80);
-    script.until(script.now() + ms(60_000), "they have freed their rows", have_room).unwrap();
+    script.until(script.now() + ms(60_000), "they have freed their rows", have_room)?;
     script.run_for(ms(1_000));
-    script.finish_in_health().unwrap();
+
+    let rooms = SEATS.map(|node| script.storage(node).map_or(0, |it| it.disk_bytes - (2 << 20)));
+    let row_bytes = (2 << 20) / 300;
+    let rows = rooms.into_iter().min().context(LOST_TRACK)? / row_bytes;
+    (150..150 + rows as usize).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.finish_in_health()
+}
+
+/// On one disk or on all, while the shard is written to and one of its replicas is harmed.
+#[test]
+fn replicas_outlast_a_program_that_takes_every_byte_that_they_free() -> Result<()> {
+    let rounds = std::env::var("CHURN_SEEDS").map_or(Ok(8), |count| count.parse())?;
+    for seed in 0..rounds {
+        println!("seed {seed}");
+        let setup = with_small_disks(1).setup.clone();
+        let (mut script, node) = (Script::seeded(setup, seed), SEATS[seed as usize % 3]);
+        script.limit_disks(&SEATS, DISK_BYTES);
+        let (seats, keys) = (script.group_of(node), script.fill(node, 40, 0)?);
+        let victims = if seed % 2 == 0 { &[node][..] } else { &SEATS };
+        let set_greed = |script: &mut Script, is_greedy| {
+            for &node in victims {
+                script.cluster.host(node).drive.state().has_greedy_neighbour = is_greedy;
+            }
+        };
+        set_greed(&mut script, true);
+        (0..10).for_each(|n| _ = script.offer(put(n % keys, 1)));
+        match seed / 2 % 4 {
+            0 => {}
+            1 => script.cluster.crash(node),
+            2 => drop(script.condemn(node)),
+            _ => {
+                script.cluster.crash(node);
+                script.cluster.swap_files(node, seats, Directory::default());
+            }
+        }
+        script.cluster.start(node);
+        script.run_for(ms(5_000));
+        let has_sold = (0..3).any(|n| script.offer(put(n, 2)));
+        ensure!(has_sold || victims.len() > 1, "one full disk has stopped the group");
+        set_greed(&mut script, false);
+        script.limit_disks(&SEATS, DISK_BYTES);
+        script.run_for(ms(1_000));
+        script.finish_in_health()?;
+    }
+    Ok(())
 }
 
 /// As under a quota, the free space does not show it.

@@ -3,10 +3,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{Standing, StorageStats};
-use ledgerline_model::{NodeId, Op, Outcome, ReadRequest, Reason, kv};
+use ledgerline_model::{NodeId, Op, Outcome, ReadRequest, Reason, Transaction, kv};
 use ledgerline_protocol::{Response, Tuning, Unavailable};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_sim::{Dice, Setup, Shape, ms, us};
 use ledgerline_storage::{Lane, PAGE_BYTES};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
@@ -74,6 +74,17 @@ impl Script {
         let response = self.call(C0, Ask::Read(read), ms(1_000));
         ensure!(matches!(response, Some(Response::Read(_))), "a read was told {response:?}");
         Ok(())
+    }
+
+    /// Of a merge, if it has one to take. Its merges then stall.
+    fn allow_one_step(&mut self, node: NodeId) {
+        let steps = |script: &mut Self| script.storage(node).ok().map(|it| it.merges);
+        let (before, end) = (steps(self), self.now() + ms(100));
+        self.cluster.stall(node, &[]);
+        while steps(self) == before && self.now() < end {
+            self.run_for(us(200));
+        }
+        self.cluster.stall(node, &[Lane::Merge]);
     }
 
     /// A node that exits and restarts counts from zero again.
@@ -418,7 +429,29 @@ fn writes_wait_while_merges_are_far_behind() -> Result<()> {
     script.finish()
 }
 
-/// Every replica's merges take a step every two seconds, as if the table were large.
+/// Only one follower is up, so that it cannot fall far behind the leader.
+#[test]
+fn each_step_of_a_long_merge_lets_more_writes_in() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    (setup.tuning.merge_runs, setup.tuning.backlog_bytes) = (2, 32 << 10);
+    let (mut script, mut keys, up) = (Script::with(setup), 0..1_000, &SEATS[..2]);
+    script.cluster.crash(SEATS[2]);
+    up.iter().for_each(|&node| script.cluster.stall(node, &[Lane::Merge]));
+    for step in 0..8 {
+        let is_committed = |key: &usize| {
+            let response = script.try_put(*key);
+            script.run_for(ms(30));
+            matches!(response, Some(Response::Decided(Outcome::Committed(_))))
+        };
+        let committed = keys.by_ref().take_while(is_committed).count();
+        ensure!(committed > 0, "nothing was committed after step {step}");
+        up.iter().for_each(|&node| script.allow_one_step(node));
+        script.run_for(ms(1_000));
+    }
+    script.finish()
+}
+
+/// Every replica's merges take a step every six seconds, as if the table were large and the disk slow.
 // Known issue: writes-wait-for-copies-and-merges
 #[test]
 #[should_panic(expected = "a write has waited")]
@@ -433,7 +466,7 @@ fn writes_slow_down_but_do_not_stop_while_merges_are_slow() {
                 SEATS.iter().for_each(|&node| script.cluster.stall(node, lanes));
                 script.run_for(ms(2));
             }
-            next_step = script.now() + ms(2_000);
+            next_step = script.now() + ms(6_000);
         }
         let ask = script.transaction(put(key, 0));
         if let Some(Response::Decided(Outcome::Committed(_))) = script.call(C0, ask, ms(100)) {
@@ -442,6 +475,38 @@ fn writes_slow_down_but_do_not_stop_while_merges_are_slow() {
         script.run_for(ms(10));
         assert!(script.now() < last_commit + ms(5_000), "a write has waited for five seconds");
     }
+}
+
+#[test]
+fn outcomes_and_keys_do_not_wait_for_the_merges_of_a_decision_group() -> Result<()> {
+    let mut setup = with_small_files().setup.clone();
+    let tuning = &mut setup.tuning;
+    (tuning.merge_runs, tuning.checkpoint_table_bytes, tuning.backlog_bytes) = (2, 256, 1 << 10);
+    let mut script = Script::with(setup);
+    [C0, C1, C2].iter().for_each(|&node| script.cluster.stall(node, &[Lane::Merge]));
+    let mut shed = None;
+    for seat in 0..5_000 {
+        let id = script.new_id(0);
+        let ops = vec![ops::take("block", &seat.to_string(), "ann")];
+        let ask = script.history.add(Transaction { id, ops, basis: None });
+        match script.call(C0, ask, ms(2_000)) {
+            Some(Response::Decided(Outcome::Committed(_))) => script.run_for(ms(5)),
+            Some(Response::Unavailable(Unavailable::Overloaded)) => shed = Some(id),
+            other => bail!("a sale was told {other:?}"),
+        }
+        if shed.is_some() {
+            break;
+        }
+    }
+    let response = script.call(C0, Ask::Resolve(shed.context("nothing was shed")?), ms(1_000));
+    ensure!(matches!(response, Some(Response::Decided(_))), "a resolve was told {response:?}");
+    script.run_for(ms(100));
+    ensure!(script.shard_stats(SEATS[0]).is_some_and(|it| it.holders == 0), "a key is held");
+
+    [C0, C1, C2].iter().for_each(|&node| script.cluster.stall(node, &[]));
+    script.run_for(ms(1_000));
+    script.commit(C0, vec![ops::take("block", "last", "bob")])?;
+    script.finish()
 }
 
 /// The first step of a merge drops a deletion, and the run that had it. The deleted value is still

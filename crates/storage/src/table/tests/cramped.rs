@@ -1,11 +1,12 @@
 //! Merges on a disk that has no room for a second table.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use ledgerline_protocol::Tuning;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{as_of, empty_table, flush, key};
+use crate::Fault;
 use crate::memory_disk::MemoryDisk;
 use crate::table::{Retention, Run, Table};
 
@@ -118,4 +119,35 @@ fn a_merge_needs_less_room_than_any_of_its_runs_has() {
         assert_eq!(table.digest(essence).run().unwrap(), digest);
     }
     assert!(early.is_none(), "nothing was trimmed");
+}
+
+/// To give up and try again would be to retry the sync.
+#[test]
+fn a_sync_of_the_directory_that_finds_no_room_is_a_fault() {
+    let disk = Arc::default();
+    let mut table = table_of_digits(&disk);
+    table.push(&key(2, 1), |row| row.push(0));
+    disk.is_directory_full.store(true, Relaxed);
+    assert!(matches!(table.flush(&Retention::everything()).run(), Err(Fault::Io(_))));
+}
+
+#[test]
+fn without_holes_a_merge_that_has_lost_its_room_gives_way_to_narrower_ones() {
+    let disk = Arc::<MemoryDisk>::default();
+    disk.cannot_punch_holes.store(true, Relaxed);
+    let mut table = table_of_digits(&disk);
+    let digest = |table: &Table| table.digest(|_, value| Some(value.to_vec())).run().unwrap();
+    let expected = digest(&table);
+    assert!(table.begin_compaction(u64::MAX) && step(&mut table, u64::MAX));
+    let capacity = table.disk_bytes() + table.room_for_whole_runs().unwrap();
+    while table.layer_count() > 1 {
+        let room = capacity.saturating_sub(table.disk_bytes());
+        let has_stepped = step(&mut table, room) || {
+            table.begin_compaction(room);
+            step(&mut table, room)
+        };
+        assert!(has_stepped, "it is stuck with {room} bytes free");
+        assert!(table.runs().all(|run| run.info.start == 0), "it counts on a hole");
+    }
+    assert_eq!(digest(&table), expected);
 }

@@ -1,6 +1,6 @@
 //! A node that cannot open one more file stops, and its tables have only a share of its limit.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{ops::ControlFlow, sync::Arc, sync::atomic::Ordering::Relaxed};
 
 use ledgerline_protocol::Tuning;
 
@@ -50,4 +50,17 @@ fn a_job_reads_runs_that_have_been_both_closed_and_removed() {
     assert_eq!(OpenFiles::new(32).share(after_a_crash).unwrap().list().unwrap(), [""; 0]);
     assert_eq!(job.run().unwrap(), expected);
     assert_eq!(disk.list().unwrap(), [""; 0]);
+}
+
+#[test]
+fn such_runs_are_removed_although_the_disk_has_no_room_to_rename_them() {
+    let disk = Arc::<MemoryDisk>::default();
+    let mut table = table_of_many_runs(&disk);
+    let digest = |table: &Table| table.digest(|_, value| Some(value.to_vec()));
+    let (expected, job) = (digest(&table).run().unwrap(), digest(&table));
+    table.replace(Vec::new(), &[]);
+    disk.is_directory_full.store(true, Relaxed);
+    table.remove_obsolete().run().unwrap();
+    assert_eq!(disk.list().unwrap(), [""; 0]);
+    assert_eq!(job.run().unwrap(), expected);
 }
