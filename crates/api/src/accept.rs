@@ -11,7 +11,7 @@ use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Durat
 use axum::Router;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::{BoxFuture, FutureExt, ready};
-use hyper::{Request, body::Incoming, service::service_fn};
+use hyper::{Request, Version, body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
@@ -225,6 +225,9 @@ impl Door {
         };
         request.extensions_mut().insert(standing.inflow.clone());
         request.extensions_mut().insert(standing.excess.clone());
+        if request.version() == Version::HTTP_2 {
+            request.extensions_mut().insert(standing.multiplexed.clone());
+        }
         let meter = |body| collection.meter(holding(body, move |_| place.clone()), account);
         self.router.clone().oneshot(request).map(|Ok(response)| response.map(meter)).boxed()
     }

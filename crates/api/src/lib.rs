@@ -35,6 +35,7 @@ mod uploads;
 
 use std::{io, sync::Arc, time::Duration};
 
+use axum::http::Extensions;
 use bytes::Bytes;
 use ledgerline_model::{NodeId, ReadResponse, Topology, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
@@ -121,6 +122,12 @@ impl Api {
     /// What the node is asked through this stops when the caller's token does.
     fn acting_for(&self, caller: &Caller) -> Self {
         Self { node: self.node.acting_for(&caller.lease), ..self.clone() }
+    }
+
+    /// For a request whose route has identified its caller.
+    fn serving(&self, request: &Extensions) -> Self {
+        let api = self.acting_for(request.get().expect("the route identifies its caller"));
+        Self { node: api.node.on(request.get().cloned()), ..api }
     }
 
     /// The node's response, unless the request has been denied already.

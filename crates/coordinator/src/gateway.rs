@@ -11,7 +11,7 @@ use std::{mem, time::Duration};
 
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
-use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE};
+use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
     CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPart, ReadPlan, Readings,
     Request, RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable, probe,
@@ -61,6 +61,7 @@ struct Call {
     resend_at: Option<Moment>,
     /// The gateway's count of elections when this was last sent.
     sent_after: u64,
+    sends: u32,
     /// In the occupancy: for the request, and for as much of its answer as has come.
     places: usize,
     answer_places: usize,
@@ -150,6 +151,7 @@ impl Gateway {
             deadline: now + timeout.min(limits::TIMEOUT),
             resend_at: None,
             sent_after: self.elections,
+            sends: 0,
             places,
             answer_places: 0,
             work,
@@ -434,6 +436,11 @@ impl Work {
         Some((topology.decision_group_of(txn.id), kind))
     }
 
+    /// Of the request that is forwarded, if that can be large.
+    fn bytes_sent(&self) -> usize {
+        if let Self::Forward(Request::Commit(plan)) = self { plan.bytes() } else { 0 }
+    }
+
     fn bytes(&self) -> usize {
         match self {
             Self::Forward(Request::Commit(plan)) | Self::Vet(plan) => plan.bytes(),
@@ -478,7 +485,10 @@ impl Call {
 
     fn send(&mut self, number: u64, elections: u64, shared: &mut Shared) {
         let now = shared.clock.now;
-        (self.resend_at, self.sent_after) = (Some(now + RESEND_AFTER), elections);
+        // Its earlier copies may be ahead of this one.
+        self.sends += 1;
+        let wait = RESEND_AFTER + time_on_the_way(self.work.bytes_sent()) * self.sends;
+        (self.resend_at, self.sent_after) = (Some(now + wait), elections);
         match &self.work {
             Work::Forward(request) => {
                 // Some orders must not happen twice, so silence is no reason to send one again.

@@ -23,6 +23,12 @@ pub const TIMELY: Duration = Duration::from_millis(250);
 /// A request that has had no answer is sent again.
 pub const RESEND_AFTER: Duration = Duration::from_millis(400);
 
+/// A large one may only be on its way, and each copy would queue behind it. So it also has the time
+/// that its bytes take at 16 Mbit/s, at which the largest can still go twice before it is given up.
+pub fn time_on_the_way(bytes: usize) -> Duration {
+    Duration::from_micros(bytes as u64 / 2)
+}
+
 /// A shard drops a read that its gateway has not sent again for this long.
 pub const READ_LEASE: Duration = Duration::from_millis(1_500);
 

@@ -12,6 +12,7 @@
 //!
 //! A request needs its `warrant` as it leaves the queue, and for as long as the node works on it.
 
+mod multiplexed;
 mod queue;
 mod warrant;
 pub(crate) mod window;
@@ -31,6 +32,8 @@ use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::multiplexed::Multiplexed;
+use self::multiplexed::ServingShards;
 use self::queue::{Queue, Waiting};
 use self::warrant::{Phase, Warrant};
 use self::window::Counted;
@@ -54,6 +57,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         last_turn: Mutex::new(Instant::now()),
         date: Mutex::default(),
         windows: Mutex::default(),
+        serving_shards: Mutex::default(),
         began: Instant::now(),
         answers: Account::default(),
         shed: Default::default(),
@@ -71,7 +75,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         last_review: Instant::now(),
         to_wake: Vec::new(),
     };
-    (NodeHandle { shared, lease: Lease::default() }, inbox)
+    (NodeHandle { shared, lease: Lease::default(), connection: None }, inbox)
 }
 
 struct Shared {
@@ -80,6 +84,7 @@ struct Shared {
     /// The date as the node last knew it, and when that was.
     date: Mutex<Option<(u64, Instant)>>,
     windows: Mutex<ClientWindows>,
+    serving_shards: Mutex<ServingShards>,
     began: Instant,
     /// What all clients have yet to collect.
     answers: Account,
@@ -150,11 +155,17 @@ pub struct NodeHandle {
     shared: Arc<Shared>,
     /// Of the token that its requests are made for.
     lease: Lease,
+    /// That which they came on, if it can carry many at once.
+    connection: Option<Arc<Multiplexed>>,
 }
 
 impl NodeHandle {
     pub(crate) fn acting_for(&self, lease: &Lease) -> Self {
-        Self { shared: self.shared.clone(), lease: lease.clone() }
+        Self { shared: self.shared.clone(), lease: lease.clone(), connection: None }
+    }
+
+    pub(crate) fn on(self, connection: Option<Arc<Multiplexed>>) -> Self {
+        Self { connection, ..self }
     }
 
     pub(crate) fn lease(&self) -> &Lease {
@@ -242,8 +253,19 @@ impl NodeHandle {
     }
 
     pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
-        let (mailbox, mut deliveries) = (self.mailbox(), VecDeque::new());
-        self.submit(&mailbox, [Letter::new(0, request, timeout)]);
+        let letter = Letter::new(0, request, timeout);
+        let Some(connection) = &self.connection else { return self.post(letter).await };
+        let Some((call, counted)) = connection.admit(self, &letter.request) else {
+            return self.turn_away(0, Shed::BeyondWindow);
+        };
+        let delivery = self.post(Letter { counted, ..letter }).await;
+        call.end(&delivery.response);
+        delivery
+    }
+
+    async fn post(&self, letter: Letter) -> Delivery {
+        let (mailbox, mut deliveries, timeout) = (self.mailbox(), VecDeque::new(), letter.timeout);
+        self.submit(&mailbox, [letter]);
         let arrival = poll_fn(|context| mailbox.poll_take(context, &mut deliveries));
         match tokio::time::timeout(timeout + GRACE, arrival).await {
             Ok(()) => deliveries.pop_front().expect("it has arrived"),

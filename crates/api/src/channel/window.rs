@@ -4,8 +4,7 @@
 //! nothing. The excess of any other is turned away before it is decoded. What the node takes on is then
 //! answered in time, and one client's flood leaves the others their shares.
 //!
-//! Lone calls have no window. Few can be open, and they are decoded already, so they are left to admission,
-//! which knows which shard each is waiting for.
+//! The lone calls of one HTTP/2 connection [share a window](super::multiplexed) too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,7 +17,7 @@ use ledgerline_protocol::{ClientWindow, Moment, Response, Unavailable};
 use super::{NodeHandle, lock};
 
 /// A call that has waited this long no longer counts: it waits for a key, or for a group that is away.
-const STUCK: Duration = Duration::from_millis(500);
+pub const STUCK: Duration = Duration::from_millis(500);
 /// Calls that arrive within this time are counted together.
 const GRAIN: Duration = Duration::from_millis(25);
 

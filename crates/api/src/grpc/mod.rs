@@ -113,8 +113,8 @@ impl Api {
     fn admit<T>(&self, request: tonic::Request<T>) -> Result<(Self, Caller, T), Status> {
         self.takes_calls()?;
         let (_, mut extensions, message) = request.into_parts();
-        let caller = extensions.remove().expect("the route identifies its caller");
-        Ok((self.acting_for(&caller), caller, message))
+        let api = self.serving(&extensions);
+        Ok((api, extensions.remove().expect("the route identifies its caller"), message))
     }
 
     fn takes_calls(&self) -> Result<(), Status> {

@@ -32,7 +32,7 @@ impl FromRequestParts<Api> for Api {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, Infallible> {
-        Ok(api.acting_for(parts.extensions.get().expect("the route identifies its caller")))
+        Ok(api.serving(&parts.extensions))
     }
 }
 

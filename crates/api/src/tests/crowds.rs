@@ -1,6 +1,7 @@
 //! Clients that ask for more than a node can do, and what is left for the others.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::{convert::Infallible, pin::Pin, time::Duration};
 
@@ -15,11 +16,14 @@ use ledgerline_protocol::{
     Gathered, ReadPlan, Request, RequestId, Response, Tuning, TxnKey, Unavailable,
 };
 use prost::Message;
+use serde_json::json;
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
 use super::{TOPOLOGY, framed};
+use crate::channel::Multiplexed;
 use crate::{Api, Inbox, NodeHandle, channel, router};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -127,6 +131,25 @@ impl Stream {
     }
 }
 
+/// Reads over HTTP, on a connection that can carry many calls at once.
+struct Http2(Router, Arc<Multiplexed>);
+
+impl Http2 {
+    fn to(node: &Node) -> Self {
+        Self(node.router(), Arc::new(Multiplexed::new(Default::default())))
+    }
+
+    /// The task ends with the response's status.
+    fn read(&self, store: &str) -> JoinHandle<u16> {
+        let op = if store == "orders" { "doc.get" } else { "kv.get" };
+        let read = json!({"op": op, "store": store, "partition": "p", "key": "k"});
+        let body = Body::from(json!({"reads": [read], "timeout_ms": 1_000}).to_string());
+        let request = http::Request::post("/v1/reads").extension(self.1.clone());
+        let response = self.0.clone().oneshot(request.body(body).unwrap());
+        tokio::spawn(async { response.await.unwrap().status().as_u16() })
+    }
+}
+
 fn work() -> Encoded {
     Encoded::Read(Bytes::new())
 }
@@ -154,6 +177,41 @@ async fn a_stream_that_ignores_its_window_is_served_at_the_full_rate_and_in_time
     crowd.send(2_000, work(), 1_000);
     node.run(1, || crowd.send(0, work(), 1_000)).await;
     assert_eq!((crowd.turned_away, crowd.unanswered), (0, 0), "a later burst is taken whole");
+}
+
+#[tokio::test(start_paused = true)]
+async fn over_http_too_a_crowd_is_served_in_time_and_the_overload_ends_with_the_load() {
+    let mut node = Node::new();
+    let connections = [(); 2 * CAPACITY].map(|()| Http2::to(&node));
+    let surge = || connections.iter().for_each(|it| drop(it.read("seats")));
+    assert_busy_and_timely(node.run(4, surge).await);
+
+    let calm = || connections[..CAPACITY * 3 / 4].iter().map(|it| it.read("seats"));
+    node.run(1, || calm().for_each(drop)).await;
+    let mut calls = Vec::new();
+    let (_, longest_wait) = node.run(1, || calls.extend(calm())).await;
+    node.tick().await;
+    let statuses = futures_util::future::try_join_all(calls).await.unwrap();
+    assert!(statuses.iter().all(|&it| it == 200) && longest_wait <= TICK, "{longest_wait:?}");
+}
+
+/// As through a proxy. The orders shard answers once, and then no more.
+#[tokio::test(start_paused = true)]
+async fn calls_for_a_shard_that_is_away_keep_out_no_others_on_their_connection() {
+    let mut node = Node::new();
+    let (proxy, seats) = (Http2::to(&node), TOPOLOGY.shards()[0].id);
+    for tick in 0..3 * SECOND {
+        (0..CAPACITY / 2).for_each(|_| drop(proxy.read("orders")));
+        let buyer = proxy.read("seats");
+        sleep(TICK).await;
+        let is_answered = |request: &Request| {
+            tick == 0 || matches!(request, Request::Read(plan) if plan.parts[0].shard == seats)
+        };
+        let answered = Vec::from_iter(node.inbox.drain().filter(|it| is_answered(&it.1)));
+        let answer = Response::Gathered(Gathered::new(Timestamp(1)));
+        node.inbox.respond(answered.into_iter().map(|(id, ..)| (id, answer.clone())));
+        assert_eq!(buyer.await.unwrap(), 200, "after {tick} ticks");
+    }
 }
 
 #[tokio::test(start_paused = true)]

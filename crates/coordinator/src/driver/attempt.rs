@@ -10,7 +10,9 @@
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
-use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, SUSPEND_AFTER, TIMELY};
+use ledgerline_protocol::timing::{
+    GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, SUSPEND_AFTER, TIMELY, time_on_the_way,
+};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
     Unavailable, WritesHash, probe, work,
@@ -203,6 +205,7 @@ impl Attempt {
         cx: &mut Context,
     ) {
         let front = self.front();
+        let waited = self.trying_since.map_or(Duration::ZERO, |since| cx.now - since);
         for (at, branch) in self.plan.branches.iter().enumerate() {
             let leader = cx.shared.directory.leader_of(branch.shard);
             let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
@@ -217,7 +220,11 @@ impl Attempt {
                     *progress = Progress::Sent(leader.term, heard);
                     leader.term
                 }
-                Progress::Sent(term, _) if again => term,
+                Progress::Sent(term, _)
+                    if again && waited >= time_on_the_way(branch.body.len()) =>
+                {
+                    term
+                }
                 _ => continue,
             };
             let stage = Stage {

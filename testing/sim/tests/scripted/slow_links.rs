@@ -3,10 +3,11 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
-use ledgerline_model::NodeId;
+use ledgerline_history::Ask;
 use ledgerline_model::status::Standing;
+use ledgerline_model::{NodeId, Outcome};
 use ledgerline_node::Message;
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{Response, codec};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Bottleneck;
 use ledgerline_sim::cluster::platter::Directory;
@@ -112,4 +113,33 @@ fn a_probe_is_not_repeated_faster_than_its_link_carries_it() -> Result<()> {
     script.cluster.network.narrow(None);
     script.limit_disks(&[node], 1 << 30);
     script.finish()
+}
+
+/// At 20 Mbit/s the commit takes 1.2 s, to a decision leader from a gateway, or to a shard from that leader.
+#[test]
+fn a_large_commit_is_not_sent_again_while_it_is_on_its_way() -> Result<()> {
+    for (via, behind_the_link) in [(C0, C0), (C2, SEATS[0])] {
+        let mut script = Script::new();
+        let put = |key: u64| ops::put("block", &key.to_string(), &noise(200_000, key));
+        let ask = script.transaction((0..15).map(put).collect());
+        let copies = Rc::new(Cell::new(0));
+        let count = copies.clone();
+        // Held back, not narrowed, so that the copies alone are counted and nobody is deposed.
+        script.cluster.hold = Some(Box::new(move |(from, to), message: &Message| {
+            let is_copy =
+                [from, to].contains(&behind_the_link) && codec::encoded_len(message) > 2_000_000;
+            count.update(|it| it + u32::from(is_copy));
+            is_copy
+        }));
+        script.send(via, ask.clone(), ms(5_000));
+        script.run_for(ms(1_300));
+        ensure!(copies.get() == 1, "it was sent {} times", copies.get());
+        // It was lost after all.
+        script.lose_held();
+        script.run_for(ms(1_000));
+        let heard = script.call(C2, Ask::Lookup(ask.id().expect("it is a commit")), ms(500));
+        ensure!(matches!(heard, Some(Response::Decided(Outcome::Committed(_)))), "{heard:?}");
+        script.finish()?;
+    }
+    Ok(())
 }
