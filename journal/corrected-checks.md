@@ -920,3 +920,25 @@ The lying store in `lying.rs` fills in the answer's new fields with zeros. The g
 | On a disk with a capacity, a job's write that does not fit waits. It used to fail, and end the node. | A server waits. The restart could pass for a recovery, and made a stuck run go on for minutes. | Stricter: a node that stops for lack of room now fails the run. The random stories' full disks still fail the write. |
 | `so_it_does_if_it_cannot_punch_holes_in_those_runs` has such a file system from the start, and then writes more rows | It used to lose holes at the instant that it filled, which no file system does. And ballast that is given up would now pass for freed rows. | It has the same history and demands, and one more. It fails without the fix. |
 | The expected failure `writes_slow_down_but_do_not_stop_while_merges_are_slow` takes a step every six seconds, not two | With two it now passes on 21 seeds of 24, so it would change with the dice whichever way it was marked. | It makes the same demand, and the bug stays listed as open. A new test shows the part that is fixed. |
+
+## What became of the tests that had been eased
+
+| eased | now |
+|---|---|
+| The client's round trip of 360 ms was removed | Back, and passes: `a_round_trip_of_360_ms_holds_no_calls_back_once_the_window_has_grown`. |
+| Admission's overload test had 3 s for 1 | Back, and [passes](overload-is-noticed-late.md). |
+| The windows' fairness was loosened by 10% | Exact again. |
+| Expiry could catch up more slowly | Both tests are as they first were. |
+| `rush` avoided a coordinator behind a cut link | It draws any coordinator again, and its seed is among the regressions. |
+| Three more excuses of the simulator | [Looked at again](#three-excuses-of-the-simulator-looked-at-again), and kept, with an independent check's agreement. The old checks were wrong. |
+
+## Tests that had not been seen to fail
+
+The planted bugs run only the simulator, so these mistakes were made by hand. Each test failed with its mistake, and passes without.
+
+| test | the mistake |
+|---|---|
+| `a_connection_that_stops_in_the_middle_of_a_frame_holds_little` | Frames of 128 KiB again. Each connection held 102 KiB. |
+| `a_smaller_budget_allows_fewer_connections_but_never_too_few_for_ordinary_pools` | 16,384 connections whatever the budget. |
+| `a_connection_pauses_only_after_a_small_write_while_its_calls_are_turned_away` | A connection never pauses. And, apart from that, every connection does. |
+| `lone_calls_that_are_stuck_keep_out_no_others` | All lone calls share one window. |

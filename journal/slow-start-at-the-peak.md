@@ -4,17 +4,24 @@
 
 **How it shows.** At the peak, with every node on one machine, nodes took up to 12 s to start, and outcomes 11.5 s after a power cut.
 
-**Cause.** A node does not serve until it has read every file of each of its logs, past the page cache. That includes the files that are only waiting to be reused. At a sixteenth of the peak a
-decision group's replica had 29 to 41 MB of them, and a shard's 4 to 20. A cluster of full size has 210 replicas, so several gigabytes come from one disk. A coordinator reads its logs
-one after another, which fits its being the slowest. After a reboot, each node also read its tables into the page cache, at the same time.
+**Cause.** A node does not serve until it has read every file of each of its logs, past the page cache. That includes the files that are only waiting to be reused.
 
-Thirty nodes with 588 MB of logs and 1,337 MB of tables, on four cores, started in 0.42 to 0.57 s without that filling, and in 0.83 to 0.92 s with it. We have not traced a start at the peak itself.
+**Measured.** Thirty nodes, with eleven groups of five, were killed after 50 s at a tenth of the peak, and started together on four cores. They read 2.8 GB, nearly all of it logs, and the last was ready after 1.7 to 2.3 s.
+The coordinators came last, with about 200 MB each. It took 5 s of CPU time, mostly to copy those bytes and to fault in the memory for them. The tables cost next to nothing.
 
-**Tried.** A node now fills the page cache only after it has read its logs: `a_start_reads_its_logs_before_it_fills_the_page_cache`. That has not been run at the peak, where nodes that have started
-still compete with those that have not. To skip the files that are not needed would save perhaps half. But which are needed is known only from the newest frames, and the same reading is what finds
-an old or damaged disk, so that was left alone. With a disk for every few nodes, as in production, each has a hundred megabytes or two to read.
+A log goes round its files, so a replica has about 40 MB of them at any load. By calculation, the 210 replicas of a full cluster then read 8 GB or more, which is 5 s at the 1.6 GB/s seen here, and only half a second of 32 cores.
+So on one machine a start waits for the one disk. With a disk for every few nodes, as in production, each has a hundred megabytes or two to read. We have not traced a start at the peak itself.
 
-[A coordinator's work grew with the square of a backlog](short-pause-jams-commits.md), also when it applied its log again at a start. That is fixed, and may be part of the rest.
-It has not been measured again.
+**Fixed in part.** A log that had grown while a checkpoint was late, or a peer was away, kept all its files for ever if the disk had room, and every later start read them. Spare files beyond twice the usual size are now removed:
+`checkpoints::the_files_that_a_late_checkpoint_added_to_the_log_are_not_kept`. If checkpoints keep coming that late, files are made and removed again, which costs a decision group twice the writing for those.
+
+A node also fills the page cache only after it has read its logs: `a_start_reads_its_logs_before_it_fills_the_page_cache`. That took a start of thirty nodes from 0.9 to 0.5 s.
+
+**Not done.** To skip the files that are not needed would save perhaps half. But a file's first page would then have to vouch for the rest. If a disk lost that one write, the newest frames would go unread, and
+a damaged log would pass for a short one. More frequent checkpoints would make the logs smaller, at a price in the peak's writing that we could not measure.
+
+[Shards' inquiries could bury a backlog](inquiries-bury-an-overload.md), which may be why sales stayed low after a power cut. That is fixed too.
+[A coordinator's work grew with the square of a backlog](short-pause-jams-commits.md), also when it applied its log again at a start. That is fixed as well.
+The recorder's run at the peak has not been repeated with these fixes.
 
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.

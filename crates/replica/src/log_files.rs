@@ -9,6 +9,10 @@ use ledgerline_storage::PAGE_BYTES;
 
 use crate::{Finished, Replica, entries::weight, persist::Record, room::LEAST_BYTES};
 
+/// A start reads every file, needed or not. So however much room there is, no more spares are kept than make
+/// the log this many times its usual size. With less, every late checkpoint would have files made and removed.
+const AMPLE_TIMES: u64 = 2;
+
 /// The log is written again by moving its entries to new frames, the oldest first. Each file can be reused
 /// once it has none left, so that needs little room however long the log is.
 #[derive(Default)]
@@ -158,8 +162,10 @@ impl Replica {
         // Frames that are being moved can have a file sooner than the room from its removal.
         let is_rewriting = self.rewriting.owed_bytes > 0;
         let is_waiting = self.replacing.awaits_room() && !self.room.is_short();
-        if self.room.is_ample() && !self.is_tight() || is_waiting || is_rewriting {
+        if is_waiting || is_rewriting {
             u64::MAX
+        } else if self.room.is_ample() && !self.is_tight() {
+            AMPLE_TIMES * self.log_bytes_for(0)
         } else if self.is_group_refusing() && self.has_merge_left() && !self.is_freeing_room() {
             0
         } else {

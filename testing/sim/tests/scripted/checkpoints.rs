@@ -100,3 +100,23 @@ fn a_checkpoint_is_urgent_only_while_checkpoints_have_fallen_behind() -> Result<
     ensure!(script.cluster.urgent_checkpoints == 1, "they stay urgent");
     script.finish()
 }
+
+/// The next start would have to read them all.
+#[test]
+fn the_files_that_a_late_checkpoint_added_to_the_log_are_not_kept() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    (setup.tuning.checkpoint_log_bytes, setup.tuning.segment_bytes) = (64 << 10, 16 << 10);
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    let log_bytes_after = |script: &mut Script, sales| {
+        (0..sales).try_for_each(|_| script.commit(C0, sale()))?;
+        script.run_for(ms(2_000));
+        script.storage(node).map(|it| it.log_disk_bytes)
+    };
+    let usual = log_bytes_after(&mut script, 60)?;
+    script.cluster.stall(node, &[Lane::Checkpoint]);
+    ensure!(log_bytes_after(&mut script, 300)? > 6 * usual, "{LOST_TRACK}");
+    script.cluster.stall(node, &[]);
+    let after = log_bytes_after(&mut script, 60)?;
+    ensure!(after <= 3 * usual, "the log has {after} bytes, and had {usual}");
+    script.finish()
+}
