@@ -22,6 +22,10 @@ common witness such as the catalog, could stop the second. That is not built: a 
 
 A suspended leader that was replaced had a like gap, [which is closed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write).
 
+**A resumed majority** whose clocks show nothing goes on under the same leader, in the same term, so [its outline](two-histories-share-a-term.md) is that of the first history. Only checksums differ, and those leave with the log.
+If it has trimmed that far when a replica with the lost commits returns, that replica is overwritten. To tell, it would have to keep a checksum of every entry since an absent member's mark, without bound, or a sample of them, which can miss.
+Neither is built. Expected to fail: `forks::a_resumed_majority_does_not_overwrite_a_third_that_had_more_from_the_same_leader`.
+
 Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
 Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.

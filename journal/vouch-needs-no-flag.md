@@ -29,7 +29,7 @@ The group waits, as it should. After a vouch with no flag, `resolve` said that t
 **Fix** (`crates/node/src/admin.rs`). The order now says which risk the operator takes, and the node refuses any other. `POST /v1/node/groups/{group}/vouch` takes none unless it has `?accept_loss=true`.
 The command prints the risk before it gives the order.
 
-An order that takes no risk is obeyed in one case: a *shard's* replica has lost data, both others have answered it, and one that has lost nothing has every marked entry. That is how scripts repair two wiped store disks, and it has been made harmless.
+An order that takes no risk is obeyed in one case: a *shard's* replica has lost data, both others have answered it, and one that has lost nothing has a whole table and every marked entry. That is how scripts repair two wiped store disks, and it has been made harmless.
 A decision group keeps each commit until the shard has logged it, so a leader that lacks one finds a gap in the feed, and halts. Ending the halt needs the flag. And this order, unlike the others, voids no mark and overrules no history, so the missing disks can still be put back.
 
 **Considered and dropped.** Asking the shards before a decision group's vouch. A shard's leader holds the keys of a commit that it has not heard of, but only in memory, so after its restart nobody knows. An abort that a client was told of leaves no trace at all.
@@ -46,4 +46,6 @@ Every message between the catalog's replicas now passes it on. It is not logged,
 **Cost.** A script that calls `vouch --name`, or the HTTP route, needs a flag in every other case. `vouch --rebooted --yes` is as before. The command waits up to 2 s for nodes that do not answer.
 The peer protocol has one more order and one more byte in each message between replicas, within version 7.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read it, and gave the order that takes no risk to shards under load, in 1,200 simulated runs with wipes, restores, pauses and cuts. No answer was wrong.
+It found that the order was obeyed [though the third replica was still copying](last-replica-is-hollow.md), and that a vouch for a rebooted replica took no generation. Both are fixed.
+If the missing disks are put back after a halt, `status` may report two histories, though the second has only an empty entry. That is left: it errs towards asking.

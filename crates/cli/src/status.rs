@@ -179,6 +179,7 @@ impl View<'_> {
         let lost = those(|standing| matches!(standing, Some(Standing::Suspect { lost: true, .. })));
         let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
         let behind = those(|standing| matches!(standing, Some(Standing::CatchingUp { .. })));
+        let copying = those(|standing| standing == Some(&Standing::Copying));
         let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
         let cure = self.members(group).cure();
         match (&down[..], &lost[..], &suspect[..]) {
@@ -193,6 +194,10 @@ impl View<'_> {
                  commits. Choose a node that has the one to keep, and run `ledgerline vouch --name NAME --accept-loss`."
                     .into()
             }
+            ([], _, _) if let [copying, ..] = &copying[..] && self.members(group).any(has_a_table).is_none() => format!(
+                "no replica has a whole table, since {copying} was copying one when the others lost their \
+                 data. Restore one of their disks. No vouch can help."
+            ),
             _ if lost.len() == group.members.len() => {
                 let end = |node: &NodeId| self.replica(group, *node).map(|it| it.last_index);
                 let furthest = group.members.into_iter().max_by_key(end).expect("it has members");
@@ -325,6 +330,10 @@ impl View<'_> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+fn has_a_table(replica: &ReplicaStatus) -> bool {
+    replica.standing != Standing::Copying && !replica.storage.has_lost_data
 }
 
 fn is_only_behind(replica: &ReplicaStatus) -> bool {

@@ -399,3 +399,28 @@ fn a_fork_is_seen_after_many_elections_by_a_replica_that_has_only_a_copy() -> Re
     [d, e].into_iter().for_each(|node| script.expect_a_choice(node, group));
     Ok(())
 }
+
+/// Every machine but the third is resumed from a snapshot of its memory, and no clock shows it. So one
+/// leader goes on in one term, with one tag. Runs are deterministic: a second one is such a snapshot.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "the seat is sold twice")]
+fn a_resumed_majority_does_not_overwrite_a_third_that_had_more_from_the_same_leader() {
+    let (seats, c) = (GroupId(2), SEATS[2]);
+    let [mut first, mut resumed] = [(); 2].map(|()| {
+        let mut script = Script::forgetful(3_600);
+        script.sell_seat("1").unwrap();
+        script
+    });
+    first.sell_seat("2").unwrap();
+    let [.., files] = first.back_up(seats);
+
+    resumed.cluster.cut_power(c);
+    resumed.sell_other_seats().unwrap();
+    resumed.cluster.has_lost_data = true;
+    resumed.expect_exposure(&SEATS, seats);
+    resumed.boot_from(c, seats, files);
+    resumed.run_for(ms(5_000));
+    let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "2", "bob")]);
+    assert!(sale.is_err(), "the seat is sold twice, though a replica that knew better is back");
+}

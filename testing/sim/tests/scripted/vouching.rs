@@ -98,6 +98,25 @@ impl Script {
         disks
     }
 
+    /// The third replica of seats is still copying its table when the other two lose their disks.
+    fn leave_only_a_hollow_replica() -> Result<Self> {
+        let (mut script, hollow) = (Self::forgetful(3_600), SEATS[2]);
+        script.sell_seat("1")?;
+        script.cluster.crash(hollow);
+        for seat in ["2", "3", "4"] {
+            script.sell_seat(seat)?;
+            script.run_for(ms(500));
+        }
+        script.hold(|_, message| message.contains("Chunk"));
+        script.cluster.start(hollow);
+        let is_copying = |it: &mut Self| it.standing(hollow) == Some(Standing::Copying);
+        script.until(script.now() + ms(3_000), "it is hollow", is_copying)?;
+        script.run_for(ms(500));
+        script.lose_two_disks_of_seats();
+        script.lose_held();
+        Ok(script)
+    }
+
     fn takes_a_safe_word(&mut self, node: NodeId) -> bool {
         let word = Admin::VouchIfSafe(self.group_of(node));
         matches!(self.cluster.admin(node, word), Some(Response::Done))
@@ -144,6 +163,41 @@ fn a_shard_that_needed_no_flag_halts_and_can_still_have_its_disks_back() -> Resu
     script.cluster.admin(a, Admin::Vouch(seats));
     script.wait(ms(5_000), |sim| sim.cluster.leader(seats).context("nobody serves"))?;
     script.finds_sold(&["1"])
+}
+
+#[test]
+fn a_third_that_is_still_copying_does_not_cover_for_two_lost_disks() -> Result<()> {
+    let mut script = Script::leave_only_a_hollow_replica()?;
+    ensure!(!script.takes_a_safe_word(SEATS[0]), "no table has the sales, and it needs no flag");
+    Ok(())
+}
+
+// Known issue: last-replica-is-hollow
+#[test]
+#[should_panic(expected = "no vouch gets it going")]
+fn a_group_whose_last_replica_is_still_copying_goes_on_once_the_loss_is_accepted() {
+    let mut script = Script::leave_only_a_hollow_replica().unwrap();
+    for node in [SEATS; 3].concat() {
+        script.cluster.admin(node, Admin::Vouch(GroupId(2)));
+        script.run_for(ms(2_000));
+    }
+    let sale = script.commit_unlogged(C0, vec![ops::take("block", "9", "bob")]);
+    assert!(sale.is_ok(), "no vouch gets it going");
+}
+
+/// Its machine may have a twin, which a later generation shuts out.
+#[test]
+fn a_replica_that_is_vouched_for_takes_a_generation() -> Result<()> {
+    let (mut script, [away, rebooted, _]) = (Script::new(), SEATS);
+    let generation =
+        |it: &mut Script| Some(it.cluster.replica(rebooted, GroupId(2))?.storage.generation);
+    let before = generation(&mut script);
+    [away, rebooted].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.cluster.start(rebooted);
+    script.run_for(ms(500));
+    script.vouch_for_rebooted(&[rebooted]);
+    ensure!(generation(&mut script) > before, "it has the generation that it had");
+    script.finish()
 }
 
 /// The word takes a second to have its effect. It must not outlast the next power cut, though.
