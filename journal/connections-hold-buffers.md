@@ -14,4 +14,4 @@ There was a deadline already: a connection that has stalled cannot answer the pi
 
 **What stays.** This is a bound and not a count. It comes on top of what the replicas have, and the worst case is an estimate. One token can still take all of the callers' connections.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check found that [small frames held far more](small-frames-keep-large-buffers.md), which is fixed.

@@ -10,7 +10,8 @@ The most that have ever waited, beyond 256, are charged to a budget of their own
 
 **Tests.** `hostile::small_frames_on_a_stream_that_cannot_be_read_are_charged_for_what_lies_between_them`, and `slots_are_charged_for_as_long_as_the_connection_lasts`.
 
-**Cost.** A few atomic additions for each read of a socket. While 128 MiB of slots are taken, a connection on which more frames wait than ever before, and over 256, is closed.
+**Cost.** A few atomic additions for each read of a socket. While 128 MiB of slots are taken, a connection on which more frames wait than ever before, and over 256, is asked to close, and has 5 s.
 A connection is looked at four times a second, and can hold what it sends in between.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** The same check repeated both attacks: the node hung up at 240 MB, and 200 connections held 106 MB. It then broke the first version of the fix. Strangers could take all the slots, and an honest
+stream was then cut after any pause. A stranger now takes none, and a caller is given notice: `a_stranger_takes_none_of_the_slots_that_callers_share`.

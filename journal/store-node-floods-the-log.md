@@ -10,4 +10,4 @@
 
 **Cost.** Not every disconnection of a flapping link is logged.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** The same check repeated its attack, and the log grew by 266 bytes.

@@ -2,8 +2,8 @@
 //!
 //! A connection is a [stranger](crate::stranger) until a request on it has shown an application's or
 //! an operator's token. Strangers have few places and little time, and the oldest gives way to a
-//! newcomer. So a flood costs bounded memory, displaces no caller, and cannot keep new ones out just
-//! by sitting there. Callers never take the strangers' places: when theirs are full, a newcomer is served
+//! newcomer. So a flood costs bounded memory, displaces no caller, and makes a new one wait only for its turn,
+//! among some thousand a second. Callers never take the strangers' places: when theirs are full, a newcomer is served
 //! as a stranger. So an application that leaks connections shuts out neither operators nor health checks.
 
 use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Duration};
@@ -202,6 +202,7 @@ impl Door {
         };
         tokio::select! {
             () = unwelcome => {}
+            () = standing.inflow.dismissed() => {}
             () = self.api.node.leaving() => {}
         }
     }

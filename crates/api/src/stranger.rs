@@ -140,6 +140,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut sip))?;
         buffer.put_slice(sip.filled());
         self.count(sip.filled());
+        if self.standing.inflow.needs_shared_slots() {
+            return Poll::Ready(Err(io::Error::other("a stranger sends frames that nobody takes")));
+        }
         self.has_just_read = true;
         Poll::Ready(Ok(()))
     }
@@ -220,5 +223,19 @@ mod tests {
         assert_eq!([read(), read(), read()], [Some(SIP_BYTES), None, Some(SIP_BYTES)]);
         welcome(&standing);
         assert_eq!(read(), Some(3 * SIP_BYTES));
+    }
+
+    #[test]
+    fn a_stranger_takes_none_of_the_slots_that_callers_share() {
+        let frames = [0, 0, 1, 0, 0, 0, 0, 0, 1, 7].repeat(1_000);
+        let sent = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frames].concat();
+        let mut stream = Sipped::new(&sent[..], Arc::default());
+        let is_hung_up_on = (0..10).any(|_| {
+            let (mut bytes, mut context) = ([0; SIP_BYTES], Context::from_waker(Waker::noop()));
+            let polled =
+                Pin::new(&mut stream).poll_read(&mut context, &mut ReadBuf::new(&mut bytes));
+            matches!(polled, Poll::Ready(Err(_)))
+        });
+        assert!(is_hung_up_on);
     }
 }

@@ -33,6 +33,8 @@ const STREAM_BYTES: usize = 256 << 10;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A connection for which there is no room may be behind for so long, as any busy one sometimes is.
 const GRACE: Duration = Duration::from_secs(1);
+/// One for whose slots there is no room has this long to finish its calls. Only its end frees them.
+const NOTICE: Duration = Duration::from_secs(5);
 /// As long as a call may take, and as long as a client may leave its answers uncollected.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -59,6 +61,7 @@ pub struct Inflow {
     most_frames: AtomicUsize,
     readers: Mutex<Vec<Weak<Reader>>>,
     stirred: Notify,
+    dismissal: Notify,
 }
 
 #[derive(Default)]
@@ -94,6 +97,15 @@ impl Inflow {
         }
     }
 
+    pub fn needs_shared_slots(&self) -> bool {
+        self.most_frames.load(Relaxed) > FREE_SLOTS
+    }
+
+    /// Returns when the connection should finish its requests and close.
+    pub async fn dismissed(&self) {
+        self.dismissal.notified().await;
+    }
+
     pub fn take_frame(&self) {
         let _ = self.waiting_frames.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
     }
@@ -108,6 +120,19 @@ impl Inflow {
 
     /// Returns once the connection has been behind for too long, or `budget` has no room for it.
     pub async fn overflowed(&self, budget: &Budget) {
+        let lacks_slots = Notify::new();
+        let notice = async {
+            lacks_slots.notified().await;
+            self.dismissal.notify_one();
+            sleep(NOTICE).await;
+        };
+        tokio::select! {
+            () = self.watch(budget, &lacks_slots) => {}
+            () = notice => {}
+        }
+    }
+
+    async fn watch(&self, budget: &Budget, lacks_slots: &Notify) {
         // What had arrived by the last look, and how much of that is known to have been read.
         let (mut seen, mut read) = (0, 0);
         let (mut caught_up, mut charge) = (Instant::now(), None);
@@ -121,7 +146,7 @@ impl Inflow {
             let (arrived, recent) =
                 (self.arrived.load(Relaxed), self.recent_frames.swap(0, Relaxed));
             if !self.pay_for_slots(&mut slots, budget) {
-                return;
+                lacks_slots.notify_one();
             }
             drop(charge.take());
             if let streams @ 1.. = self.streams_behind() {
@@ -232,10 +257,13 @@ mod tests {
         let others = async {
             sleep(2 * PATIENCE).await;
             let busy = after_bursts(1_000, FREE_SLOTS);
-            [lasts(&busy, &budget, GRACE).await, lasts(&second, &budget, GRACE).await]
+            assert!(lasts(&busy, &budget, 2 * NOTICE).await && !busy.needs_shared_slots());
+            let began = Instant::now();
+            let asked = timeout(GRACE, second.dismissed());
+            assert_eq!(tokio::join!(lasts(&second, &budget, 2 * NOTICE), asked), (false, Ok(())));
+            assert!(began.elapsed() >= NOTICE, "it had no time to finish its calls");
         };
-        let outcomes = tokio::join!(lasts(&first, &budget, 3 * PATIENCE), others);
-        assert_eq!(outcomes, (true, [true, false]));
+        assert!(tokio::join!(lasts(&first, &budget, 3 * PATIENCE), others).0);
         assert_eq!(budget.slots.available_permits(), 100);
     }
 }
