@@ -136,11 +136,6 @@ impl Attempt {
         self.progress.iter().any(|progress| *progress != Progress::Idle)
     }
 
-    /// A shard whose leader has been fenced since it was sent its branch.
-    fn fenced_shard(&self, fences: &[Term]) -> Option<GroupId> {
-        self.shard_behind(|shard| fences[usize::from(shard.0)])
-    }
-
     /// A shard whose branch went to a leader of an earlier term than the one given.
     fn shard_behind(&self, term_of: impl Fn(GroupId) -> Term) -> Option<GroupId> {
         let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
@@ -243,12 +238,10 @@ impl Attempt {
     }
 }
 
-/// Tells the shard's leader of a fence that is not a takeover's here. It may be from a history that the
-/// shard has given up, and then no election would ever pass it.
-fn supersede(shard: GroupId, fence: Term, cx: &mut Context) {
-    if let Some(leader) = cx.shared.directory.leader_of(shard).filter(|it| it.term < fence) {
-        cx.shared.send(leader.node, ToShard::Superseded(fence));
-    }
+/// The catalog's counts too. A shard's new leader has no fence in a group that is suspended, and a predecessor
+/// that is resumed from a snapshot may have forgotten the suspension.
+fn fence_of(shard: GroupId, fences: &[Term], cx: &Context) -> Term {
+    fences[usize::from(shard.0)].max(cx.shared.stamper.fence_of(shard))
 }
 
 impl Driver {
@@ -297,13 +290,9 @@ impl Driver {
         }
         if reply == Reply::Queued {
             return;
-        } else if term < self.fences[usize::from(shard.0)] {
+        } else if term < fence_of(shard, &self.fences, cx) {
             probe!("a fenced leader replies");
-            if self.recalled.contains(&shard) {
-                supersede(shard, self.fences[usize::from(shard.0)], cx);
-            }
-            cx.shared.directory.doubt(shard);
-            return self.restart(sequence, cx);
+            return self.restart_fenced(sequence, shard, cx);
         }
         if let Reply::Voted(vote) = reply {
             if cx.now - attempt.phase_began >= SUSPEND_AFTER {
@@ -348,10 +337,9 @@ impl Driver {
         let attempt = self.attempts.get_mut(&sequence).expect("it is live");
         if !blame::implies_good_reads(reason, &attempt.plan) {
             self.abort(sequence, reason, op, cx);
-        } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
+        } else if let Some(shard) = attempt.shard_behind(|it| fence_of(it, &self.fences, cx)) {
             probe!("a confirmed read is fenced before an operation is blamed");
-            cx.shared.directory.doubt(shard);
-            self.restart(sequence, cx);
+            self.restart_fenced(sequence, shard, cx);
         } else if attempt.blame.is_at_one_instant() {
             self.abort(sequence, reason, op, cx);
         } else {
@@ -379,17 +367,9 @@ impl Driver {
             return;
         };
         self.admission.answered(Topology::CATALOG, sequence, cx.now);
-        if let Some(shard) = attempt.fenced_shard(&self.fences) {
+        if let Some(shard) = attempt.shard_behind(|it| fence_of(it, &self.fences, cx)) {
             probe!("a vote is fenced before its commit");
-            cx.shared.directory.doubt(shard);
-            return self.restart(sequence, cx);
-        } else if let Some(shard) = attempt.shard_behind(|it| cx.shared.stamper.fence_of(it)) {
-            // A successor has no fence in a group that is suspended, and a leader that is resumed from
-            // a snapshot may have forgotten the suspension.
-            probe!("the catalog knows that a vote is fenced");
-            supersede(shard, cx.shared.stamper.fence_of(shard), cx);
-            cx.shared.directory.doubt(shard);
-            return self.restart(sequence, cx);
+            return self.restart_fenced(sequence, shard, cx);
         } else if attempt.plan.snapshot >= Some(at) {
             // The client made the snapshot up, so nobody can say what it would have read.
             return self.abort(sequence, Reason::Conflict, None, cx);
@@ -521,6 +501,19 @@ impl Driver {
         }
         let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
         self.turn_away(plan.key, Unavailable::TimedOut, cx);
+    }
+
+    /// A fence that no takeover has set here may be from a history that the shard has given up. No election
+    /// would pass it unless the shard were told.
+    fn restart_fenced(&mut self, sequence: u64, shard: GroupId, cx: &mut Context) {
+        let fence = fence_of(shard, &self.fences, cx);
+        if (self.recalled.contains(&shard) || fence > self.fences[usize::from(shard.0)])
+            && let Some(leader) = cx.shared.directory.leader_of(shard).filter(|it| it.term < fence)
+        {
+            cx.shared.send(leader.node, ToShard::Superseded(fence));
+        }
+        cx.shared.directory.doubt(shard);
+        self.restart(sequence, cx);
     }
 
     fn restart(&mut self, sequence: u64, cx: &mut Context) {

@@ -239,7 +239,7 @@ impl Takeover {
             let suspension = cx.state.suspended.get(&group);
             let is_suspended = suspension.is_some();
             let may_go_on = cx.now - since >= WAIT_FOR_THE_SUSPENDED
-                && suspension.is_some_and(|it| !cx.replica.may_have_gone_back_since(&it.lineage));
+                && suspension.is_some_and(|it| it.lineage == cx.replica.lineage());
             if is_suspended && feed.is_complete && !std::mem::replace(&mut feed.is_lifted, true) {
                 probe!("a suspended group answers a new shard leader in time");
                 batches.lift(group, cx);

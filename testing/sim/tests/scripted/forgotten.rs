@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology};
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology, kv};
 use ledgerline_protocol::Response;
 use ledgerline_sim::cluster::{Cluster, network::both_ways};
 use ledgerline_sim::{clients::ops, ms};
@@ -24,16 +24,19 @@ impl Script {
 }
 
 /// The group has lost no commit, only the fence of the shard's second leader. That one has sold the seat
-/// through the other group, while the first leader slept.
+/// through the other group, and freed another, while the first leader slept. A refusal needs no timestamp,
+/// so the catalog's fence does not stop that.
 #[test]
 fn a_restored_decision_group_takes_no_vote_from_a_deposed_shard_leader() -> Result<()> {
     for (has_a_leader, elects_again) in [(true, false), (true, true), (false, false)] {
         let mut script = Script::with_two_decision_groups();
+        script.sell_seat("0")?;
         let backup = script.back_up(GROUP);
         script.cluster.pause(SEATS[0]);
         script.cut(&SEATS[..1], &[&SEATS[1..], &COORDINATORS].concat());
         script.run_for(ms(2_000));
-        let sale = script.led_by(C0, vec![ops::take("block", "1", "ann")]);
+        let refund = ops::kv("block", "0", kv::Change::Delete, None);
+        let sale = script.led_by(C0, vec![ops::take("block", "1", "ann"), refund]);
         script.decide(C0, sale)?;
         script.run_for(ms(500));
         if !has_a_leader {
@@ -49,7 +52,12 @@ fn a_restored_decision_group_takes_no_vote_from_a_deposed_shard_leader() -> Resu
 
         script.cluster.network.mend(&both_ways(&SEATS[..1], &COORDINATORS));
         script.cluster.resume(SEATS[0], ms(0));
+        script.hold(|_, message| message.contains("Stamped"));
+        let free = script.led_by(C2, vec![ops::take("block", "0", "bob")]);
         let sale = script.led_by(C2, vec![ops::take("block", "1", "bob")]);
+        script.send(C2, free, ms(2_000));
+        script.run_for(ms(150));
+        script.release();
         let response = script.call(C2, sale, ms(2_000));
         let is_sold = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
         ensure!(!is_sold, "it is sold twice");

@@ -10,7 +10,7 @@ use ledgerline_protocol::{Admin, Place, Response, ToCoordinator, ToShard, codec}
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{clients::ops, ms};
 
-use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 const GROUP: GroupId = GroupId(1);
 const COORDINATORS: [NodeId; 3] = [C0, C1, C2];
@@ -82,6 +82,16 @@ fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_b
 /// It has not rebooted, and it shares nothing with the group that made the later sales.
 #[test]
 fn a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election() -> Result<()> {
+    halts_though_resumed(&COORDINATORS)
+}
+
+/// So no second store can bear the first one out.
+#[test]
+fn so_it_does_if_every_other_store_has_gone_back_with_it() -> Result<()> {
+    halts_though_resumed(&[COORDINATORS, PAYMENTS, ORDERS].concat())
+}
+
+fn halts_though_resumed(nodes: &[NodeId]) -> Result<()> {
     // Runs are deterministic, so the second is a snapshot of the first.
     let (mut script, mut snapshot) = (Script::with_a_sale()?, Script::with_a_sale()?);
     script.form_anew_and_sell()?;
@@ -91,12 +101,12 @@ fn a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election() ->
     script.run_for(ms(500));
 
     let gone_back = script.now() - snapshot.now();
-    for node in COORDINATORS {
+    for &node in nodes {
         snapshot.cluster.pause(node);
         script.cluster.pause(node);
         std::mem::swap(script.cluster.host(node), snapshot.cluster.host(node));
     }
-    for node in COORDINATORS {
+    for &node in nodes {
         script.cluster.reconnect(node);
         script.cluster.resume_unaware(node, gone_back);
     }

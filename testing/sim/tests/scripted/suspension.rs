@@ -227,10 +227,11 @@ fn a_shard_whose_machines_have_all_rebooted_waits_even_for_a_suspended_group() -
 }
 
 /// The third replica is cut off while its log says that the group is suspended, and never reboots. Either
-/// both others come back on backups, or one does and an operator takes it for merely rebooted.
+/// both others come back on backups, of which one may not reach it, or one does and an operator takes that
+/// for merely rebooted.
 #[test]
 fn a_laggard_that_leads_old_disks_waits_even_for_a_suspended_group() -> Result<()> {
-    for restored in [2, 1] {
+    for (restored, reached) in [(2, 2), (2, 1), (1, 1)] {
         let mut script = Script::with_unheard(Vec::new())?;
         script.run_for(ms(2_000));
         let seats = script.group_of(SEATS[0]);
@@ -247,7 +248,7 @@ fn a_laggard_that_leads_old_disks_waits_even_for_a_suspended_group() -> Result<(
             script.cluster.swap_files(node, seats, files);
             script.cluster.start(node);
         }
-        script.cluster.network.heal();
+        script.cluster.network.mend(&both_ways(&SEATS[2..], &SEATS[..reached]));
         script.run_for(ms(1_000));
         script.vouch_for_rebooted(&SEATS[..2 - restored]);
         script.run_for(ms(3_000));
@@ -259,8 +260,8 @@ fn a_laggard_that_leads_old_disks_waits_even_for_a_suspended_group() -> Result<(
 }
 
 /// No clock shows that, and its connection to the silent group's leader has carried nothing since the snapshot.
-#[test]
-fn a_leader_that_is_resumed_from_before_a_suspension_sells_no_seat_again() -> Result<()> {
+/// The successor has sold seat 1, and freed seat 0.
+fn resumed_from_before_a_suspension() -> Result<Script> {
     let settled = || {
         let mut script = Script::with_two_decision_groups();
         script.commit(C2, vec![ops::take("block", "0", "zoe")]).expect("nothing is wrong yet");
@@ -277,14 +278,36 @@ fn a_leader_that_is_resumed_from_before_a_suspension_sells_no_seat_again() -> Re
     script.cluster.pause(old);
     script.cut(&[old], &[C1, C2, SEATS[1], SEATS[2]]);
     script.run_for(ms(1_500));
-    ensure!(script.commits(C2, ops::take("block", "1", "ann")), "{LOST_TRACK}");
+    let ask = script.led_by(C2, vec![ops::take("block", "1", "ann"), refund("0")]);
+    script.decide(C2, ask)?;
 
     script.cluster.network.mend(&both_ways(&[C0], &[old]));
     script.cluster.thaw(settled().cluster.freeze(old), WallClock::Behind);
-    let is_news = |it: &str| it.contains("Fence") || it.contains("Leads(");
-    script.hold(move |(from, _), message| SEATS[1..].contains(&from) && is_news(message));
+    Ok(script)
+}
+
+fn is_news_of_the_successor((from, _): Link, message: &str) -> bool {
+    SEATS[1..].contains(&from) && (message.contains("Fence") || message.contains("Leads("))
+}
+
+#[test]
+fn a_leader_that_is_resumed_from_before_a_suspension_sells_no_seat_again() -> Result<()> {
+    let mut script = resumed_from_before_a_suspension()?;
+    script.hold(is_news_of_the_successor);
     ensure!(!script.commits(C0, ops::take("block", "1", "eve")), "a seat is sold twice");
     Ok(())
+}
+
+/// A refusal does not wait for a timestamp, and so not for the catalog's fences.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "a free seat is called taken")]
+fn nor_does_it_refuse_a_seat_that_has_come_free() {
+    let mut script = resumed_from_before_a_suspension().unwrap();
+    script.hold(|link, it| is_news_of_the_successor(link, it) || it.contains("Stamped"));
+    let sale = script.led_by(C0, vec![ops::take("block", "0", "eve")]);
+    let response = format!("{:?}", script.call(C0, sale, ms(200)));
+    assert!(!response.contains("ConditionFailed"), "a free seat is called taken");
 }
 
 /// The election is as long a silence as a suspension needs, and lifting that would take the disks' time.
@@ -317,7 +340,8 @@ fn a_shard_halts_if_a_suspended_group_comes_back_without_its_commits() -> Result
     script.run_for(ms(500));
     script.hold(is_between_it_and_the_seats);
     script.run_for(ms(2_000));
-    script.replace_the_leader_of_seats()?;
+    script.cluster.crash(SEATS[0]);
+    script.await_leader(script.group_of(SEATS[0]))?;
 
     script.swap(SILENT, backup, Cluster::cut_power);
     script.lose_held();
