@@ -18,16 +18,17 @@ Only a leader whose fence is in the group may suspend it, or lift that.
 - *Refusals are true.* The group may still accept one from an old leader. That was made before the suspension, so before any successor served, and a successor counts every key as read by its predecessors.
 - *Reads and timestamps.* An inherited vote keeps its bound on the commit's timestamp. So a read waits for it just as at the old leader, and a counter's versions keep a true floor. Reads are fenced in the catalog, which is never suspended.
 - *An inquiry's "aborted" is true.* A commit leaves the feed only when the shard has logged it, which takes a lifting, and so a fence against whoever might still ask.
-- *Old disks are still found.* A shard that has gone back could have lost the lifting. So a suspension records the generations of the shard's disks, and counts for nothing once a majority of them have rebooted or been replaced, or any has been vouched for. A group that comes back with a feed that does not fit makes the leader hand over, and the next one halts.
+- *Old disks are still found.* A shard that has gone back could have lost the lifting. That takes a replica that was let in without verified answers, or by a vouch. The replicas' marks date the last such event, and a suspension from before it counts for nothing. A group that comes back with a feed that does not fit makes the leader hand over, and the next one halts.
   A group's roll call is answered as before, with the commits that wait for a lifting counted in.
 - *A leader that is resumed from a snapshot* may have forgotten the suspension. After any new connection it already put off new branches until a majority had confirmed it. Now it does so with those that were waiting, too.
-  And a group commits on no vote of a leader that the catalog has fenced, which it hears with each timestamp. After a vote that took 300 ms or more, it asks afresh.
-  What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption, and the leader votes before it has a successor.
+  And a group takes no word of a leader that the catalog has fenced, which it hears with each timestamp. After a vote that took 300 ms or more, it asks afresh.
+  What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption. The leader can then vote before it has a successor, or have a refusal accepted before the next timestamp comes,
+  which a fence in the group would have stopped. Likewise a follower that goes back unnoticed to the time of a suspension can help to forget the lifting, which then shows only when the group answers.
 
 **What stays open.** A decision group and the shard's leader fail together, or within about 350 ms. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
 The shard's other replicas hold the same bytes in both, whichever seat it was. So they can serve no key. Only a vote that is logged before it is given would tell them, which is a second forced write in every commit.
 
-A shard also still waits if a majority of its own machines have rebooted since the suspension, or after a vouch, or if its leader made none: because its log was slow or short of room, or the votes took over 8 MiB (less with more than four groups).
+A shard also still waits if two of its own machines have rebooted together since the suspension, or after a vouch, or if its leader made none: because its log was slow or short of room, or the votes took over 8 MiB (less with more than four groups).
 With [groups that have every coordinator](coordinator-majority-is-not-enough.md), none of this can happen while a majority of them is up.
 
 **Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and fourteen planted bugs go with them.
@@ -42,7 +43,7 @@ The simulator's new story, `hush`, silences groups under load while leaders chan
 | votes are not inherited | 0 | 2,993 | 6,287 | 874 | 6 |
 | the entry overtakes commits | 0 | 1,733 | 2,984 | 883 | 423 |
 
-**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`.
+**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`, and for the refusal, `suspension::nor_does_it_refuse_a_seat_that_has_come_free`.
 
 **Cost.** Each decision leader sends each shard ten small messages a second, where it sent two. A silence of 300 ms, which an election can take, costs every shard three log entries, and the group's first branches and decisions afterwards wait for the last.
 The first entry only times the log. If it takes over 100 ms, the shard suspends the group only after two seconds of silence.
@@ -53,5 +54,7 @@ Branches that were queued at the shard are dropped, as are those that reach a su
 **Checked.** An independent check read an earlier version, and found no hole in the two rules. In the simulator it sold a seat twice in two ways, and found a delay. Each now has its test:
 
 - A leader was resumed from before the suspension, and the group, which had no fence against it, took its vote. Hence the catalog's fence.
-- Only a reboot of the whole shard voided a suspension, and a laggard that had never rebooted led two old disks. Hence the generations.
+- Only a reboot of the whole shard voided a suspension, and a laggard that had never rebooted led two old disks. Counting the disks' generations was not enough either: an old disk can let another in without taking one. Hence the date in the marks.
 - An ordinary election of a decision leader cost three syncs of a shard with slow disks, up to 4.7 s. Hence the timed entry.
+
+With the date in the marks, 3,000 of its random runs with old and lost disks of a shard gave no wrong answer.
