@@ -705,7 +705,7 @@ More changes came of reading every test for such races. None of those tests had 
 | The Python tests | The HTTP libraries are pinned, and the limit on open files is raised. |
 
 An independent check found the cluster test and the console's as strict as before. It objected that a script which died without a traceback was skipped, and approved the mended version.
-It also objected that `test_recorder` at first excused lost data in any late run. That was narrowed as it asked, and not read again.
+It also objected that `test_recorder` at first excused lost data in any late run. That was narrowed as it asked, and another check accepted it, and the later change that counts low sales as the bug showing. It noted that a run whose data could not be read at the end still excuses a lost row or unequal digests.
 
 ## A roll call's answers bear a nonce
 
