@@ -28,7 +28,7 @@ reaches it, it votes for the same seat in another group, whose leader has heard 
 | A follower, any one | No. One can confirm the first vote, and the other the second. |
 | One follower for the whole term | Sound, but each pause or restart of that follower would cost the shard an election and a takeover. Not built. |
 | The catalog, through the requests for timestamps | Those leave before the vote. If they waited for it, they would still bring a shard's votes out of order and with gaps, since a dozen leaders send them. Counts cannot tell that from a fork, because a resumed leader counts up again. Hashes can, but only with the whole chain. |
-| A majority of the catalog's machines, asked by the shard's leader, with a takeover once most of them have restarted | **Built, and dropped.** It stopped the second sale. But a store that reached one coordinator of three served nothing, nor did any shard after a power cut from which one decision group stayed away. Five scripts failed, and 6 random runs of 1,084 never recovered. |
+| A majority of the catalog's machines, asked by the shard's leader, with a takeover once most of them have restarted | **Built, and dropped.** It stopped the second sale. But a store that reached one coordinator of three served nothing, nor did any shard after a power cut from which one decision group stayed away. Scripts that demand both failed, and 6 random runs of 1,084 never recovered. |
 | A majority of those and the shard's followers together, with no takeover | **Built, and not adopted so far.** Votes and answers to reads wait for a round, at most one in 3 ms. It stopped the second sale, unless the node that both majorities share had restarted. The simulator's scripts passed, once placement made a shard's leader reach the catalog. On three shards, each at its rate of the peak, the stores took a fifth more CPU time. That would be about three more cores at the peak, which has not been measured. |
 | The catalog's log | The only way that survives restarts and stops no shard. The first sale's decision group and one follower may be away, and the catalog may have restarted, none of which harms a disk. Then only the catalog's disks are common to both sales. That is a second forced write in every commit, through one group. Not built. |
 

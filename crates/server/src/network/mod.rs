@@ -330,19 +330,22 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             self.to_flush.extend(peer);
         }
         connection.chain = chain;
-        // A peer that asks without reading must not fill the buffer.
-        if let Some(node) = peer
-            && connection.unwritten_bytes() < PIECE_BYTES
-            && mem::take(&mut connection.chain.owes_receipt)
-        {
-            connection.queue(&mut frame::note(&peers[usize::from(node.0)].receipts.receipt()));
-        }
         if let Some((node, hello)) = peer.zip(greeting) {
             self.learn_addresses(node, &hello);
             self.handle_hello(key, node);
         }
         result?;
-        self.connections[key].write()?;
+        let connection = &mut self.connections[key];
+        connection.write()?;
+        // A peer that asks without reading must not fill the buffer. This comes after the write, because a
+        // socket that has taken everything raises no more events, and the peer is silent until it has the receipt.
+        if let Some(node) = peer
+            && connection.unwritten_bytes() < PIECE_BYTES
+            && mem::take(&mut connection.chain.owes_receipt)
+        {
+            connection.queue(&mut frame::note(&self.peers[usize::from(node.0)].receipts.receipt()));
+            connection.write()?;
+        }
         // The socket may have room again.
         self.to_flush.extend(peer.filter(|node| self.peers[usize::from(node.0)].is_bulk_held_up));
         Ok(self.connections[key].has_more())

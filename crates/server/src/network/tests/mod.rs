@@ -169,9 +169,7 @@ fn a_process_that_makes_its_connections_anew_dials_at_once_with_nothing_to_say()
     assert!(a.network.peers[1].dialled.is_some());
 }
 
-/// Both ends have dialled at once. The second connection is idle, so it survives a resumption.
-#[test]
-fn a_spare_connection_does_not_hide_that_a_process_has_gone_back() {
+fn dialled_at_once() -> (End, End) {
     let (file, [a, b, _]) = cluster();
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
     for (end, to) in [(&mut a, B), (&mut b, A)] {
@@ -182,6 +180,27 @@ fn a_spare_connection_does_not_hide_that_a_process_has_gone_back() {
     let has_two =
         |end: &End| end.network.connections.iter().filter(|it| it.1.chain.is_cleared).count() == 2;
     run_until([&mut a, &mut b], |[a, b]| has_two(a) && has_two(b));
+    (a, b)
+}
+
+/// One end takes the spare connection for dead, so the other says nothing until it has a new receipt.
+#[test]
+fn a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room() {
+    let (mut a, mut b) = dialled_at_once();
+    b.network.send(A, &"x".repeat(30 << 20), Urgency::Now);
+    b.turn();
+    let spare = b.network.peers[0].dialled.take().unwrap();
+    b.network.connections.remove(spare);
+    run_until([&mut a], |[a]| a.network.peers[1].accepted.is_none());
+    a.network.send(B, &"it has come".into(), Urgency::Now);
+    // On a crowded machine the full connection may time out instead, which ends the silence too.
+    run_until([&mut a, &mut b], |[_, b]| !b.arrivals.is_empty() || b.network.link(A).is_none());
+}
+
+/// The second connection is idle, so it survives a resumption.
+#[test]
+fn a_spare_connection_does_not_hide_that_a_process_has_gone_back() {
+    let (mut a, mut b) = dialled_at_once();
     let snapshot = a.network.peers[1].receipts.snapshot();
     a.network.send(B, &"ann has it".into(), Urgency::Now);
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
