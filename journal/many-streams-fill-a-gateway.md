@@ -17,4 +17,4 @@ tell, and there are [no quotas](../docs/security.md).
 
 **Attempts that failed.** Argued, not built: one share for each connection would let a flood starve whoever came through the same proxy. One for each token does nothing where a shop's servers have the same token, or there are none.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read the fix. It pointed out that the sum leaves little over, so that with all 32,768 streams open it holds only while the leader keeps answering.

@@ -14,4 +14,4 @@ it is cut short at once: the oldest are turned away. If the rate held, the old r
 **Attempts that failed.** A lane used to be cut short once its wait had grown by 100 ms. That also shed clients who kept to their windows, and
 [kept a real cluster slow for 15 s](a-window-for-each-client.md) after an outage. Their lanes hold about a quarter of a second's work, well below the new mark.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read the fix, and found no wrong answer and no lasting starvation.

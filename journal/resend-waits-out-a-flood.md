@@ -3,7 +3,9 @@
 **How it showed.** An independent check flooded twelve coordinators with `resolve` calls. One client, which only sent its commit again with a timeout of 250 ms, timed out 19 times over 6.4 s, and
 committed as soon as the flood ended. `resolve` itself took 2.0 s at most.
 
-**Cause.** The simulator showed two. The first fits that client.
+A second run had two more such clients, for up to 8.6 s.
+
+**Cause.** The simulator showed two. The first fits those clients, some of whose 504s came before their timeouts.
 
 1. Its id had no outcome, and no copy could give it one. The catalog's answers share their connections with the flood, so a timestamp took longer than the timeout. An attempt that has every vote and no timestamp at its
    deadline [logs nothing](reasons-wider-than-promised.md). So each copy was staged, voted for and dropped. In one run that was the end of 135 attempts, while 51 committed.
@@ -21,4 +23,4 @@ tell that it is a repeat. `resolve` ends the doubt in both cases.
 
 **Attempts that failed.** A second beyond any deadline, as at a busy shard, let a copy that the gateway had sent again hold keys until past the five seconds.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read the fix, and found no wrong answer and no lasting starvation.

@@ -4,7 +4,7 @@
 
 **Cause.** A gateway sent an unanswered commit again, whole, every 400 ms, which for 3 MB is 60 Mbit/s. A decision leader did the same with a branch, every 800 ms. It is a sibling of [offers-jam-a-link](offers-jam-a-link.md).
 
-**Fix.** Before it is sent again, a commit or a branch also has the time that its bytes take at 16 Mbit/s (`crates/protocol/src/timing.rs`). A gateway allows that much more for each copy that it has sent. A new leader still gets it at once.
+**Fix.** Before it is sent again, a commit or a branch also has the time that its bytes take at 16 Mbit/s (`crates/protocol/src/timing.rs`). A gateway allows twice that for later copies. A new leader still gets it at once.
 
 **Test.** The simulator's `slow_links::a_large_commit_is_not_sent_again_while_it_is_on_its_way`.
 
@@ -12,4 +12,4 @@
 
 **What stays.** On a slower link, or behind other large commits, a copy or two still go in vain.
 
-**Checked.** No independent check has tried the fix yet.
+**Checked.** An independent check ran its case again on real links of 10, 30 and 100 Mbit/s, and the jam was gone: at 100 Mbit/s, 113 MB crossed for 108 MB of commits. It pointed out that the wait grew without bound, which was mended.

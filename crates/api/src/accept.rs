@@ -24,6 +24,7 @@ use tower::ServiceExt;
 
 use crate::answers::{Account, Collection};
 use crate::batched::Batched;
+use crate::channel::Multiplexed;
 use crate::stranger::{Sipped, Standing};
 use crate::{Api, caller::Need, held::holding, keyring::Bearer, router, unread};
 
@@ -171,7 +172,12 @@ impl Door {
     {
         let stream = TokioIo::new(Sipped::new(stream, standing.clone()));
         let collection = Arc::new(Collection::default());
-        let service = service_fn(|request| {
+        let multiplexed = Multiplexed::new(self.api.topology.clone(), standing.excess.clone());
+        let multiplexed = Arc::new(multiplexed);
+        let service = service_fn(|mut request: Request<Incoming>| {
+            if request.version() == Version::HTTP_2 {
+                request.extensions_mut().insert(multiplexed.clone());
+            }
             self.respond(request, standing, collection.clone()).map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(self.http.serve_connection(stream, service));
@@ -226,9 +232,6 @@ impl Door {
         };
         request.extensions_mut().insert(standing.inflow.clone());
         request.extensions_mut().insert(standing.excess.clone());
-        if request.version() == Version::HTTP_2 {
-            request.extensions_mut().insert(standing.multiplexed.clone());
-        }
         let meter = |body| collection.meter(holding(body, move |_| place.clone()), account);
         self.router.clone().oneshot(request).map(|Ok(response)| response.map(meter)).boxed()
     }

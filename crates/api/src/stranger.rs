@@ -16,7 +16,7 @@ use ledgerline_security::APP_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::{batched::Excess, channel::Multiplexed, frames::Frames, lease::Lease, unread::Inflow};
+use crate::{batched::Excess, frames::Frames, lease::Lease, unread::Inflow};
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
@@ -44,15 +44,13 @@ pub struct Standing {
     places: Arc<Semaphore>,
     pub inflow: Arc<Inflow>,
     pub excess: Excess,
-    pub multiplexed: Arc<Multiplexed>,
 }
 
 impl Default for Standing {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
-        let ((welcome, welcomed, inflow), excess) = (Default::default(), Excess::default());
-        let multiplexed = Arc::new(Multiplexed::new(excess.clone()));
-        Self { welcome, welcomed, places, inflow, excess, multiplexed }
+        let (welcome, welcomed, inflow, excess) = Default::default();
+        Self { welcome, welcomed, places, inflow, excess }
     }
 }
 

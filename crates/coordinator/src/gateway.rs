@@ -485,8 +485,8 @@ impl Call {
 
     fn send(&mut self, number: u64, elections: u64, shared: &mut Shared) {
         let now = shared.clock.now;
-        // Its earlier copies may be ahead of this one.
-        self.sends += 1;
+        // An earlier copy may be ahead of this one. To allow for more could outlast the five seconds.
+        self.sends = (self.sends + 1).min(2);
         let wait = RESEND_AFTER + time_on_the_way(self.work.bytes_sent()) * self.sends;
         (self.resend_at, self.sent_after) = (Some(now + wait), elections);
         match &self.work {

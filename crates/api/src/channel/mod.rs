@@ -33,7 +33,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::multiplexed::Multiplexed;
-use self::multiplexed::ServingShards;
+use self::multiplexed::Service;
 use self::queue::{Queue, Waiting};
 use self::warrant::{Phase, Warrant};
 use self::window::Counted;
@@ -57,7 +57,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         last_turn: Mutex::new(Instant::now()),
         date: Mutex::default(),
         windows: Mutex::default(),
-        serving_shards: Mutex::default(),
+        service: Mutex::default(),
         began: Instant::now(),
         answers: Account::default(),
         shed: Default::default(),
@@ -84,7 +84,7 @@ struct Shared {
     /// The date as the node last knew it, and when that was.
     date: Mutex<Option<(u64, Instant)>>,
     windows: Mutex<ClientWindows>,
-    serving_shards: Mutex<ServingShards>,
+    service: Mutex<Service>,
     began: Instant,
     /// What all clients have yet to collect.
     answers: Account,

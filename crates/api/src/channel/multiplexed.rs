@@ -4,40 +4,50 @@
 //! after its caller had given up and sent it again, and the crowd would never leave. On HTTP/1 a
 //! connection has one call at a time, which any window allows.
 //!
-//! Nobody tells these clients their windows, so calls that are stuck must not take the others' places. A
-//! call counts only if each of its shards has lately served some. The others are left to admission.
+//! Nobody tells these clients their windows, so calls that are stuck must not take the others' places. A call
+//! does not count if one of its groups has lately served none, and is left to admission. And it is not turned away if
+//! each of them has just served one promptly: whatever waits there does not wait in a queue.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use ledgerline_model::{GroupId, Outcome};
-use ledgerline_protocol::{Moment, Request, Response};
+use ledgerline_model::{GroupId, Outcome, Topology};
+use ledgerline_protocol::{Moment, Request, Response, timing::TIMELY};
 
 use super::window::{Counted, Kind, STUCK, Window, is_served};
 use super::{NodeHandle, lock};
 use crate::batched::Excess;
 
+/// Well below the wait of calls that are held to their windows, and above that of an idle cluster. Guessed.
+const PROMPT: Duration = Duration::from_millis(50);
+
 pub struct Multiplexed {
+    topology: Arc<Topology>,
     window: Mutex<Window>,
     excess: Excess,
 }
 
-/// When each shard last had a part in serving such a call.
+/// When each group last had a part in serving such a call, and in serving one promptly.
 #[derive(Default)]
-pub struct ServingShards(HashMap<GroupId, Moment>);
+pub struct Service {
+    served: HashMap<GroupId, Moment>,
+    prompt: HashMap<GroupId, Moment>,
+}
 
 /// A call is among its connection's unanswered until this is dropped.
 pub struct Unanswered<'a> {
     connection: &'a Multiplexed,
     node: &'a NodeHandle,
-    shards: Vec<GroupId>,
+    groups: Vec<GroupId>,
+    since: Moment,
     counts: bool,
     is_served: bool,
 }
 
 impl Multiplexed {
-    pub fn new(excess: Excess) -> Self {
-        Self { window: Mutex::default(), excess }
+    pub fn new(topology: Arc<Topology>, excess: Excess) -> Self {
+        Self { topology, window: Mutex::default(), excess }
     }
 
     /// `None` if the request must be turned away.
@@ -46,44 +56,52 @@ impl Multiplexed {
         node: &'a NodeHandle,
         request: &Request,
     ) -> Option<(Unanswered<'a>, Counted)> {
-        let shards = match request {
-            Request::Commit(plan) => plan.branches.iter().map(|it| it.shard).collect(),
+        let (groups, since) = (self.groups_of(request), node.now());
+        let (counts, is_prompt) = {
+            let Service { served, prompt } = &*lock(&node.shared.service);
+            let all_within = |times: &HashMap<_, Moment>, span| {
+                groups.iter().all(|it| times.get(it).is_some_and(|&at| since < at + span))
+            };
+            (!groups.is_empty() && all_within(served, STUCK), all_within(prompt, TIMELY))
+        };
+        let call = Unanswered { connection: self, node, groups, since, counts, is_served: false };
+        let counted = if counts { self.take_place(node) } else { Some(Counted::default()) };
+        if counted.is_none() && !is_prompt {
+            self.excess.note();
+            return None;
+        }
+        Some((call, counted.unwrap_or_default()))
+    }
+
+    fn take_place(&self, node: &NodeHandle) -> Option<Counted> {
+        let mut window = lock(&self.window);
+        let unanswered = window.unanswered() + 1;
+        window.update(node, unanswered, 0);
+        window.room(node).take(Kind::Work)
+    }
+
+    fn groups_of(&self, request: &Request) -> Vec<GroupId> {
+        match request {
+            Request::Commit(plan) => {
+                let shards = plan.branches.iter().map(|it| it.shard);
+                shards.chain([self.topology.decision_group_of(plan.key.id)]).collect()
+            }
             Request::Read(plan) => plan.parts.iter().map(|it| it.shard).collect(),
             _ => Vec::new(),
-        };
-        let counts = lock(&node.shared.serving_shards).has_all(&shards, node.now());
-        let call = Unanswered { connection: self, node, shards, counts, is_served: false };
-        if !counts {
-            return Some((call, Counted::default()));
         }
-        let counted = {
-            let mut window = lock(&self.window);
-            let unanswered = window.unanswered() + 1;
-            window.update(node, unanswered, 0);
-            window.room(node).take(Kind::Work)
-        };
-        if counted.is_none() {
-            self.excess.note();
-        }
-        counted.map(|counted| (call, counted))
-    }
-}
-
-impl ServingShards {
-    fn has_all(&self, shards: &[GroupId], now: Moment) -> bool {
-        let is_serving = |shard| self.0.get(shard).is_some_and(|&at| now < at + STUCK);
-        !shards.is_empty() && shards.iter().all(is_serving)
     }
 }
 
 impl Unanswered<'_> {
     pub fn end(mut self, response: &Response) {
         self.is_served = is_served(response);
-        // An abort may have asked only one of them.
+        // An abort may have asked only one of the shards.
         if matches!(response, Response::Decided(Outcome::Committed(_)) | Response::Gathered(_)) {
             let now = self.node.now();
-            let mut serving = lock(&self.node.shared.serving_shards);
-            serving.0.extend(self.shards.iter().map(|&shard| (shard, now)));
+            let times = self.groups.iter().map(|&group| (group, now));
+            let mut service = lock(&self.node.shared.service);
+            service.served.extend(times.clone());
+            service.prompt.extend(times.filter(|_| now - self.since <= PROMPT));
         }
     }
 }

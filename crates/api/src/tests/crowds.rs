@@ -9,7 +9,7 @@ use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{self, header::CONTENT_TYPE};
 use futures_util::stream;
-use ledgerline_model::{NodeId, Outcome, Reason, Timestamp, TxnId};
+use ledgerline_model::{NodeId, Outcome, Reason, Timestamp, Topology, Transaction, TxnId};
 use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{Call, Encoded};
 use ledgerline_protocol::{
@@ -22,7 +22,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
-use super::{TOPOLOGY, framed};
+use super::{TOPOLOGY, everything, framed};
+use crate::caller::Caller;
 use crate::channel::Multiplexed;
 use crate::{Api, Inbox, NodeHandle, channel, router};
 
@@ -136,7 +137,7 @@ struct Http2(Router, Arc<Multiplexed>);
 
 impl Http2 {
     fn to(node: &Node) -> Self {
-        Self(node.router(), Arc::new(Multiplexed::new(Default::default())))
+        Self(node.router(), Arc::new(Multiplexed::new(TOPOLOGY.clone(), Default::default())))
     }
 
     /// The task ends with the response's status.
@@ -193,6 +194,38 @@ async fn over_http_too_a_crowd_is_served_in_time_and_the_overload_ends_with_the_
     node.tick().await;
     let statuses = futures_util::future::try_join_all(calls).await.unwrap();
     assert!(statuses.iter().all(|&it| it == 200) && longest_wait <= TICK, "{longest_wait:?}");
+}
+
+/// They wait for a decision group that is away, beside a rare buyer. Or they wait for a key, beside a steady flow of buyers.
+#[tokio::test(start_paused = true)]
+async fn commits_that_are_stuck_keep_out_no_others_of_the_same_shard_and_connection() {
+    let mut file = TOPOLOGY.file().clone();
+    file.decision_groups.push(file.catalog.clone());
+    let topology = Arc::new(Topology::new(file).unwrap());
+    let [healthy, away] = [0, 1].map(|it| topology.decision_groups()[it].id);
+    for (stuck_group, buyer_ticks) in [(away, 30), (healthy, 1)] {
+        let (handle, mut inbox) = channel(|| ());
+        let proxy = Arc::new(Multiplexed::new(topology.clone(), Default::default()));
+        let handle = handle.on(Some(proxy));
+        let commit = |group| {
+            let mut ids = std::iter::repeat_with(TxnId::generate);
+            let id = ids.find(|&id| topology.decision_group_of(id) == group).unwrap();
+            let sale = Transaction { id, ..everything() };
+            let (handle, request) = (handle.clone(), Caller::default().commit(&topology, &sale));
+            (id, tokio::spawn(async move { handle.call(request.unwrap(), 100 * TICK).await }))
+        };
+        for tick in 0..3 * SECOND {
+            (0..CAPACITY / 2).for_each(|_| drop(commit(stuck_group)));
+            let buyer = tick.is_multiple_of(buyer_ticks).then(|| commit(healthy));
+            sleep(TICK).await;
+            let taken = Vec::from_iter(inbox.drain());
+            let Some((id, buyer)) = buyer else { continue };
+            let own = taken.iter().find(|it| it.1.txn().is_some_and(|txn| txn.id == id));
+            let own = own.unwrap_or_else(|| panic!("it was turned away after {tick} ticks"));
+            inbox.respond([(own.0, Response::Decided(Outcome::Committed(Timestamp(1))))]);
+            buyer.await.unwrap();
+        }
+    }
 }
 
 /// As through a proxy. The orders shard answers once, and then no more.
