@@ -14,7 +14,10 @@ so it began wide merges that took the last room and could never end.
 
 **Tests.** `cramped::so_it_does_if_it_cannot_punch_holes_in_those_runs` in the simulator, and the table's `without_holes_a_merge_that_has_lost_its_room_gives_way_to_narrower_ones`. Both fail without the fix.
 
-**Cost.** On such file systems only, about 160 MB of ballast for each replica, and about 1.3 GB for a table of over 128 GB. No format changed.
+Real nodes, whose every `fallocate` was made to fail, stored 700 orders and deleted 500, and another program then filled their disks. Before, they still refused every write 30 s later. Now their tables
+shrank from 520 to 151 MB within 12 s, and they took 300 more orders.
+
+**Cost.** On such file systems only, 100 to 160 MB of ballast for each replica, and about 1.3 GB for a table of over 128 GB. No format changed.
 
 **Limits.** The ballast takes at most a quarter of the room beyond the reserve. So a table whose runs were written while the disk was roomy is protected, and one that was copied to a disk with little to spare may not be.
 That follower then has its table replaced by a compacted copy, as before.

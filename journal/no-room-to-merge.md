@@ -28,3 +28,5 @@ cannot be dropped before the next, which needs room for the rows in memory: up t
 **Who tried to break it.** An independent check brought the old fault about on disks of 800 MB, by restarting replicas in turn under overwrites. With the fix, its script ends with writes going on.
 A second read the trimming, and filled disks of 240 to 300 MB to the last byte again and again under overwrites and deletions, with 257 kills of replicas that had trimmed runs, and 12 wipes. No row was lost, and all ended healthy.
 It found that a copy did not rest on a full disk, and that a failed sync of the directory could pass for a lack of room. Both are fixed, and have tests.
+
+A third did the same on ext4 of 300 MB, with 395 kills of replicas that had holes and 7 wipes. No row was lost or came back, and all ended healthy.

@@ -11,3 +11,6 @@
 **Who tried to break it.** An independent check started nodes under a peer's name, on another role's or shard's directory, with another cluster id, with a foreign identity in the last directory, and on a port that was in use.
 All seven starts were refused, and changed no byte. But a node of another cluster, which had no group of the directory's name, ran and made its own directory there, and the rightful node then refused to start.
 A node now refuses any directory that bears the name of the group whose identity it holds, unless that group is its own. The test is `a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has`.
+
+A later independent check tried fifteen variants of another cluster's directories. All with an intact identity were refused and left unchanged. A replica's own subdirectory was taken for a data directory, which is now refused too, in that same test.
+A directory whose identity is already damaged is still taken: nothing in it says whose it is.

@@ -81,6 +81,12 @@ async fn a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has()
     let refused = start.arg("--data-dir").arg(theirs.data_dir(owner)).output().unwrap();
     assert!(String::from_utf8_lossy(&refused.stderr).contains("another node's"), "{refused:?}");
 
+    let mut start = Command::new("timeout");
+    start.args(["60", BINARY, "node", "--name", theirs.name(owner), "--cluster"]);
+    start.arg(theirs.cluster_file()).arg("--data-dir").arg(theirs.data_dir(owner).join("seats-1"));
+    let refused = start.output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("the one above it"), "{refused:?}");
+
     // Its own directory under another name, as an operator may leave it, is no obstacle.
     let data = theirs.data_dir(owner);
     fs::rename(data.join("seats-1"), data.join("seats-1.old")).unwrap();

@@ -39,6 +39,8 @@ impl DataDir {
         // Held until the process ends, because a disk thread may be writing until then.
         std::mem::forget(lock);
 
+        let is_a_replicas = path.join(directory::IDENTITY).is_file();
+        ensure!(!is_a_replicas, "it is the directory of one replica. Give the one above it");
         // Replicas check whose their own directory is, but would take a missing one for lost.
         for group in topology.groups().iter().filter(|group| !group.members.contains(&me)) {
             let name = &group.name;

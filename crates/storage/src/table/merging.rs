@@ -141,8 +141,13 @@ impl Policy {
         };
         let run_bytes = self.run_bytes(layers, room_bytes);
         let starts = wanted.start..wanted.end - 1;
-        let mut candidates = starts.map(|start| start..wanted.end);
-        candidates.find(|inputs| room_needed(&layers[inputs.clone()], run_bytes) <= room_bytes)
+        let widest_within = |bytes| {
+            let mut candidates = starts.clone().map(|start| start..wanted.end);
+            candidates.find(|inputs| room_needed(&layers[inputs.clone()], run_bytes) <= bytes)
+        };
+        // One that took all of the room would leave the replica short, and none for new entries.
+        let share_bytes = if is_cramped { room_bytes / 2 } else { room_bytes };
+        widest_within(share_bytes).or_else(|| widest_within(room_bytes))
     }
 }
 
@@ -219,6 +224,12 @@ mod tests {
             [Some(0..3), Some(1..3)]
         );
         assert_eq!(choose(&[1_000, 1], 14), None);
+    }
+
+    #[test]
+    fn a_merge_leaves_half_of_the_room_on_a_cramped_disk_if_a_narrower_one_can() {
+        let choose = |room| POLICY.choose(&layers(&[1_000; 4]), 0, true, room);
+        assert_eq!([choose(120), choose(119), choose(80)], [Some(0..4), Some(1..4), Some(2..4)]);
     }
 
     #[test]
