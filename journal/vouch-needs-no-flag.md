@@ -43,6 +43,9 @@ Every message between the catalog's replicas now passes it on. It is not logged,
 `after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for` and `a_shard_whose_disks_have_all_gone_back_halts_until_an_operator_vouches`.
 `losses::a_shard_halts_when_a_decision_group_has_forgotten_its_commits` has the first fix's sibling. The planted bugs are `coordinator-is-vouched-for-without-a-flag` and `word-for-the-catalog-stays-with-its-leader`.
 
+[docs/recovery.md](../docs/recovery.md) was then followed on local clusters, in 21 cases, with the commands that `status` offered. Each ended with every group sound, and sales were missing only after `--accept-loss`.
+Processes were killed and witnesses removed in place of `systemctl` and reboots. The steps for `ssh`, another address, torn writes and tokens were left out.
+
 **Cost.** A script that calls `vouch --name`, or the HTTP route, needs a flag in every other case. `vouch --rebooted --yes` is as before. The command waits up to 2 s for nodes that do not answer.
 The peer protocol has one more order and one more byte in each message between replicas, within version 7.
 
