@@ -913,7 +913,7 @@ The expected failure that replayed `slog` seed 97362965420 is now a line in `reg
 
 `a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` is no longer expected to fail, and is otherwise unchanged. Its script has left `tests/test_known_issues.py`.
 The lying store in `lying.rs` fills in the answer's new fields with zeros. The grudges of `tangle` can name a group for more kinds of message, which that story does not use.
-The planted bug `no-fence` has a second edit, since the catalog's fence now stops the same vote. Its test is unchanged.
+The planted bugs `no-fence` and `fence-forgotten` each have one more edit, since the catalog's fence now stops the same reply. Their tests are unchanged.
 ## Full disks and slow merges in the simulator
 
 | change | why | as strict? |

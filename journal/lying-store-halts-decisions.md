@@ -41,7 +41,8 @@ The first makes a lost secret fatal and a stolen one permanent, and the second t
 - *Receipts.* A group logged a random key when it was formed, and sealed each place in a feed with it. A claim counted only as far as its receipt went. An independent check formed a group anew, sold seats, and put the first disks back. They ignored the receipts of the other key, and called a paid order aborted.
 - *Believing any claim after a reboot,* until the shard had agreed once. That ended the attack. The same check then pointed out that machines which are resumed with their memory have not rebooted. The test below confirmed it: the group went on through its election, where 714682b halts.
   A store could also show its old receipts again after a loss had been accepted, and a rebooted group [could still be held up](silent-store-holds-up-rebooted-groups.md).
-- *Signatures, or a secret that comes with the keys.* A second attempt got as far as the rule for evidence that cannot be judged, and built no cryptography. Asking a majority of the shard is no use either, since one team controls it.
+- *Signatures, or a secret that comes with the keys.* A second attempt began with the rule for evidence that cannot be judged, and built no cryptography. A build in which a group that has served disregards such a claim, as it would have to,
+  answered `cancelled` for the paid order in that script. The present build halts. Asking a majority of the shard is no use either, since one team controls it.
 
 **Tests.** In `lying.rs`, `a_store_that_claims_commits_which_never_were_halts_no_other` is the expected failure. Any new attempt must pass `a_predecessor_that_is_resumed_with_its_memory_halts_at_its_next_election`, which failed with receipts,
 the test after it, in which the other stores go back too, the script above, and `a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`. Before that election a resumed group [notices nothing](unseen-snapshot.md), as on 714682b.

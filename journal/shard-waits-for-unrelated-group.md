@@ -33,6 +33,7 @@ With [groups that have every coordinator](coordinator-majority-is-not-enough.md)
 
 **Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and fourteen planted bugs go with them.
 The simulator's new story, `hush`, silences groups under load while leaders change and linger: in about half of its runs a successor claims votes in doubt. In the routine stories that is one run in thirty.
+Its script passes: the shard serves 0.3 s after its leader's death. With buyers racing on real processes, and the leader killed half a second after the group, sales went on after 0.6 s in six runs of six, and each seat had one buyer.
 `testing/models/timestamps.rs` has suspensions too. Of a million random histories of each variant, so many broke each check:
 
 | variant | real time | commits | reads | refusals | replay |
