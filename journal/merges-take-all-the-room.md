@@ -11,4 +11,4 @@
 
 **Cost.** On such a disk, rows may be rewritten more often.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read that a narrowed merge is followed by the whole one. On ext4 that another program kept filling, with 134 kills, every row was right.

@@ -22,4 +22,5 @@ between flushes and merges. The seed is kept.
 
 **Limits.** Two kinds of seek still go through the remaining layers in one step: one that has missed the page cache, so that all its reads begin at once, and one whose blocks come to over 4 MiB.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read bookmarks against merges, trims and copies, and found no fault. On real processes it compared 109 paged scans at old snapshots with a model, over up to 90 runs,
+with the cache emptied ten times a second and 20 kills of the leader. None was wrong.

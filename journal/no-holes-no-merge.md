@@ -24,4 +24,5 @@ That follower then has its table replaced by a compacted copy, as before.
 
 **Not done.** Splitting a run into several files by truncating it from the end would need no ballast. But it would rewrite the only local copy of the data in place, and change the format.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check ran real nodes that were refused every `fallocate`, deleted 70% of the rows, and had another program take every free byte for good. Three runs of three wrote nothing before the fix,
+and five of five went on with it. It found that ballast grew by being written again, which left little of it meanwhile. It now grows in place (`ballast_grows_without_giving_up_its_room`).

@@ -31,4 +31,4 @@ For copies, `hollow::when_a_copy_outlasts_the_log_new_work_is_refused_and_nothin
 
 **Expected to fail,** in the simulator: `hollow::a_majority_goes_on_selling_however_long_one_of_it_copies` and `room::writes_slow_down_but_do_not_stop_while_merges_are_slow`.
 
-**Who tried to break it.** No independent check has yet.
+**Who tried to break it.** An independent check read the rule of one flush for each step, and found no fault. It did not try slow merges on real processes.
