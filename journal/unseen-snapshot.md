@@ -20,19 +20,11 @@ is sold again. This holds for any protocol in which a commit is saved once a maj
 
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.
 
-**Promises from memory** have the same gap, but only if the wall clock goes back too. A shard's leader votes for a sale in one decision group, and is resumed. Before any node that heard from it since the snapshot
-reaches it, it votes for the same seat in another group, whose leader has heard nothing. Some other node must learn of the first vote before it counts, and be asked before the second does. So every fix adds a round trip to every commit.
+**Promises from memory** have the same gap, but only if the wall clock goes back too. A shard's leader [now waits for others to hear from it](resumed-leader-votes-again.md) before a vote or an answer leaves, and any two such sets of nodes share one.
+It can still sell a seat twice if that node has restarted in between, or has gone back itself.
 
-| who could know | verdict |
-|---|---|
-| A follower, any one | No. One can confirm the first vote, and the other the second. |
-| One follower for the whole term | Sound, but each pause or restart of that follower would cost the shard an election and a takeover. Not built. |
-| The catalog, through the requests for timestamps | Those leave before the vote. If they waited for it, they would still bring a shard's votes out of order and with gaps, since a dozen leaders send them. Counts cannot tell that from a fork, because a resumed leader counts up again. Hashes can, but only with the whole chain. |
-| A majority of the catalog's machines, asked by the shard's leader, with a takeover once most of them have restarted | **Built, and dropped.** It stopped the second sale. But a store that reached one coordinator of three served nothing, nor did any shard after a power cut from which one decision group stayed away. Scripts that demand both failed, and 6 random runs of 1,084 never recovered. |
-| A majority of those and the shard's followers together, with no takeover | **Built, and not adopted so far.** Votes and answers to reads wait for a round, at most one in 3 ms. It stopped the second sale, unless the node that both majorities share had restarted. The simulator's scripts passed, once placement made a shard's leader reach the catalog. On three shards, each at its rate of the peak, the stores took a fifth more CPU time. That would be about three more cores at the peak, which has not been measured. |
-| The catalog's log | The only way that survives restarts and stops no shard. The first sale's decision group and one follower may be away, and the catalog may have restarted, none of which harms a disk. Then only the catalog's disks are common to both sales. That is a second forced write in every commit, through one group. Not built. |
-
-None of them would help with a resumed coordinator, above.
+To close that, the evidence would have to be on a disk. The first sale's decision group and one of the shard's followers may be away, and the catalog's processes may all have restarted. None of that harms a disk, so the shard should serve.
+Only the catalog's disks are then common to both sales. So it takes a second forced write in every commit, through one group, which is not built. Or else the shard must stop in that harmless case, which was tried. Neither would help with a resumed coordinator, above.
 
 A suspended leader that was replaced had a like gap, [which is closed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write).
 
@@ -43,5 +35,4 @@ Neither is built. Expected to fail: `forks::a_resumed_majority_does_not_overwrit
 Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
 Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, `resumed::but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot`,
-and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
-So is `suspension::nor_does_it_refuse_a_seat_that_has_come_free`, in which a resumed leader's refusal reaches [a group that has no fence against it](shard-waits-for-unrelated-group.md).
+and `resumed::nor_does_it_if_one_that_had_heard_has_restarted`.
