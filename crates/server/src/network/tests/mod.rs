@@ -194,7 +194,9 @@ fn a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room(
     run_until([&mut a], |[a]| a.network.peers[1].accepted.is_none());
     a.network.send(B, &"it has come".into(), Urgency::Now);
     // On a crowded machine the full connection may time out instead, which ends the silence too.
-    run_until([&mut a, &mut b], |[_, b]| !b.arrivals.is_empty() || b.network.link(A).is_none());
+    run_until([&mut a, &mut b], |[_, b]| {
+        b.heard_from(A) == ["it has come"] || b.network.link(A).is_none()
+    });
 }
 
 /// The second connection is idle, so it survives a resumption.
