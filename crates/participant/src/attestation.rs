@@ -3,8 +3,8 @@
 //! A leader that is resumed from a snapshot has forgotten its votes, and only a machine that has heard
 //! from it since can tell (see `receipts` in the server's network). The coordinator of the next sale may
 //! have heard nothing. So no vote or answer leaves until a quorum of *attesters* has answered a round that
-//! was sent after it was made. A quorum is both followers and any coordinator, or one follower and a
-//! majority of the coordinators, or all the coordinators.
+//! was sent after it was made. A quorum is both followers and any member of the catalog, or one follower
+//! and a majority of the catalog, which every commit needs to be up anyway, or the whole catalog.
 //!
 //! Any two of those share a node. So a leader that has forgotten one vote can give no other: that node
 //! exposes it instead of answering, unless it has restarted meanwhile.
@@ -33,7 +33,7 @@ const HELD_MESSAGES: usize = 1 << 17;
 const HELD_BYTES: usize = 16 << 20;
 
 pub struct Attestation {
-    /// The two followers, and then the coordinators.
+    /// The two followers, and then the catalog's coordinators.
     attesters: Vec<Attester>,
     /// The latest round that was sent, when the next may be, and the latest that a quorum has answered.
     sent: u64,
@@ -56,7 +56,7 @@ struct Attester {
 impl Attestation {
     /// `life` is random, so that no answer to an earlier process counts.
     pub fn new(topology: &Topology, shard: &Group, me: NodeId, life: u64) -> Self {
-        let nodes = shard.members.into_iter().chain(topology.coordinators().iter().copied());
+        let nodes = shard.members.into_iter().chain(topology.group(Topology::CATALOG).members);
         Self::by(nodes.filter(|&node| node != me), life >> 1)
     }
 
