@@ -25,8 +25,10 @@ use tower::ServiceExt;
 use crate::answers::{Account, Collection};
 use crate::batched::Batched;
 use crate::channel::Multiplexed;
+use crate::frames::SLOTS;
 use crate::stranger::{Sipped, Standing};
-use crate::{Api, caller::Need, held::holding, keyring::Bearer, router, unread};
+use crate::unread::UNREAD_BYTES;
+use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
@@ -54,10 +56,11 @@ struct Door {
     http: auto::Builder<TokioExecutor>,
     /// Wakes the oldest stranger that has had its grace.
     crowded: Notify,
-    /// Places for connections that are no longer strangers, for open calls, and for unread bytes.
+    /// Places for connections that are no longer strangers, for open calls, and for unread bytes and frames.
     callers: Arc<Semaphore>,
     calls: Arc<Semaphore>,
-    unread: unread::Budget,
+    unread: Semaphore,
+    slots: Arc<Semaphore>,
 }
 
 pub async fn for_ever(
@@ -76,7 +79,8 @@ pub async fn for_ever(
         crowded: Notify::new(),
         callers: Arc::new(Semaphore::new(connections - strangers)),
         calls: Arc::new(Semaphore::new(SHARED_CALLS)),
-        unread: unread::Budget::default(),
+        unread: Semaphore::new(UNREAD_BYTES),
+        slots: Arc::new(Semaphore::new(SLOTS)),
     });
     // Without tokens any request is welcome, so there is no reason to hurry anyone.
     let strangers = if door.tls.is_some() { strangers } else { connections };
@@ -170,7 +174,7 @@ impl Door {
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
-        let stream = TokioIo::new(Sipped::new(stream, standing.clone()));
+        let stream = TokioIo::new(Sipped::new(stream, standing.clone(), self.slots.clone()));
         let collection = Arc::new(Collection::default());
         let multiplexed = Multiplexed::new(self.api.topology.clone(), standing.excess.clone());
         let multiplexed = Arc::new(multiplexed);
@@ -208,7 +212,6 @@ impl Door {
         };
         tokio::select! {
             () = unwelcome => {}
-            () = standing.inflow.dismissed() => {}
             () = self.api.node.leaving() => {}
         }
     }

@@ -1,8 +1,44 @@
 //! Counts the frames of data in a connection's input, since the HTTP/2 library does not say how many it holds.
+//!
+//! Each frame that waits takes a slot, and a connection never gives its slots back. So it pays for the most
+//! that have ever waited. One that cannot is not read until fewer do.
 
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Over all connections. A slot has about 250 bytes, in a table that grows by doubling.
+pub const SLOTS: usize = (128 << 20) / 512;
+/// So many are part of what any connection is reckoned to hold.
+const FREE_SLOTS: usize = 256;
+/// One whole read brings fewer frames than this.
+const AMPLE_SLOTS: usize = 8_192;
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
+
+/// The slots that one connection has paid for.
+pub struct Slots(OwnedSemaphorePermit);
+
+impl Slots {
+    pub fn new(shared: Arc<Semaphore>) -> Self {
+        Self(shared.try_acquire_many_owned(0).expect("it is never closed"))
+    }
+
+    pub fn are_ample(&self) -> bool {
+        self.0.semaphore().available_permits() >= AMPLE_SLOTS
+    }
+
+    /// Whether there are slots for so many frames. Those that are lacking are bought, if it `may_buy`.
+    pub fn cover(&mut self, frames: usize, may_buy: bool) -> bool {
+        let due = frames.saturating_sub(FREE_SLOTS + self.0.num_permits());
+        let buy = |it: &mut Self| {
+            let more = it.0.semaphore().clone().try_acquire_many_owned(due as u32);
+            more.map(|more| it.0.merge(more)).is_ok()
+        };
+        due == 0 || may_buy && buy(self)
+    }
+}
 
 pub enum Frames {
     /// So much of the preface has come.

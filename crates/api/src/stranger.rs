@@ -16,7 +16,7 @@ use ledgerline_security::APP_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::{batched::Excess, frames::Frames, lease::Lease, unread::Inflow};
+use crate::{batched::Excess, frames::Frames, frames::Slots, lease::Lease, unread::Inflow};
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
@@ -98,22 +98,34 @@ impl Standing {
     }
 }
 
-/// A stream that, for a stranger, yields after every [`SIP_BYTES`]. The HTTP/2 library parses all
+/// A stream that, for a stranger or while slots are short, yields after every [`SIP_BYTES`]. The HTTP/2 library parses all
 /// that it can read before it hands over the first request, so this is what bounds its queues.
 pub struct Sipped<S> {
     stream: S,
     standing: Arc<Standing>,
     frames: Frames,
+    slots: Slots,
     has_just_read: bool,
 }
 
 impl<S> Sipped<S> {
-    pub fn new(stream: S, standing: Arc<Standing>) -> Self {
-        Self { stream, standing, frames: Frames::default(), has_just_read: false }
+    pub fn new(stream: S, standing: Arc<Standing>, slots: Arc<Semaphore>) -> Self {
+        Self {
+            stream,
+            standing,
+            frames: Frames::default(),
+            slots: Slots::new(slots),
+            has_just_read: false,
+        }
     }
 
     fn count(&mut self, bytes: &[u8]) {
         self.standing.inflow.count(bytes.len(), self.frames.count(bytes));
+        self.has_slots();
+    }
+
+    fn has_slots(&mut self) -> bool {
+        self.slots.cover(self.standing.inflow.waiting_frames(), !self.standing.is_stranger())
     }
 }
 
@@ -123,7 +135,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if !self.standing.is_stranger() {
+        if !self.has_slots() {
+            self.standing.inflow.hold_back(context);
+            // A frame may have been taken meanwhile.
+            if !self.has_slots() {
+                return Poll::Pending;
+            }
+        }
+        if !self.standing.is_stranger() && self.slots.are_ample() {
             let before = buffer.filled().len();
             ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
             self.count(&buffer.filled()[before..]);
@@ -138,9 +157,6 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut sip))?;
         buffer.put_slice(sip.filled());
         self.count(sip.filled());
-        if self.standing.inflow.needs_shared_slots() {
-            return Poll::Ready(Err(io::Error::other("a stranger sends frames that nobody takes")));
-        }
         self.has_just_read = true;
         Poll::Ready(Ok(()))
     }
@@ -181,6 +197,7 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
+    use crate::frames::SLOTS;
 
     fn welcome(standing: &Standing) {
         standing
@@ -211,7 +228,7 @@ mod tests {
     #[test]
     fn a_stranger_is_read_in_sips_with_a_pause_after_each() {
         let (standing, sent) = (Arc::new(Standing::default()), [7; 5 * SIP_BYTES]);
-        let mut stream = Sipped::new(&sent[..], standing.clone());
+        let mut stream = Sipped::new(&sent[..], standing.clone(), Arc::new(Semaphore::new(SLOTS)));
         let mut read = || {
             let (mut bytes, mut context) = ([0; 9 * SIP_BYTES], Context::from_waker(Waker::noop()));
             let mut buffer = ReadBuf::new(&mut bytes);
@@ -224,16 +241,28 @@ mod tests {
     }
 
     #[test]
-    fn a_stranger_takes_none_of_the_slots_that_callers_share() {
-        let frames = [0, 0, 1, 0, 0, 0, 0, 0, 1, 7].repeat(1_000);
+    fn frames_are_read_only_while_there_are_slots_and_a_stranger_takes_no_shared_ones() {
+        let frames = [0, 0, 1, 0, 0, 0, 0, 0, 1, 7].repeat(15_000);
         let sent = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frames].concat();
-        let mut stream = Sipped::new(&sent[..], Arc::default());
-        let is_hung_up_on = (0..10).any(|_| {
-            let (mut bytes, mut context) = ([0; SIP_BYTES], Context::from_waker(Waker::noop()));
-            let polled =
-                Pin::new(&mut stream).poll_read(&mut context, &mut ReadBuf::new(&mut bytes));
-            matches!(polled, Poll::Ready(Err(_)))
-        });
-        assert!(is_hung_up_on);
+        let (standing, shared) = (Arc::new(Standing::default()), Arc::new(Semaphore::new(10_000)));
+        let mut stream = Sipped::new(&sent[..], standing.clone(), shared.clone());
+        let mut waiting = || {
+            for _ in 0..1_000 {
+                let (mut bytes, mut context) = ([0; 16 << 10], Context::from_waker(Waker::noop()));
+                let _ =
+                    Pin::new(&mut stream).poll_read(&mut context, &mut ReadBuf::new(&mut bytes));
+            }
+            standing.inflow.waiting_frames()
+        };
+        assert!(waiting() < 400 && shared.available_permits() == 10_000);
+        welcome(&standing);
+        let most = waiting();
+        assert!((10_000..10_400).contains(&most), "{most} frames wait");
+
+        (0..most).for_each(|_| standing.inflow.take_frame());
+        assert_eq!(waiting(), 15_000 - most);
+        assert!(shared.available_permits() < 200);
+        drop(stream);
+        assert_eq!(shared.available_permits(), 10_000);
     }
 }
