@@ -1,14 +1,23 @@
-# A group whose last replica was still copying cannot go on
+# A group whose last replica was still copying could not go on
 
-Open. It takes three bad disks of three: one replica is copying the table when the other two lose theirs. No replica then has the commits between the first one's old table and its log.
+It takes three bad disks of three: one replica is copying the table when the other two lose theirs. No replica then has the commits between the first one's old table and its log.
 Nothing wrong is answered, and the group goes on if one of the lost disks is put back.
 
 **How it showed.** An independent check vouched for a lost replica in that state. The command took the copying one to have everything, and asked for no flag. All three then waited for a copy for ever, and `status` did not say why.
+The only way on was to empty the last disk too, which gave up all of the group's data.
 
-**What is fixed.** A replica that is copying no longer counts as having everything, so a vouch without `--accept-loss` is refused. `status` says that no replica has a whole table.
-The test is `vouching::a_third_that_is_still_copying_does_not_cover_for_two_lost_disks`.
+**Fix.** A replica that is copying no longer counts as having everything, so a vouch without `--accept-loss` is refused. `status` says that no replica has a whole table, and prints the vouch for the copying one.
 
-**What is not.** No vouch gets the group going from the old table. The only way on is to empty the last disk too, which gives up all of the group's data.
-Expected to fail: `vouching::a_group_whose_last_replica_is_still_copying_goes_on_once_the_loss_is_accepted`.
+With that flag it goes on from its old table (`go_on_from_the_table` in `crates/replica/src/hollow.rs`). It does so only if every other member has told it that it has no table which reaches the log.
+It sets aside its log and what it has copied, and keeps them. Raft cannot go back, so it skips ahead to a new term, as if that had only empty entries from the table on.
+A lost disk that turns up later therefore has [another history](two-histories-share-a-term.md), and sets its files aside. A shard then halts at the gap in its feeds, as after any loss.
 
-**What is left to try.** With `--accept-loss`, the replica could set its log aside and go back to its checkpoint. A shard would then halt at the gap in its feeds, as usual. That has not been tried.
+**Tests.** `vouching::a_third_that_is_still_copying_does_not_cover_for_two_lost_disks`, and `a_group_whose_last_replica_is_still_copying_goes_on_once_the_loss_is_accepted`, which was an expected failure.
+`last_table.rs` has a shard and a decision group, the vouches in either order, a crash just after, the lost disk's return, and a vouch while another member has a table. A unit test of `status` covers its advice.
+The planted bugs are `last-table-keeps-its-outline` and `hollow-vouch-asks-nobody`.
+
+It was also followed once on real processes, with the three commands that `status` printed in turn. A key from the old table was there, one from the gap was not, and all three replicas became sound.
+
+**Cost.** None, in a group that is well. If the replica had deleted its old table to make room for the copy, there is nothing to go on from, and `status` says so.
+
+**Who tried to break it.** No independent check has tried the way back to the old table yet.

@@ -31,8 +31,8 @@ A fork that used to pass unseen now stops the group for an operator. Throughput 
 **What failed.** A tag in the first entry of each term too. One old disk can get a term elected twice in an idle group, and the two histories then differed though neither had logged anything.
 Three tests in `gone_back` stopped for an operator. So the first entry stays empty, and a term has no tag until it has a second.
 
-**Limits.** Two histories of one *leader* have one tag. That takes a majority resumed from snapshots of its memory, and is [still open](unseen-snapshot.md).
-Two tags are the same once in four billion. A fork that lies more than 1,024 terms back is not seen. While a hollow replica lacks the terms that would decide between two histories, neither gives way or stops, and they ignore each other.
+**Limits.** Two histories of one *leader* have one tag. That takes a majority resumed from snapshots of its memory. [Samples of checksums](resumed-majority-overwrites-a-replica.md) show such a fork, and one that lies more than 1,024 terms back.
+Two tags are the same once in four billion. While a hollow replica lacks the terms that would decide between two histories, neither gives way or stops, and they ignore each other.
 
 **Who tried to break it.** An independent check restored a majority of groups of three and five at random, let both histories sell and elect, and brought the rest back. Before the fix 35 runs of 400 failed, and after it 4 of 2,700.
 In those, a message left out the term that showed the fork, because the entry that it was asked about was the empty first one of the next. Messages now have the entry before too, and 2,000 more runs passed.

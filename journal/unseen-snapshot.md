@@ -28,9 +28,7 @@ Only the catalog's disks are then common to both sales. So it takes a second for
 
 A suspended leader that was replaced had a like gap, [which is closed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write).
 
-**A resumed majority** whose clocks show nothing goes on under the same leader, in the same term, so [its outline](two-histories-share-a-term.md) is that of the first history. Only checksums differ, and those leave with the log.
-If it has trimmed that far when a replica with the lost commits returns, that replica is overwritten. To tell, it would have to keep a checksum of every entry since an absent member's mark, without bound, or a sample of them, which can miss.
-Neither is built. Expected to fail: `forks::a_resumed_majority_does_not_overwrite_a_third_that_had_more_from_the_same_leader`.
+**A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the three cases on that page.
 
 Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 

@@ -179,7 +179,6 @@ impl View<'_> {
         let lost = those(|standing| matches!(standing, Some(Standing::Suspect { lost: true, .. })));
         let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
         let behind = those(|standing| matches!(standing, Some(Standing::CatchingUp { .. })));
-        let copying = those(|standing| standing == Some(&Standing::Copying));
         let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
         let cure = self.members(group).cure();
         match (&down[..], &lost[..], &suspect[..]) {
@@ -194,10 +193,20 @@ impl View<'_> {
                  commits. Choose a node that has the one to keep, and run `ledgerline vouch --name NAME --accept-loss`."
                     .into()
             }
-            ([], _, _) if let [copying, ..] = &copying[..] && self.members(group).any(has_a_table).is_none() => format!(
-                "no replica has a whole table, since {copying} was copying one when the others lost their \
-                 data. Restore one of their disks. No vouch can help."
-            ),
+            _ if let Some((node, replica)) = self.members(group).last_hollow() => {
+                let name = self.name(node);
+                let or_else = match replica.storage.table_runs {
+                    0 => "No vouch can help".into(),
+                    _ => format!(
+                        "Or go on from its old table, without any commit since, with `{}`",
+                        self.vouch(group, name)
+                    ),
+                };
+                format!(
+                    "no replica has a whole table, since {name} was copying one when the others lost \
+                     their data. Restore one of their disks. {or_else}."
+                )
+            }
             _ if lost.len() == group.members.len() => {
                 let end = |node: &NodeId| self.replica(group, *node).map(|it| it.last_index);
                 let furthest = group.members.into_iter().max_by_key(end).expect("it has members");
@@ -332,10 +341,6 @@ impl View<'_> {
     }
 }
 
-fn has_a_table(replica: &ReplicaStatus) -> bool {
-    replica.standing != Standing::Copying && !replica.storage.has_lost_data
-}
-
 fn is_only_behind(replica: &ReplicaStatus) -> bool {
     matches!(replica.standing, Standing::CatchingUp { .. }) && !replica.storage.has_lost_data
 }
@@ -350,4 +355,56 @@ fn old_lock(status: &GroupStatus) -> Option<String> {
     (age > LOCKS_CLEAR_WITHIN).then(|| {
         format!("a key has been LOCKED for {:.1} s: see `ledgerline locks`", age.as_secs_f64())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_local::{Host, Shape};
+    use ledgerline_model::Term;
+    use ledgerline_model::status::{NodeStatus, StorageStats};
+
+    use super::*;
+
+    /// What is said of a shard whose members stand so, each with so many files in its table.
+    fn advice(members: [(Standing, u64); 3]) -> String {
+        let hosts = ["a", "b", "c"].map(|it| Host { name: it.into(), zone: None });
+        let mut ports = 7_000..;
+        let address = |host: &Host| format!("{}:{}", host.name, ports.next().unwrap());
+        let file = Shape::Small.layout().cluster_file("test".into(), &hosts, &[], address);
+        let topology = Topology::new(file.unwrap()).unwrap();
+        let group = &topology.shards()[0];
+        let mut nodes = Vec::from_iter(topology.nodes().map(|_| None));
+        for (node, (standing, table_runs)) in group.members.into_iter().zip(members) {
+            let has_lost_data = matches!(standing, Standing::Suspect { lost: true, .. });
+            let replicas = vec![ReplicaStatus {
+                group: group.id,
+                standing,
+                term: Term(1),
+                leader: None,
+                serving: false,
+                last_index: 0,
+                applied_index: 0,
+                storage: StorageStats { table_runs, has_lost_data, ..Default::default() },
+                work: Work::Shard(Box::default()),
+            }];
+            let (reads, turns) = Default::default();
+            nodes[usize::from(node.0)] =
+                Some(NodeStatus { node, ready: false, replicas, reads, turns });
+        }
+        View { topology: &topology, status: &ClusterStatus::new(&topology, nodes) }
+            .why_no_election(group)
+    }
+
+    #[test]
+    fn the_last_table_is_offered_only_if_there_is_one_and_no_better() {
+        let lost = || (Standing::Suspect { lost: true, silent: Vec::new() }, 0);
+        let [hollow, empty] = [1, 0].map(|runs| (Standing::Copying, runs));
+        let said = advice([lost(), hollow.clone(), empty.clone()]);
+        assert!(said.starts_with("no replica has a whole table, since seats-0b was"), "{said}");
+        assert!(said.ends_with("`ledgerline vouch --name seats-0b --accept-loss`."), "{said}");
+        let said = advice([lost(), lost(), empty]);
+        assert!(said.ends_with("No vouch can help."), "{said}");
+        let said = advice([lost(), hollow, (Standing::Sound, 1)]);
+        assert!(!said.contains("whole table"), "{said}");
+    }
 }

@@ -13,7 +13,7 @@ use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Lane, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, persist::Record, terms::Span};
+use crate::{Finished, Position, Replica, persist::Record, samples::Samples, terms::Span};
 
 /// Checkpoints that have fallen behind stay urgent for as long as they come this close together.
 const URGENT_GAP: Duration = Duration::from_secs(2);
@@ -26,6 +26,7 @@ pub struct Manifest {
     pub state: Bytes,
     /// Of the history up to the position.
     pub outline: Vec<Span>,
+    pub samples: Box<Samples>,
 }
 
 /// A manifest with its runs held open, so that they can be read even after they are removed.
@@ -363,6 +364,7 @@ impl Replica {
         });
         self.applied = manifest.position;
         self.terms.adopt(&manifest.outline);
+        self.terms.samples.adopt(&manifest.samples);
         if self.is_in_use {
             self.terms.note_in_use();
         }
@@ -399,7 +401,9 @@ impl Replica {
             (self.table.runs().cloned().collect(), self.table.layers().collect());
         let (infos, outline) =
             (runs.iter().map(|run| run.info), self.terms.through(position.index));
-        let manifest = Manifest { position, runs: infos.collect(), layers, state, outline };
+        let samples = Box::new(self.terms.samples.through(position.index));
+        let manifest =
+            Manifest { position, runs: infos.collect(), layers, state, outline, samples };
         let latest = Checkpoint { manifest: manifest.clone(), runs };
         let previous = mem::replace(&mut self.checkpoints.latest, latest);
         let (frame, entries) = (self.log.open_frame(), self.raft.store());

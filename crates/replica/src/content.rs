@@ -1,4 +1,5 @@
-//! What an entry holds: its leader's tag, and then the owner's bytes, if there are any.
+//! What an entry holds: its leader's tag, the checksum of that leader's previous entry, and then the owner's
+//! bytes, if there are any.
 //!
 //! The first entry of a term is Raft's, and is empty. So two leaders of one term that have logged
 //! nothing else have the same history, and neither need give way.
@@ -23,17 +24,54 @@ impl Tag {
     pub fn of(data: &[u8]) -> Option<Self> {
         data.first_chunk().copied().map(Self)
     }
+}
 
-    pub fn alone(self) -> Vec<u8> {
-        self.0.into()
+/// Makes the entries of one term. Each covers the one before, so once two histories of a leader
+/// have parted, no later entries of theirs are the same.
+#[derive(Default)]
+pub struct Author {
+    tag: Tag,
+    previous: u32,
+}
+
+impl Author {
+    const HEADER_BYTES: usize = Tag::BYTES + size_of::<u32>();
+
+    pub fn new(tag: Tag) -> Self {
+        Self { tag, previous: 0 }
     }
 
-    pub fn with(self, owners: &[u8]) -> Vec<u8> {
-        [&self.0[..], &codec::compress(owners)].concat()
+    pub fn bare_entry(&mut self) -> Vec<u8> {
+        self.entry(&[])
+    }
+
+    pub fn entry_with(&mut self, owners: &[u8]) -> Vec<u8> {
+        self.entry(&codec::compress(owners))
+    }
+
+    fn entry(&mut self, body: &[u8]) -> Vec<u8> {
+        let entry = [&self.tag.0, &self.previous.to_le_bytes(), body].concat();
+        self.previous = checksum(&entry);
+        entry
     }
 }
 
 /// `None` for an entry that a replica has logged for its own purposes.
 pub fn owners(data: &[u8]) -> Option<Vec<u8>> {
-    (data.len() > Tag::BYTES).then(|| codec::decompress(&data[Tag::BYTES..]))
+    data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty()).map(codec::decompress)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_histories_of_one_leader_never_meet_again() {
+        let [one, other] = [b"ann", b"bob"].map(|buyer| {
+            let mut author = Author::default();
+            [author.entry_with(buyer), author.bare_entry(), author.entry_with(b"eve")]
+        });
+        assert!(one.iter().zip(&other).all(|(a, b)| checksum(a) != checksum(b)));
+        assert_eq!(one.map(|it| owners(&it)), [Some(b"ann".into()), None, Some(b"eve".into())]);
+    }
 }

@@ -101,22 +101,33 @@ impl Replica {
         self.outlined_index = self.raft.raft.raft_log.committed;
         for index in first..=self.outlined_index {
             let entry = self.raft.store().entry(index).expect("it is within the log");
-            self.add_to_outline(Position { term: entry.term, index }, Tag::of(&entry.data));
+            let print = self.raft.store().print(index).expect("it is within the log");
+            self.add_to_outline(print, Tag::of(&entry.data));
         }
         if let Some(last) = self.raft.store().entry(self.last_index()) {
             self.terms.note_leader(last.term, Tag::of(&last.data));
         }
     }
 
-    pub(crate) fn add_to_outline(&mut self, position: Position, tag: Option<Tag>) {
+    pub(crate) fn add_to_outline(&mut self, Print { position, checksum }: Print, tag: Option<Tag>) {
         self.terms.note(position, tag, self.is_in_use);
+        if tag.is_some() {
+            self.terms.samples.note(position.index, checksum);
+        }
         if position.term == self.raft.raft.term && self.leader().is_some() {
             self.terms.era = self.marks.era();
         }
     }
 
+    pub(crate) fn thin_samples(&mut self) {
+        self.terms.thin_samples((0..self.links.len()).map(|it| self.marks.index_of(Seat(it))));
+    }
+
     /// Whether the sender has another history, so that nothing which it says counts in this one.
     pub(crate) fn compare_histories(&mut self, theirs: &Terms, their_marks: &Marks) -> bool {
+        let (log, replicated) = (self.raft.store(), self.outlined_index);
+        let logged = |index| Some(log.print(index).filter(|_| index <= replicated)?.checksum);
+        self.terms.samples.compare(&theirs.samples, logged);
         let Some(fork) = self.terms.fork_with(theirs) else { return false };
         let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
         match (self.terms.era.cmp(&theirs.era), fork) {

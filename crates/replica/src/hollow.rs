@@ -82,8 +82,8 @@ impl Replica {
             self.archiving.note_checkpoint(peer, theirs.checkpointed[peer.0]);
         }
         self.room.note_peer(from, theirs.is_short_of_disk, theirs.is_refusing);
-        self.links[from.0].applied_index = theirs.applied_index;
-        let peers = self.peers().map(|peer| self.links[peer.0].applied_index);
+        self.links[from.0].applied_index = Some(theirs.applied_index);
+        let peers = self.peers().map(|peer| self.links[peer.0].applied_index.unwrap_or(0));
         let by_peers = reached_by(self.group.members.majority() - 1, peers);
         let by_majority = by_peers.min(theirs.applied_index).min(self.holding().applied_index);
         let known = by_majority.max(theirs.secured_index).min(self.replicated_index());
@@ -145,6 +145,33 @@ impl Replica {
         self.log.append(&Record::Reset);
         self.record_latest_again();
         self.continue_download();
+    }
+
+    /// Whether it has a table, and every other member has said that it has none which reaches the log.
+    pub(crate) fn has_the_last_table(&self) -> bool {
+        let base = self.raft.store().base().index;
+        let is_of_no_use =
+            |peer: Seat| self.links[peer.0].applied_index.is_some_and(|it| it < base);
+        self.is_copying()
+            && self.checkpoints.latest.manifest.position.index > 0
+            && self.peers().all(is_of_no_use)
+    }
+
+    /// An operator has accepted the loss of all that follows the table. The log is set aside, since it
+    /// builds on the gap. Raft cannot go back, so a new term of empty entries takes the place of both.
+    /// To whoever has one of the real entries, that is another history.
+    pub(crate) fn go_on_from_the_table(&mut self) {
+        tracing::warn!(group = self.group.name, self.applied.index, "going on from the old table");
+        self.void_marks();
+        self.set_copies_aside();
+        let end = Position { term: self.raft.raft.term + 1, index: self.last_index() + 1 };
+        self.raft.raft.become_follower(end.term, raft::INVALID_ID);
+        self.raft.raft.vote = self.me.raft_id();
+        self.raft.raft.msgs.clear();
+        assert!(self.raft.raft.restore(entries::snapshot_at(end, self.links.len())));
+        self.terms.replace_after(self.applied.index, end);
+        self.take_ready();
+        self.applied = end;
     }
 
     /// The furthest entry that the log can do without.

@@ -10,7 +10,7 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::content::Tag;
+use crate::content::{Author, Tag};
 use crate::election::{
     ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
@@ -40,8 +40,8 @@ pub struct Leadership {
     reign: Option<u64>,
     /// The last term that it has won. Its owner forgets much when it yields, so none may be won twice.
     won_term: u64,
-    /// What its entries of that term begin with.
-    pub tag: Tag,
+    /// Of its entries in that term.
+    pub author: Author,
     /// For how long one checkpoint has left no room in the table.
     overfull: Wait,
     /// For how long one checkpoint, and one step of a merge, have been with the disk.
@@ -71,7 +71,7 @@ impl Leadership {
             timer,
             reign: None,
             won_term: 0,
-            tag: Tag::default(),
+            author: Author::default(),
             overfull: Wait::default(),
             flushing: Wait::default(),
             merging: Wait::default(),
@@ -233,7 +233,7 @@ impl Replica {
     pub fn try_disks(&mut self) {
         if self.is_raft_leader() {
             // It is refused only during a handover.
-            let _ = self.raft.propose(Vec::new(), self.leadership.tag.alone());
+            let _ = self.raft.propose(Vec::new(), self.leadership.author.bare_entry());
         }
     }
 
@@ -409,7 +409,8 @@ impl Replica {
     fn note_victory(&mut self) {
         let term = self.raft.raft.term;
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
-        self.leadership.tag = Tag::new(self.links[self.me.0].my_incarnation(), self.unix_ms);
+        let tag = Tag::new(self.links[self.me.0].my_incarnation(), self.unix_ms);
+        self.leadership.author = Author::new(tag);
         // Its first check for a majority may come before their first answers can.
         for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {
             let progress = self.raft.raft.mut_prs().get_mut(peer.raft_id());

@@ -281,7 +281,7 @@ impl Replica {
             // Until the group has served, they may all be from a backup.
             self.is_in_use
                 && link.silent_ticks < SILENCE_TICKS
-                && (link.applied_index > self.applied.index || has_old_table)
+                && (link.applied_index > Some(self.applied.index) || has_old_table)
         };
         let source = self.transfers.source;
         match self.replacing.plan {

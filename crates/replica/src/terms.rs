@@ -10,9 +10,9 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, content::Tag};
+use crate::{Position, content::Tag, samples::Samples};
 
-/// How many terms back a replica can see a fork (guessed). Each takes about 12 bytes of a checkpoint.
+/// How many terms an outline has (guessed). Each takes about 12 bytes of a checkpoint.
 const TERMS: usize = 1_024;
 /// How many of the latest are in every excerpt.
 const LATEST_TERMS: usize = 8;
@@ -21,6 +21,9 @@ const LATEST_TERMS: usize = 8;
 pub struct Terms {
     /// In the order of the log.
     spans: Vec<Span>,
+    /// In an excerpt: the index before which the whole outline has dropped its terms.
+    dropped_before: u64,
+    pub samples: Samples,
     /// The index up to which the group is known to have served.
     served: u64,
     /// The latest era of the [`Marks`](crate::marks::Marks) in which this history is known to be the group's.
@@ -98,6 +101,16 @@ impl Terms {
         own.into_iter().filter(|it| it.last > end).for_each(|it| self.add(it));
     }
 
+    /// What followed this index is given up for empty entries of a new term.
+    pub fn replace_after(&mut self, index: u64, end: Position) {
+        (self.spans, self.samples) = (self.through(index), self.samples.through(index));
+        self.add(Span { term: end.term, tag: None, first: index + 1, last: end.index });
+    }
+
+    pub fn thin_samples(&mut self, marks: impl ExactSizeIterator<Item = u64>) {
+        self.samples.thin(self.last_tagged(u64::MAX), marks);
+    }
+
     pub fn reach(&self) -> Reach {
         Reach([self.last_tagged(self.served), self.last_tagged(u64::MAX), self.end()])
     }
@@ -113,7 +126,9 @@ impl Terms {
         let found = wanted.as_flattened().iter().filter_map(at);
         let mut spans = Vec::from_iter(found.chain(latest).copied());
         spans.dedup_by_key(|it| it.term);
-        Self { spans, ..*self }
+        let samples = self.samples.excerpt(self.last_tagged(u64::MAX), theirs.0[1]);
+        let dropped_before = if self.spans.len() < TERMS { 0 } else { self.spans[0].first };
+        Self { spans, dropped_before, samples, ..*self }
     }
 
     pub fn has_served_in(&self, term: u64) -> bool {
@@ -132,14 +147,22 @@ impl Terms {
     pub fn fork_with(&self, theirs: &Self) -> Option<Fork> {
         let mine = self.excerpt(theirs.reach());
         let pairs = mine.spans.iter().flat_map(|a| theirs.spans.iter().map(move |b| (a, b)));
-        let partings = pairs.clone().filter_map(|(a, b)| Some((a.parting_from(b)?, a, b)));
+        // They may have parted earlier than shows, but not before a tagged entry that both have.
+        let same =
+            pairs.clone().filter(|(a, b)| a.tag.is_some() && (a.term, a.tag) == (b.term, b.tag));
+        let shared = same.map(|(a, b)| a.last.min(b.last)).max().unwrap_or(0);
+        // Unless its leader was resumed from a snapshot. Then, or if the terms are gone, there is no telling who has served.
+        let dropped_before = mine.dropped_before.max(theirs.dropped_before);
+        let differing = self.samples.parting_from(&theirs.samples);
+        let is_undecidable = differing.is_some_and(|it| it <= shared || it < dropped_before);
+        if is_undecidable {
+            return Some(Fork::Both { is_early: false });
+        }
+        let partings = pairs.filter_map(|(a, b)| Some((a.parting_from(b)?, a, b)));
         let (parted, own, other) = partings.min_by_key(|(at, a, b)| (*at, a.term.max(b.term)))?;
         if self.served.min(theirs.served) >= parted {
             return Some(Fork::Both { is_early: own.term > other.term });
         }
-        // They may have parted earlier than shows, but not before a tagged entry that both have.
-        let shared = pairs.filter(|(a, b)| a.tag.is_some() && (a.term, a.tag) == (b.term, b.tag));
-        let shared = shared.map(|(a, b)| a.last.min(b.last)).max().unwrap_or(0);
         let rank = |of: &Self, span: &Span| (of.served, Reverse(span.term), span.tag);
         let gives_way =
             self.last_tagged(self.served) <= shared && rank(self, own) < rank(theirs, other);
@@ -252,6 +275,22 @@ mod tests {
             );
             assert_eq!(verdicts(&served, &backup), [None, None]);
         }
+    }
+
+    #[test]
+    fn a_fork_from_before_the_outline_begins_is_seen_by_its_samples() {
+        let backup = go_on(&history(&[1], 1), 0, 20, true);
+        let [newer, old] = [(1, 2), (2, 2 * TERMS as u64)].map(|(seed, terms)| {
+            let mut history = go_on(&backup, seed, terms, true);
+            for index in (backup.end() + 2..=history.end()).step_by(2) {
+                history.samples.note(index, seed as u32);
+            }
+            history.thin_samples([backup.end()].into_iter());
+            history
+        });
+        let both = [false; 2].map(|is_early| Some(Fork::Both { is_early }));
+        assert_eq!(verdicts(&old, &newer), both);
+        assert_eq!(verdicts(&old, &backup), [None, None]);
     }
 
     #[test]

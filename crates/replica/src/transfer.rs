@@ -14,7 +14,7 @@ use bytes::Bytes;
 use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo};
-use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane};
+use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane, directory};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Manifest};
@@ -437,6 +437,25 @@ impl Replica {
             let (source, most) = (*source, pace.ask(self.ticks));
             self.send(source, Message::Fetch { run, offset, most });
         }
+    }
+
+    /// No peer has the rest of the copy, so what has arrived may be all that is left of some commits.
+    pub(crate) fn set_copies_aside(&mut self) {
+        let Transfers { offer, state, copy, copied, .. } = &mut self.transfers;
+        (*offer, *state) = (None, None);
+        let mut files = Vec::from_iter(copied.drain(..).map(|run| (run.info.name, run.info.bytes)));
+        if let Copy::Fetching(Partial { info, file, offset }) = copy {
+            files.extend(file.is_some().then_some((info.name, *offset)));
+            *copy = Copy::None;
+        }
+        if files.is_empty() {
+            return;
+        }
+        self.set_aside.note_more(files.iter().map(|it| it.1).sum());
+        let names = Vec::from_iter(files.iter().map(|it| Run::file_name(it.0)));
+        let disk = self.disk.clone();
+        let rename = Job::new(Lane::Log, move || directory::set_aside(&*disk, &names));
+        self.spawn(rename, |()| Finished::Chore);
     }
 
     fn discard_copies_except(&mut self, runs: &[RunInfo]) {

@@ -126,3 +126,43 @@ fn a_vouch_does_not_excuse_a_later_loss() -> Result<()> {
     script.run_for(ms(3_000));
     script.denies_no_sale(id)
 }
+
+/// The same, but the shard's leader restarts too. A read is not logged, so nobody remembers it.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "the snapshot has changed")]
+fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {
+    let mut script = Script::new();
+    let read = |script: &mut Script, snapshot| {
+        let ask = Ask::Read(ReadRequest { snapshot, reads: vec![ops::get("block", "2")] });
+        let Some(Response::Read(read)) = script.call(C0, ask, ms(1_000)) else { panic!("no read") };
+        read
+    };
+    script.sell_seat("1").unwrap();
+    let backup = script.back_up(Topology::CATALOG);
+    script.restart_leaders(Topology::CATALOG, 4).unwrap();
+    let first = read(&mut script, None);
+    script.restart(&SEATS);
+    script.swap(Topology::CATALOG, backup, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.sell_seat("2").unwrap();
+    script.restart_leaders(Topology::CATALOG, 5).unwrap();
+    let second = read(&mut script, Some(first.snapshot));
+    assert!(first.results == second.results, "the snapshot has changed");
+}
+
+/// The shard answers the roll call only after an operator has excused it.
+#[test]
+fn a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_late() {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    script.restart_leaders(GROUP, 4).unwrap();
+    script.cut(&SEATS, &COORDINATORS);
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.vouch_for_rebooted(&COORDINATORS);
+    script.await_leader(GROUP).unwrap();
+    script.cluster.network.heal();
+    script.run_for(ms(5_000));
+    assert!(script.sell_seat("1").is_ok(), "the shard ignores the group");
+}

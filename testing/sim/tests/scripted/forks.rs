@@ -402,9 +402,7 @@ fn a_fork_is_seen_after_many_elections_by_a_replica_that_has_only_a_copy() -> Re
 
 /// Every machine but the third is resumed from a snapshot of its memory, and no clock shows it. So one
 /// leader goes on in one term, with one tag. Runs are deterministic: a second one is such a snapshot.
-// Known issue: unseen-snapshot
 #[test]
-#[should_panic(expected = "the seat is sold twice")]
 fn a_resumed_majority_does_not_overwrite_a_third_that_had_more_from_the_same_leader() {
     let (seats, c) = (GroupId(2), SEATS[2]);
     let [mut first, mut resumed] = [(); 2].map(|()| {

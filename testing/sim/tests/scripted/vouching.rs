@@ -172,9 +172,7 @@ fn a_third_that_is_still_copying_does_not_cover_for_two_lost_disks() -> Result<(
     Ok(())
 }
 
-// Known issue: last-replica-is-hollow
 #[test]
-#[should_panic(expected = "no vouch gets it going")]
 fn a_group_whose_last_replica_is_still_copying_goes_on_once_the_loss_is_accepted() {
     let mut script = Script::leave_only_a_hollow_replica().unwrap();
     for node in [SEATS; 3].concat() {

@@ -1,0 +1,140 @@
+//! Checksums of a few replicated entries, which outlast the log.
+//!
+//! They show a fork that the outline cannot: one within the reign of one leader, or one from before the outline
+//! begins. An entry's checksum covers all that its leader proposed before it, so any index after the fork will do, if both replicas have a sample there.
+//!
+//! Samples are kept at every scale: at each index, at every 16th, at every 256th, and so on.
+//!
+//! - A replica keeps the last of each scale, which are its *trail*. Every message has that.
+//! - It also keeps the first 64 of each scale after each member's mark, in case that member is away.
+//!
+//! So however far a member has gone beyond its mark, the others have a sample on its trail, in the last quarter of
+//! that way. If it has gone less than 64 entries, they have the last.
+
+use ledgerline_model::Membership;
+use serde::{Deserialize, Serialize};
+
+const SCALE: u64 = 16;
+const PER_SCALE: u64 = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Samples {
+    /// The index and the checksum, in the order of the log.
+    sums: Vec<(u64, u32)>,
+    /// By seat: the highest mark. An operator's word voids the marks, but the other history is still to be found.
+    #[serde(with = "crate::by_seat")]
+    marks: [u64; Membership::MOST],
+    /// Where another history was last seen to differ. That sample is kept and sent, so that the fork still
+    /// shows when an operator has chosen.
+    disputed: Option<u64>,
+}
+
+/// From the end backwards.
+fn trail(end: u64) -> impl Iterator<Item = u64> {
+    let steps = std::iter::successors(Some(1), |it: &u64| it.checked_mul(SCALE));
+    steps.map(move |step| end - end % step).take_while(|&it| it > 0)
+}
+
+impl Samples {
+    pub fn note(&mut self, index: u64, checksum: u32) {
+        match self.sums.binary_search_by_key(&index, |it| it.0) {
+            Ok(at) => self.sums[at].1 = checksum,
+            Err(at) => self.sums.insert(at, (index, checksum)),
+        }
+    }
+
+    /// `marks` has one index for each member.
+    pub fn thin(&mut self, end: u64, marks: impl ExactSizeIterator<Item = u64>) {
+        let highest = &mut self.marks[..marks.len()];
+        highest.iter_mut().zip(marks).for_each(|(it, mark)| *it = mark.max(*it).min(end));
+        self.sums.retain(|&(index, _)| {
+            let step = SCALE.pow(index.trailing_zeros() / SCALE.ilog2());
+            let follows = |&mark: &u64| index >= mark && (index - mark) / step < PER_SCALE;
+            end.saturating_sub(index) < step
+                || highest.iter().any(follows)
+                || self.disputed == Some(index)
+        });
+    }
+
+    /// For a checkpoint at this index.
+    pub fn through(&self, index: u64) -> Self {
+        let sums = self.sums[..self.sums.partition_point(|it| it.0 <= index)].to_vec();
+        Self { sums, ..*self }
+    }
+
+    pub fn adopt(&mut self, other: &Self) {
+        other.sums.iter().for_each(|&(index, checksum)| self.note(index, checksum));
+        self.marks.iter_mut().zip(other.marks).for_each(|(it, mark)| *it = mark.max(*it));
+        self.disputed = self.disputed.or(other.disputed);
+    }
+
+    /// The trail of this history, and the last sample that it has on the trail of another.
+    pub fn excerpt(&self, end: u64, their_end: u64) -> Self {
+        let find = |index| Some((index, self.at(index)?));
+        let own = trail(end).chain(self.disputed).filter_map(find);
+        let mut sums = Vec::from_iter(own.chain(trail(their_end).find_map(find)));
+        sums.sort_unstable();
+        sums.dedup();
+        Self { sums, disputed: self.disputed, ..Self::default() }
+    }
+
+    /// Keeps the evidence if the two differ. `logged` gives the checksum of a replicated entry that is still in the log.
+    pub fn compare(&mut self, theirs: &Self, logged: impl Fn(u64) -> Option<u32>) {
+        for &(index, sum) in &theirs.sums {
+            if let Some(own) = logged(index).or_else(|| self.at(index)).filter(|&it| it != sum) {
+                self.note(index, own);
+                return self.disputed = Some(index);
+            }
+        }
+    }
+
+    /// The first index at which the two are seen to have different entries.
+    pub fn parting_from(&self, theirs: &Self) -> Option<u64> {
+        let differs = |(index, sum): &&(u64, u32)| self.at(*index).is_some_and(|it| it != *sum);
+        theirs.sums.iter().find(differs).map(|it| it.0)
+    }
+
+    fn at(&self, index: u64) -> Option<u32> {
+        self.sums.binary_search_by_key(&index, |it| it.0).ok().map(|at| self.sums[at].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The entries after `fork` are its own. One member's mark stays at `mark`.
+    fn history(own: u32, fork: u64, end: u64, mark: u64) -> Samples {
+        let mut samples = Samples::default();
+        for index in 1..=end {
+            samples.note(index, if index > fork { own } else { 0 });
+            if index % 50 == 0 || index == end {
+                samples.thin(index, [index, mark.min(index)].into_iter());
+            }
+        }
+        samples
+    }
+
+    #[test]
+    fn both_see_a_fork_in_the_last_quarter_however_far_the_absent_member_had_gone() {
+        const END: u64 = 40_000;
+        for mark in [1, 255, 4_096, 5_001] {
+            for way in [1, 2, 63, 64, 65, 1_000, 1_024, 1_040, 16_400, 20_000] {
+                let fork = mark + if way < PER_SCALE { way - 1 } else { way / 4 * 3 - 1 };
+                let end = mark + way;
+                let (absent, rest) = (history(1, fork, end, end), history(2, fork, END, mark));
+                assert!(rest.sums.len() <= 4 * PER_SCALE as usize && absent.sums.len() <= 4);
+                assert!(rest.parting_from(&absent.excerpt(end, 0)).is_some(), "{mark} {way}");
+                assert!(absent.parting_from(&rest.excerpt(END, end)).is_some(), "{mark} {way}");
+                assert_eq!(rest.parting_from(&history(2, fork, end, end)), None);
+            }
+        }
+    }
+
+    #[test]
+    fn samples_outlast_marks_that_are_voided() {
+        let mut samples = history(1, 0, 5_000, 1_001);
+        samples.thin(5_000, [0, 0].into_iter());
+        assert!(samples.at(1_002).is_some());
+    }
+}
