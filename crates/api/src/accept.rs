@@ -18,13 +18,13 @@ use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use crate::answers::{Account, Collection};
 use crate::batched::Batched;
-use crate::channel::Multiplexed;
+use crate::channel::{Arrival, Multiplexed};
 use crate::frames::SLOTS;
 use crate::stranger::{Sipped, Standing};
 use crate::unread::UNREAD_BYTES;
@@ -181,6 +181,7 @@ impl Door {
         let service = service_fn(|mut request: Request<Incoming>| {
             if request.version() == Version::HTTP_2 {
                 request.extensions_mut().insert(multiplexed.clone());
+                request.extensions_mut().insert(Arrival(Instant::now()));
             }
             self.respond(request, standing, collection.clone()).map(Ok::<_, Infallible>)
         });

@@ -12,6 +12,7 @@ use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
 
 use crate::caller::{Denial, Need};
+use crate::channel::Multiplexed;
 use crate::{Api, http::Problem, keyring::Bearer, unread::Inflow, uploads::Framing};
 
 /// Enough for a gRPC health check.
@@ -27,7 +28,8 @@ pub async fn admit(
     next: Next,
 ) -> Response {
     let bearer = Bearer::of(request.headers());
-    let caller = match api.keyring.identify(&bearer).and_then(|it| it.may(need).map(|()| it)) {
+    let caller = api.keyring.identify(&bearer).and_then(|it| it.may(need).map(|()| it));
+    let caller = match caller.and_then(|it| check_wait(&api, need, &request).map(|()| it)) {
         Ok(caller) => caller,
         Err(denial) => {
             discard_if_small(std::mem::take(request.body_mut())).await;
@@ -38,6 +40,17 @@ pub async fn admit(
     request.extensions_mut().insert(caller);
     let inflow = request.extensions().get::<Arc<Inflow>>().cloned();
     next.run(request.map(|body| api.uploads.meter(body, framing, node, inflow))).await
+}
+
+/// Only commits and reads need a permission on a store and nothing else.
+fn check_wait(api: &Api, need: Need, request: &Request) -> Result<(), Denial> {
+    let connection = request.extensions().get::<Arc<Multiplexed>>();
+    match (need, connection, request.extensions().get()) {
+        (Need::Data, Some(it), Some(&arrival)) if it.sheds_undecoded(&api.node, arrival) => {
+            Err(Denial::Overloaded)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// For routes that anyone may call. Their bodies take nothing from the callers' budget for uploads.

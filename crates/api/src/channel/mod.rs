@@ -32,8 +32,8 @@ use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::multiplexed::Multiplexed;
 use self::multiplexed::Service;
+pub(crate) use self::multiplexed::{Arrival, Multiplexed};
 use self::queue::{Queue, Waiting};
 use self::warrant::{Phase, Warrant};
 use self::window::Counted;

@@ -7,6 +7,9 @@
 //! Nobody tells these clients their windows, so calls that are stuck must not take the others' places. A call
 //! does not count if one of its groups has lately served none, and is left to admission. And it is not turned away if
 //! each of them has just served one promptly: whatever waits there does not wait in a queue.
+//!
+//! Only decoding tells which groups a call needs, and a crowd's JSON can be more than the API's threads can decode.
+//! So on a crowded node, a call that has had to wait for one of them is turned away before that.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -14,13 +17,20 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, Outcome, Topology};
 use ledgerline_protocol::{Moment, Request, Response, timing::TIMELY};
+use tokio::time::Instant;
 
 use super::window::{Counted, Kind, STUCK, Window, is_served};
-use super::{NodeHandle, lock};
+use super::{NodeHandle, Shed, lock};
 use crate::batched::Excess;
 
 /// Well below the wait of calls that are held to their windows, and above that of an idle cluster. Guessed.
 const PROMPT: Duration = Duration::from_millis(50);
+/// For one of the API's threads. With 100 ms, a crowd's calls still piled up in the sockets.
+const LONGEST_WAIT: Duration = Duration::from_millis(20);
+
+/// When a request's head was read.
+#[derive(Clone, Copy)]
+pub struct Arrival(pub Instant);
 
 pub struct Multiplexed {
     topology: Arc<Topology>,
@@ -48,6 +58,20 @@ pub struct Unanswered<'a> {
 impl Multiplexed {
     pub fn new(topology: Arc<Topology>, excess: Excess) -> Self {
         Self { topology, window: Mutex::default(), excess }
+    }
+
+    /// Whether a commit or a read must be turned away as it is.
+    pub fn sheds_undecoded(&self, node: &NodeHandle, Arrival(at): Arrival) -> bool {
+        let mut window = lock(&self.window);
+        let sheds = at.elapsed() > LONGEST_WAIT && window.is_a_limit(node);
+        if sheds {
+            // It has come and failed, which keeps the node crowded.
+            let unanswered = window.unanswered();
+            window.update(node, unanswered + 1, 0);
+            window.update(node, unanswered, 0);
+            node.turn_away(0, Shed::BeyondWindow);
+        }
+        sheds
     }
 
     /// `None` if the request must be turned away.

@@ -63,6 +63,10 @@ impl Window {
         lock(&node.shared.windows).update(&mut self.client, unanswered, served, node.now())
     }
 
+    pub fn is_a_limit(&self, node: &NodeHandle) -> bool {
+        lock(&node.shared.windows).limit(&self.client, node.now()).is_some()
+    }
+
     pub fn room(&mut self, node: &NodeHandle) -> Room<'_> {
         let now = node.now();
         while self.counts.pop_front_if(|(since, _)| now - *since >= STUCK).is_some() {}

@@ -24,7 +24,7 @@ use tower::ServiceExt;
 
 use super::{TOPOLOGY, everything, framed};
 use crate::caller::Caller;
-use crate::channel::Multiplexed;
+use crate::channel::{Arrival, Multiplexed};
 use crate::{Api, Inbox, NodeHandle, channel, router};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -194,6 +194,22 @@ async fn over_http_too_a_crowd_is_served_in_time_and_the_overload_ends_with_the_
     node.tick().await;
     let statuses = futures_util::future::try_join_all(calls).await.unwrap();
     assert!(statuses.iter().all(|&it| it == 200) && longest_wait <= TICK, "{longest_wait:?}");
+}
+
+/// Only decoding could tell that the call is malformed.
+#[tokio::test(start_paused = true)]
+async fn a_crowded_node_decodes_no_call_that_has_waited_for_one_of_its_threads() {
+    let mut node = Node::new();
+    let (mut crowd, Http2(router, connection)) = (node.open().await, Http2::to(&node));
+    let status_after = async |wait| {
+        let request = http::Request::post("/v1/transactions").extension(connection.clone());
+        let request = request.extension(Arrival(Instant::now() - wait)).body(Body::from("?"));
+        router.clone().oneshot(request.unwrap()).await.unwrap().status().as_u16()
+    };
+    node.run(1, || ()).await;
+    assert_eq!(status_after(5 * TICK).await, 400);
+    node.run(3, || crowd.send(3 * CAPACITY, work(), 1_000)).await;
+    assert_eq!([status_after(TICK).await, status_after(5 * TICK).await], [400, 503]);
 }
 
 /// They wait for a decision group that is away, beside a rare buyer. Or they wait for a key, beside a steady flow of buyers.
