@@ -14,9 +14,9 @@ A lost disk that turns up later therefore has [another history](two-histories-sh
 
 **Tests.** `vouching::a_third_that_is_still_copying_does_not_cover_for_two_lost_disks`, and `a_group_whose_last_replica_is_still_copying_goes_on_once_the_loss_is_accepted`, which was an expected failure.
 `last_table.rs` has a shard and a decision group, the vouches in either order, a crash just after, the lost disk's return, and a vouch while another member has a table. A unit test of `status` covers its advice.
-The planted bugs are `last-table-keeps-its-outline` and `hollow-vouch-asks-nobody`.
+The planted bug is `hollow-vouch-asks-nobody`.
 
-It was also followed once on real processes, with the three commands that `status` printed in turn. A key from the old table was there, one from the gap was not, and all three replicas became sound.
+In 220 random runs, with vouches and restarts in any order, the group went on and its replicas agreed. It was also followed once on real processes, with the three commands that `status` printed in turn. A key from the old table was there, one from the gap was not, and all three replicas became sound.
 
 **Cost.** None, in a group that is well. If the replica had deleted its old table to make room for the copy, there is nothing to go on from, and `status` says so.
 

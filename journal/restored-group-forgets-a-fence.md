@@ -12,6 +12,7 @@ A halted leader goes on asking, so that it has the fences by the time of a vouch
 
 *Fix.* The answer names that term, and the group moves beyond it. It believes this only until it has served since the reboot, during which a store that lies [could hold it up anyway](silent-store-holds-up-rebooted-groups.md). The log names the shard.
 If the shard answers only later, as after a vouch or when one member never rebooted, its leader must still be restarted, as [recovery.md](../docs/recovery.md#a-whole-group-on-old-disks) says.
+That is open, and costs only time. To believe a shard then would let one that lies depose every leader. Expected to fail: `forgotten::a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_late`.
 
 **A restored catalog opened below a read's timestamp.** It asks the decision groups for their newest, and only a read had had one of its later terms. The shard then demanded more than the catalog would ever issue. After a change of the shard's leader, commits went into the old snapshot.
 

@@ -34,4 +34,6 @@ These belong to [unseen-snapshot](unseen-snapshot.md). The replica is overwritte
 - It was over 64 entries behind at the snapshot, and caught up, and then went less than a third of that distance beyond the fork. No bounded sample can cover every such case.
 - In a group of five or more, a replica that lagged returns first, and brings its later mark. The others then drop the samples before that mark.
 
+If the returning replica has the longer history and has trimmed it, the samples may not meet. The others are then behind their marks, so they wait for a vouch as old disks do, and keep their files.
+
 To set aside the files of every replica that cannot be compared exactly was weighed, and not built. Nobody would be told, and an ordinary catch-up could fill a disk.

@@ -151,18 +151,20 @@ fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {
     assert!(first.results == second.results, "the snapshot has changed");
 }
 
-/// The shard answers the roll call only after an operator has excused it.
+/// The shards answer the roll call only after an operator has excused them.
+// Known issue: restored-group-forgets-a-fence
 #[test]
+#[should_panic(expected = "the shard ignores the group")]
 fn a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_late() {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
     script.restart_leaders(GROUP, 4).unwrap();
-    script.cut(&SEATS, &COORDINATORS);
+    script.hold(|_, message| message.contains("Surveyed"));
     script.swap(GROUP, backup, Cluster::cut_power);
     script.run_for(ms(2_000));
     script.vouch_for_rebooted(&COORDINATORS);
     script.await_leader(GROUP).unwrap();
-    script.cluster.network.heal();
+    script.release();
     script.run_for(ms(5_000));
     assert!(script.sell_seat("1").is_ok(), "the shard ignores the group");
 }
