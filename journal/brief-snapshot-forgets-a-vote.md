@@ -36,7 +36,7 @@ was suspended, costs the node's groups an election. A jump within 30 s of anothe
 **Considered and dropped.**
 
 - *A new term after every new connection.* Each restart of any node would cost elections everywhere, and a hostile store could depose coordinators at will.
-- *Having a follower confirm each vote.* It adds a round trip to every commit, and does not close the gap: one follower can confirm the first vote, and the other the second. [A larger set of nodes](resumed-leader-votes-again.md) now does.
+- *Having a follower confirm each vote.* It adds a round trip to every commit, and does not close the gap: one follower can confirm the first vote, and the other the second.
 
 **Who tried to break it.** An independent check took real processes back 59 times, with their memory and files, by 3 to 300 ms and with no hint from the clock. Each was exposed within about 20 ms,
 and of 3,246 sales none was lost or made twice. It found three faults, which are fixed. After a jump of its clock a node dialled idle peers too late. A second, idle connection survived a resumption, and was used without a

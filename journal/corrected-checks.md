@@ -739,17 +739,6 @@ An independent check found these right and needed. It found the random runs weak
 | The planted `lost-replica-lowers-its-floor` is replaced by `floor-lowered-on-two-answers`. | No test caught it, and it [does no harm](old-disks.md#the-rule). | The same test catches the new one. Four more are new. |
 | The model of old disks claims a generation after the first round, has replicas that copy a table, and lets a replaced machine keep its count. A copy is not a bad disk until the other machine has written. | It asked in three rounds where the code asks in two, and could not show the replaced leader. | It allows more histories, and has a switch for each part. |
 
-## Votes that wait for their attesters
-
-| change | why | as strict? |
-|---|---|---|
-| Two expected failures of `unseen-snapshot` are ordinary tests. | [They are fixed](resumed-leader-votes-again.md). | Their steps and demands are the same. |
-| `sell_and_die` keeps a sale out of the shard's log by holding back its leader's replication, and not by cutting it off from its followers. | With a coordinator down too, that leader now gets no vote out, and its successor logged the sale. | It makes the same history as before, and its users demand the same. |
-| The participant's scenes answer for the attesters, and wait 5 ms for each answer instead of 1. | A round goes only that often. | They judge the work that is charged, not time, by the same limits. |
-| The planted `clock-jump-ignored` is caught by the test of the catalog's leader. | Attesters now save the shard's leader without a clock. | It is the same mistake. |
-| The planted `commit-ignores-the-catalogs-fence` takes out attestation too. | That now stops its leader first. | Weaker: the loss of that rule alone is no longer shown to be caught. |
-| In `a_silent_leader_is_looked_for_at_once…` the catalog answers in every round, and three more nodes are pinged. | A shard's leader now needs the catalog. | The counts of silent leaders are the same. |
-
 ## Groups of up to twelve
 
 | change | why | as strict? |

@@ -46,4 +46,5 @@ that has open entries when a follower restarts asks the other again. No format o
 - *Counting only acknowledgments that arrive after the sync.* An old one may lie in the socket.
 - *Syncing before sending.* It is as safe, but puts two syncs in a row into every commit.
 
-No independent check has tried to break this part yet.
+An independent check read the rule for early commits and for hangs, and found none. Its random runs of other faults passed with it. On real processes five replicas with syncs of 0.9 s elected a leader and committed,
+and the script passes. It scripted no new history of a replaced leader.

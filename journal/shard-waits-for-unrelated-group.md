@@ -22,7 +22,7 @@ Only a leader whose fence is in the group may suspend it, or lift that.
   A group's roll call is answered as before, with the commits that wait for a lifting counted in.
 - *A leader that is resumed from a snapshot* may have forgotten the suspension. After any new connection it already put off new branches until a majority had confirmed it. Now it does so with those that were waiting, too.
   And a group takes no word of a leader that the catalog has fenced, which it hears with each timestamp. After a vote that took 300 ms or more, it asks afresh.
-  What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption, not even [its attesters](resumed-leader-votes-again.md). The leader can then vote before it has a successor, or have a refusal accepted before the next timestamp comes,
+  What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption. The leader can then vote before it has a successor, or have a refusal accepted before the next timestamp comes,
   which a fence in the group would have stopped. Likewise a follower that goes back unnoticed to the time of a suspension can help to forget the lifting, which then shows only when the group answers.
 
 **What stays open.** A decision group and the shard's leader fail together, or within about 350 ms. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
@@ -44,7 +44,7 @@ Its script passes: the shard serves 0.3 s after its leader's death. With buyers 
 | votes are not inherited | 0 | 2,993 | 6,287 | 874 | 6 |
 | the entry overtakes commits | 0 | 1,733 | 2,984 | 883 | 423 |
 
-**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`.
+**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`, and for the refusal, `suspension::nor_does_it_refuse_a_seat_that_has_come_free`.
 
 **Cost.** Each decision leader sends each shard ten small messages a second, where it sent two. A silence of 300 ms, which an election can take, costs every shard three log entries, and the group's first branches and decisions afterwards wait for the last.
 The first entry only times the log. If it takes over 100 ms, the shard suspends the group only after two seconds of silence.

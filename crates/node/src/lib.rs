@@ -212,9 +212,6 @@ impl Node {
             Role::Store(shard) => shard.has_more(),
         };
         let mut next_turn = if has_more { self.now } else { self.now + Duration::from_secs(1) };
-        if let Role::Store(shard) = &self.role {
-            next_turn = shard.due().map_or(next_turn, |due| due.min(next_turn));
-        }
         for replica in self.role.replicas() {
             let group = replica.group();
             let (work, due) = replica.flush();
@@ -306,10 +303,6 @@ impl Node {
                 }
                 coordinator.handle(from, sender_shard, message);
             }
-            (Attest(round), _) if sender_shard.is_some() => {
-                self.outbox.push((from, Attested(round)))
-            }
-            (Attested(round), Role::Store(shard)) => shard.handle_attested(from, round),
             (WhoLeads(group), role) => {
                 let term = role.leader(group).and_then(|it| it.term());
                 self.outbox.extend(term.map(|term| (from, Leads(group, term))));

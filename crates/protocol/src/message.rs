@@ -22,9 +22,6 @@ pub enum Message {
     Request(RequestId, Request, Duration),
     Response(RequestId, Response),
     Detour(Detour),
-    /// From a shard's leader, whose votes wait until enough others have heard from it, and the answer.
-    Attest(u64),
-    Attested(u64),
 }
 
 /// A message between two coordinators that are cut off from each other, by way of a third.

@@ -47,16 +47,13 @@ pub struct Pong {
 }
 
 /// The groups that a leader works with. Decision groups need all the others, and those need them.
-/// A shard also needs the catalog's members, to attest its votes.
 pub fn needed_by<'a>(
     own: &Group,
     topology: &'a Topology,
 ) -> impl Iterator<Item = &'a Group> + use<'a> {
     let is_decision = |group: &Group| matches!(group.kind, GroupKind::Decision);
     let is_deciding = is_decision(own);
-    let is_shard = matches!(own.kind, GroupKind::Shard { .. });
-    let is_attesting = move |other: &Group| is_shard && other.id == Topology::CATALOG;
-    topology.groups().iter().filter(move |it| is_decision(it) != is_deciding || is_attesting(it))
+    topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
 }
 
 impl Prober {
@@ -225,17 +222,13 @@ mod tests {
         for group in topology.decision_groups() {
             prober.note_pong(group, group.members[0], pong(true, 0));
         }
-        let catalog = topology.group(Topology::CATALOG);
         let rounds = [(); 4].map(|()| {
             prober.begin_round();
-            for node in catalog.members {
-                prober.note_pong(catalog, node, pong(node == catalog.members[0], 0));
-            }
             (
                 prober.targets(shard, &topology, false).count(),
                 prober.gaps(shard, &topology, FRESH_ROUNDS).leaders,
             )
         });
-        assert_eq!(rounds, [(8, 0), (12, 0), (12, 0), (12, 2)]);
+        assert_eq!(rounds, [(5, 0), (9, 0), (9, 0), (9, 2)]);
     }
 }

@@ -201,10 +201,6 @@ impl Rig {
         host.inputs.extend(jobs.into_iter().map(|(group, job)| Input::Done(group, job.run())));
         for (to, message) in messages {
             match message {
-                Message::Protocol(protocol::Message::Attest(round)) if to < self.hosts[0].me => {
-                    let answer = Message::Protocol(protocol::Message::Attested(round));
-                    self.host(me).inputs.push_back(Input::Message(to, answer));
-                }
                 Message::Protocol(message) if to == COORDINATOR => self.hear(me, message),
                 _ if to < self.hosts[0].me => {}
                 _ => self.host(to).inputs.push_back(Input::Message(me, message)),

@@ -36,10 +36,8 @@ pub const ALL: [Scene; 13] = [
 ];
 
 const STEPS: usize = 2_000;
-/// Requests sent at a time.
+/// Requests sent in each millisecond.
 const RATE: usize = 100;
-/// An answer may wait this long for the next round of attestation.
-const ANSWER_MS: u64 = 6;
 
 fn sell_after_versions(versions: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
@@ -73,7 +71,7 @@ fn read_among_late_additions(holders: usize) -> (Cost, usize) {
             rig.send(finish);
         }
         rig.read(get_counter(), Some(stamps[holders / 2 - 1]));
-        rig.run(ANSWER_MS);
+        rig.run(1);
         stamps[holders / 2 - 1]
     });
     measure(&mut rig, STEPS, |rig| read_sales(rig, snapshot, 100 + holders / 2))
@@ -127,7 +125,7 @@ fn refuse_waiters(waiters: usize) -> (Cost, usize) {
     let branches = stage_each(&mut rig, 0..=waiters, |_| take_seat(0));
     measure(&mut rig, waiters, |rig| {
         rig.commit(branches[0]);
-        rig.run(ANSWER_MS);
+        rig.run(1);
         assert_refused(rig, &branches[1..], Reason::ConditionFailed);
     })
 }
@@ -135,7 +133,7 @@ fn refuse_waiters(waiters: usize) -> (Cost, usize) {
 fn take_a_burst(branches: usize) -> (Cost, usize) {
     measure(&mut Rig::new(), branches, |rig| {
         let last = (0..branches).map(|n| rig.stage(take_seat(n), None)).last();
-        rig.run(ANSWER_MS);
+        rig.run(1);
         assert!(matches!(last.and_then(|it| rig.reply_to(it)), Some(Reply::Voted(_))));
     })
 }
@@ -189,7 +187,7 @@ fn paced<T>(
     let mut sent = Vec::new();
     for batch in Vec::from_iter(numbers).chunks(RATE) {
         sent.extend(batch.iter().map(|&n| send(rig, n)));
-        rig.run(ANSWER_MS);
+        rig.run(1);
     }
     sent
 }
@@ -207,7 +205,7 @@ fn commit_each(rig: &mut Rig, numbers: impl IntoIterator<Item = usize>, op: fn(u
         let branches = stage_each(rig, batch.iter().copied(), op);
         branches.into_iter().for_each(|branch| rig.commit(branch));
     }
-    rig.run(ANSWER_MS);
+    rig.run(1);
 }
 
 /// Sales that have committed, of which the shard has not been told.
@@ -229,7 +227,7 @@ fn read_sales(rig: &mut Rig, snapshot: Timestamp, expected: usize) {
 
 fn expect_sales(rig: &mut Rig, expected: usize) {
     rig.read(get_counter(), None);
-    rig.run(ANSWER_MS);
+    rig.run(1);
     assert_eq!(totals(rig), [expected as i64]);
 }
 
