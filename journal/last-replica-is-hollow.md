@@ -20,4 +20,6 @@ In 220 random runs, with vouches and restarts in any order, the group went on an
 
 **Cost.** None, in a group that is well. If the replica had deleted its old table to make room for the copy, there is nothing to go on from, and `status` says so.
 
-**Who tried to break it.** No independent check has tried the way back to the old table yet.
+**Who tried to break it.** An independent check emptied or rolled back all the other disks of a shard or a decision group, of three or five, while one replica was copying. It vouched as `status` advises, with kills and power cuts just after.
+In all 576 simulated runs the group went on, its replicas became equal, and a sale from the old table was still there.
+By reading it found two ways to give up more than one must, which are left. `status` passes over a member that has lost data, even if its old table is newer. And HTTP's `/vouch?accept_loss=true` may be obeyed while a whole peer has just rebooted and has yet to apply its log, which the command checks for.

@@ -23,7 +23,7 @@ It is part of directory format 11 and peer protocol 7. Throughput was not measur
 **What failed.** At first nothing kept the sample that differed. If the returning replica had the longer history, it dropped that sample, the fork no longer showed when the operator chose, and the group was stuck: 7 random runs of 150.
 Now that sample is kept and sent, and a replica also compares with the entries in its log. Then 400 runs of 400 passed.
 
-**Who tried to break it.** Those runs were the author's. No independent check has tried it yet.
+**Who tried to break it.** Those runs were the author's. An independent check read it for false alarms and found none, nor did one stop a group in 3,000 random runs of other faults. It did not resume a majority itself.
 
 ## What remains
 
