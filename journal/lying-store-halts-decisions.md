@@ -48,3 +48,4 @@ The first makes a lost secret fatal and a stolen one permanent, and the second t
 the test after it, in which the other stores go back too, the script above, and `a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back`. Before that election a resumed group [notices nothing](unseen-snapshot.md), as on 714682b.
 
 **Checked.** An independent check read the removal of the receipts, ran nothing against it, and found nothing.
+Another read the argument about keys, and found no hole, given that keys can be replaced and that the check may not be weakened.

@@ -29,3 +29,4 @@ A read is not logged, so this needs the shard's leader to have stayed up, and so
 A store that lies can end a vouch by agreeing once, and then [halt that replica again](lying-store-halts-decisions.md).
 
 **Checked.** The same check found that its four tests pass, and that a liar could hold a rebooted group up unnamed by naming ever higher terms. Only its first answer now counts for that.
+In its 3,000 random restores of a decision group, two aborts were forgotten, of which no shard keeps a trace.

@@ -1,12 +1,12 @@
 # A shard waits for a decision group that it has nothing to do with
 
-**Fixed if the group fails first. Open, and it cannot be fixed without a second forced write, if the two fail together.** It costs time, and has given no wrong answer.
+**Fixed if the group fails first. Open if the two fail together.** It costs time, and has given no wrong answer.
 
 **How it showed.** While any decision group had no majority, a shard that changed leader stopped too, though most coordinators were up.
 
 **Cause.** A shard's new leader must fence its predecessors at every decision group, and read their feeds. [A vote is not logged](one-forced-write.md), so it could not know that a group had nothing to do with it.
 
-**Fix.** A decision leader tells the shards every 100 ms that it serves. A shard's leader that hears nothing from a group for 300 ms *suspends* it: it logs the votes that it holds for that group, behind every commit that it has applied.
+**Fix.** A decision leader tells the shards every 100 ms that it serves, for as long as it hears from a majority. A shard's leader that misses that for 300 ms *suspends* it: it logs the votes that it holds for that group, behind every commit that it has applied.
 A successor gives the group half a second, then claims those votes' keys again and serves the rest. When the group is back, the leader fences it if it has yet to, and logs that the suspension is *lifted*.
 From then on the inherited votes are like any others in doubt: it asks about them, and applies the commits in the feed's order. The code is in `crates/participant/src/leader/suspension.rs`.
 
@@ -25,13 +25,14 @@ Only a leader whose fence is in the group may suspend it, or lift that.
   What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption. The leader can then vote before it has a successor, or have a refusal accepted before the next timestamp comes,
   which a fence in the group would have stopped. Likewise a follower that goes back unnoticed to the time of a suspension can help to forget the lifting, which then shows only when the group answers.
 
-**What stays open.** A decision group and the shard's leader fail together, or within about 350 ms. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
-The shard's other replicas hold the same bytes in both, whichever seat it was. So they can serve no key. Only a vote that is logged before it is given would tell them, which is a second forced write in every commit.
+**What stays open.** A decision group and the shard's leader fail together, or within about 450 ms. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
+The shard's other replicas hold the same bytes in both, whichever seat it was. So they can serve no key. To tell them, each vote would have to reach a follower before it is given, with its effects, in memory or on disk. That is not built: it would make every commit carry its writes over one more round trip.
+A group that is idle could also be suspended beforehand, which would cost its next commit a forced write. That is not built either.
 
 A shard also still waits if two of its own machines have rebooted together since the suspension, or after a vouch, or if its leader made none: because its log was slow or short of room, or the votes took over 8 MiB (less with more than four groups).
 With [groups that have every coordinator](coordinator-majority-is-not-enough.md), none of this can happen while a majority of them is up.
 
-**Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and fourteen planted bugs go with them.
+**Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and fifteen planted bugs go with them.
 The simulator's new story, `hush`, silences groups under load while leaders change and linger: in about half of its runs a successor claims votes in doubt. In the routine stories that is one run in thirty.
 Its script passes: the shard serves 0.3 s after its leader's death. With buyers racing on real processes, and the leader killed half a second after the group, sales went on after 0.6 s in six runs of six, and each seat had one buyer.
 `testing/models/timestamps.rs` has suspensions too. Of a million random histories of each variant, so many broke each check:
@@ -58,4 +59,8 @@ Branches that were queued at the shard are dropped, as are those that reach a su
 - Only a reboot of the whole shard voided a suspension, and a laggard that had never rebooted led two old disks. Counting the disks' generations was not enough either: an old disk can let another in without taking one. Hence the date in the marks.
 - An ordinary election of a decision leader cost three syncs of a shard with slow disks, up to 4.7 s. Hence the timed entry.
 
-With the date in the marks, 3,000 of its random runs with old and lost disks of a shard gave no wrong answer.
+With the date in the marks, 3,000 of its random runs with old and lost disks of a shard gave no wrong answer. With a majority of good disks, 5,500 runs of silent groups, kills, pauses, cuts and cold caches passed.
+On real processes it silenced a decision group 51 times under load while shards' leaders were killed or stopped, and audited 26,678 sales: none was lost or made twice.
+
+The recorder then killed two of a group and, half a second later, a shard's leader, and the shard waited for 10 s. The survivor had gone on leading for 0.87 s. So a leader now says that it serves only while it hears from a majority,
+and for a second after its last such word, its other messages are no sign of life. That has a test in the simulator, and passed two runs under load on real processes. The recorder has not been run on it.

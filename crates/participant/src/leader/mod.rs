@@ -179,7 +179,12 @@ impl Leader {
     }
 
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.
-    pub fn hear_from(&mut self, group: GroupId, term: Term) {
+    pub fn hear_that_it_serves(&mut self, group: GroupId, term: Term) {
+        self.suspensions.hear_that_it_serves(group);
+        self.hear_from(group, term);
+    }
+
+    fn hear_from(&mut self, group: GroupId, term: Term) {
         self.suspensions.hear_from(group);
         if self.sessions.note_term(group, term) {
             self.inquirer.note_new_leader(group, term);

@@ -36,6 +36,8 @@ const SILENT_LOOKS: u32 = SUSPEND_AFTER.div_duration_f32(LOOK_EVERY).round() as 
 /// is timed first. If it takes more looks than this, the silence must last much longer than an election.
 const QUICK_LOOKS: u32 = 2;
 const LONG_SILENT_LOOKS: u32 = 40;
+/// A leader outlives its majority for less than this.
+const OUTLIVING_LOOKS: u64 = 20;
 /// One group's votes may take this share of `Tuning::backlog_bytes`, and all groups' no more than the whole.
 const BACKLOG_SHARES: usize = 4;
 /// Inherited votes are claimed so many bytes at a time, so that a cold cache is filled for many at once.
@@ -44,6 +46,9 @@ const CLAIMED_AT_ONCE: usize = 8 << 10;
 pub struct Suspensions {
     groups: BTreeMap<GroupId, Standing>,
     looking: Every,
+    looks: u64,
+    /// The look from which any of a group's messages is a sign of life.
+    heeded_from: BTreeMap<GroupId, u64>,
     /// Decisions that wait until their group's suspension is lifted.
     parked: BTreeMap<GroupId, Vec<(AttemptId, Decision)>>,
     /// Likewise branches.
@@ -76,8 +81,17 @@ impl Suspensions {
     pub fn new(setup: &Setup) -> Self {
         let groups = setup.topology.decision_groups().iter();
         let groups = groups.map(|it| (it.id, Standing::Open { silent_looks: 0 })).collect();
-        let (parked, put_off, unclaimed, pins) = Default::default();
-        Self { groups, looking: Every::new(LOOK_EVERY), parked, put_off, unclaimed, pins }
+        let (looks, heeded_from, parked, put_off, unclaimed, pins) = Default::default();
+        Self {
+            groups,
+            looking: Every::new(LOOK_EVERY),
+            looks,
+            heeded_from,
+            parked,
+            put_off,
+            unclaimed,
+            pins,
+        }
     }
 
     pub fn has(&self, group: GroupId) -> bool {
@@ -93,7 +107,20 @@ impl Suspensions {
         matches!(standing, Some(Standing::Suspended { has_spoken: false } | Standing::Inherited(_)))
     }
 
+    pub fn hear_that_it_serves(&mut self, group: GroupId) {
+        self.heeded_from.insert(group, self.looks + OUTLIVING_LOOKS);
+        self.note_life(group);
+    }
+
+    /// A leader that has lost its majority stops saying that it serves, and goes on sending the rest for a while.
+    /// So that counts only if the word has long been missing, as when it all comes by way of a follower.
     pub fn hear_from(&mut self, group: GroupId) {
+        if self.heeded_from.get(&group).is_none_or(|&look| look <= self.looks) {
+            self.note_life(group);
+        }
+    }
+
+    fn note_life(&mut self, group: GroupId) {
         match self.groups.get_mut(&group) {
             Some(open @ (Standing::Open { .. } | Standing::Silent { .. })) => {
                 *open = Standing::Open { silent_looks: 0 };
@@ -145,6 +172,7 @@ impl Leader {
     /// Suspends the groups that have fallen silent, and lifts that for those which are back.
     pub(super) fn watch_groups(&mut self, cx: &mut Context) {
         let is_look = self.suspensions.looking.is_due(cx.now);
+        self.suspensions.looks += u64::from(is_look);
         for group in cx.setup.topology.decision_groups().iter().map(|it| it.id) {
             let is_logged = cx.state.suspended.contains_key(&group);
             let next = match self.suspensions.groups.get_mut(&group).expect("it has them all") {

@@ -310,6 +310,24 @@ fn nor_does_it_refuse_a_seat_that_has_come_free() {
     assert!(!response.contains("ConditionFailed"), "a free seat is called taken");
 }
 
+/// It leads for most of a second more, and goes on sending branches.
+#[test]
+fn a_group_is_suspended_in_half_a_second_though_its_leader_has_outlived_its_majority() -> Result<()>
+{
+    let mut script = Script::with_unheard(Vec::new())?;
+    let its_own = format!("Replica({SILENT:?}");
+    script.hold(move |_, message| message.contains(&its_own));
+    for seat in 0..10 {
+        let ask = script.led_by(C0, vec![ops::take("other", &seat.to_string(), "ann")]);
+        script.send(C0, ask, ms(100));
+        script.run_for(ms(50));
+    }
+    script.replace_the_leader_of_seats()?;
+    ensure!(script.commits(C2, ops::take("block", "1", "bob")), "the shard does not serve");
+    script.lose_held();
+    script.finish()
+}
+
 /// The election is as long a silence as a suspension needs, and lifting that would take the disks' time.
 #[test]
 fn a_new_decision_leader_does_not_wait_for_a_shards_slow_disks() -> Result<()> {
@@ -322,7 +340,7 @@ fn a_new_decision_leader_does_not_wait_for_a_shards_slow_disks() -> Result<()> {
             from != C2 && SEATS.contains(&to) && message.contains("Leads(GroupId(1)")
         });
         script.run_for(ms(500));
-        script.lose_held();
+        script.release();
         let sale = script.led_by(C2, vec![ops::take("block", "1", "ann")]);
         let response = script.call(C1, sale, ms(300));
         let is_sold = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
@@ -335,7 +353,7 @@ fn a_new_decision_leader_does_not_wait_for_a_shards_slow_disks() -> Result<()> {
 fn a_shard_halts_if_a_suspended_group_comes_back_without_its_commits() -> Result<()> {
     let mut script = Script::with_unheard(Vec::new())?;
     let backup = script.back_up(SILENT);
-    script.cluster.hold = None;
+    script.release();
     ensure!(script.commits(C0, ops::take("block", "1", "ann")), "{LOST_TRACK}");
     script.run_for(ms(500));
     script.hold(is_between_it_and_the_seats);
