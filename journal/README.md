@@ -11,7 +11,7 @@ Read in this order, they explain the system.
 1. [**One job, and one number.**](job-and-target.md) Everything is tuned for a checkout in a flash sale, and judged by its p99 latency at 80,000
    purchases a second. A run without a clean audit has no number.
 2. [**A checkout waits for one fsync, not two.**](one-forced-write.md) Shards vote from memory, and the commit record carries their writes. That
-   cut the median latency to about a third. The price is that a shard's new leader needs every decision group.
+   cut the median latency to about a third. The price is that a shard's new leader needs every decision group that was serving.
 3. [**Conflicts are found before the vote.**](early-validation.md) Stores are [asked all at once](prepare-at-once.md), except in a race. Then the contended
    store goes first, so a buyer who loses costs the others nothing. One who meets a lock [waits for its outcome](queueing.md) instead of retrying.
 4. [**An abort writes nothing.**](undo.md) Pending writes are kept beside the data and dropped, so no stale value can be restored over
@@ -38,26 +38,18 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 
 - [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
-- [two-histories-share-a-term](two-histories-share-a-term.md): Two histories that begin one term at one index are misjudged
-- [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch can lose commits without a flag
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
+- [restored-group-forgets-a-fence](restored-group-forgets-a-fence.md): A restored decision group took a deposed leader's vote
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
-- [resend-waits-out-a-flood](resend-waits-out-a-flood.md): A client that only resends waited out a flood
-- [no-holes-no-merge](no-holes-no-merge.md): A nearly full group stays full on a file system that cannot punch holes
-- [many-streams-fill-a-gateway](many-streams-fill-a-gateway.md): Thousands of streams can fill a gateway with `resolve` calls
-- [slow-twelve-split-their-votes](slow-twelve-split-their-votes.md): Twelve coordinators with very slow disks split their votes
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
-- [hand-back-in-mid-backlog](hand-back-in-mid-backlog.md): A group is handed back to its preferred leader in the middle of a backlog
-- [new-leader-seeks-through-many-layers](new-leader-seeks-through-many-layers.md): A slow new leader that seeks through many layers
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
-- [overload-is-noticed-late](overload-is-noticed-late.md): The first seconds of an overload have long waits
 
 **Fixed: lost commits**
 
@@ -79,6 +71,9 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [restored-shard-reuses-a-fence](restored-shard-reuses-a-fence.md): A restored shard took over by its forgotten self's fence
 - [restored-group-reuses-an-attempt](restored-group-reuses-an-attempt.md): A restored decision group took one transaction's vote for another's
 - [laggard-answers-before-its-roll-call](laggard-answers-before-its-roll-call.md): A laggard that led two old disks answered before its roll call
+- [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch could lose commits without a flag
+- [two-histories-share-a-term](two-histories-share-a-term.md): Two histories that began one term at one index were misjudged
+- [resumed-majority-overwrites-a-replica](resumed-majority-overwrites-a-replica.md): A resumed majority overwrote the replica that knew better
 
 **Fixed: wrong answers**
 
@@ -115,6 +110,8 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [store-node-stalls-coordinators](store-node-stalls-coordinators.md): One store node could stall every coordinator with large messages
 - [revoked-token-cancels-late](revoked-token-cancels-late.md): A delayed `resolve` or revocation outlived its revoked token
 - [connections-hold-buffers](connections-hold-buffers.md): Connections' buffers were charged to no budget
+- [small-frames-keep-large-buffers](small-frames-keep-large-buffers.md): Small HTTP/2 frames held memory that was not charged
+- [store-node-floods-the-log](store-node-floods-the-log.md): A store node could fill every coordinator's log
 
 **Fixed: crashes, and replicas that never recovered**
 
@@ -140,6 +137,11 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [own-writes-fill-small-disks](own-writes-fill-small-disks.md): A group's own writes filled small disks
 - [no-room-to-merge](no-room-to-merge.md): A majority with no room to merge stayed full
 - [tables-use-up-files](tables-use-up-files.md): A table that outgrew its share of open files stopped the node
+- [no-holes-no-merge](no-holes-no-merge.md): A nearly full group stayed full on a file system that cannot punch holes
+- [greedy-neighbour](greedy-neighbour.md): A program that takes every byte that is freed
+- [merges-take-all-the-room](merges-take-all-the-room.md): A merge took nearly all of a cramped disk
+- [last-replica-is-hollow](last-replica-is-hollow.md): A group whose last replica was still copying could not go on
+- [owed-receipt-mutes-a-peer](owed-receipt-mutes-a-peer.md): A receipt that was owed left a peer mute
 
 **Fixed: hangs**
 
@@ -150,18 +152,26 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [commits-delay-outcomes](commits-delay-outcomes.md): New commits delayed the outcomes of a backlog
 - [distant-client-starves-backlog](distant-client-starves-backlog.md): A distant client starved its own backlog
 - [distant-followers-keep-a-sick-leader](distant-followers-keep-a-sick-leader.md): Followers that were far apart kept a sick leader
+- [hand-back-in-mid-backlog](hand-back-in-mid-backlog.md): A group was handed back to its preferred leader in the middle of a backlog
 - [huge-page-deposes-leader](huge-page-deposes-leader.md): A shard never finished a takeover whose commits each took seconds to arrive
+- [inquiries-bury-an-overload](inquiries-bury-an-overload.md): Shards' inquiries buried an overloaded cluster
 - [late-generator-buys-nothing](late-generator-buys-nothing.md): A late load generator reported a collapse of its own
+- [many-streams-fill-a-gateway](many-streams-fill-a-gateway.md): Thousands of streams could fill a gateway with `resolve` calls
+- [new-leader-seeks-through-many-layers](new-leader-seeks-through-many-layers.md): A slow new leader that seeks through many layers
 - [no-date-after-a-restart](no-date-after-a-restart.md): Commits without an id got 504 while one clock was wrong and one coordinator away
 - [nobody-relays](nobody-relays.md): Nobody relayed for a coordinator that was cut off from one leader
 - [offers-jam-a-link](offers-jam-a-link.md): A repeated offer of a table jammed a slow link
+- [overload-is-noticed-late](overload-is-noticed-late.md): The first seconds of an overload had long waits
 - [python-client-waits-too-long](python-client-waits-too-long.md): The Python client waited for far over five seconds
 - [python-resolve-loops-on-expired-id](python-resolve-loops-on-expired-id.md): Resolving an expired id never ended
 - [read-outlives-client](read-outlives-client.md): A read went on after its caller had left
 - [reads-take-no-detour](reads-take-no-detour.md): A coordinator that was cut off from one shard's leader could not read that shard
 - [reboot-waits-for-a-copy](reboot-waits-for-a-copy.md): A rebooted replica waited for another's whole copy
+- [resend-waits-out-a-flood](resend-waits-out-a-flood.md): A client that only resent waited out a flood
+- [resent-commits-jam-a-link](resent-commits-jam-a-link.md): Copies of a large commit jammed a slow link
 - [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
 - [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits
+- [slow-twelve-split-their-votes](slow-twelve-split-their-votes.md): Twelve coordinators with very slow disks split their votes
 - [stalled-reads-keep-leader](stalled-reads-keep-leader.md): A leader whose reads had stalled kept its group
 - [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups
 - [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions
