@@ -947,3 +947,8 @@ The planted bugs run only the simulator, so these mistakes were made by hand. Ea
 | `a_connection_pauses_only_after_a_small_write_while_its_calls_are_turned_away` | A connection never pauses. And, apart from that, every connection does. |
 | `lone_calls_that_are_stuck_keep_out_no_others` | All lone calls share one window. |
 `a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has` tries one more wrong directory. Its other demands are unchanged.
+
+## A refusal waits for the catalog's fences
+
+`suspension::nor_does_it_refuse_a_seat_that_has_come_free` is no longer expected to fail, and is otherwise unchanged.
+The planted bug `deposed-leader-refuses` has one more edit, since a refusal is now held against the fences twice. Its test is unchanged.

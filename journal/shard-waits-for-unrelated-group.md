@@ -1,6 +1,6 @@
 # A shard waits for a decision group that it has nothing to do with
 
-**Fixed if the group fails first. Open if the two fail together.** It costs time, and has given no wrong answer.
+**Fixed if the group fails first. Open if the two fail together.** The bug costs only time. **The fix can sell a seat twice if a machine is resumed from a snapshot of its memory:** see below.
 
 **How it showed.** While any decision group had no majority, a shard that changed leader stopped too, though most coordinators were up.
 
@@ -22,8 +22,22 @@ Only a leader whose fence is in the group may suspend it, or lift that.
   A group's roll call is answered as before, with the commits that wait for a lifting counted in.
 - *A leader that is resumed from a snapshot* may have forgotten the suspension. After any new connection it already put off new branches until a majority had confirmed it. Now it does so with those that were waiting, too.
   And a group takes no word of a leader that the catalog has fenced, which it hears with each timestamp. After a vote that took 300 ms or more, it asks afresh.
-  What remains is [the known gap](unseen-snapshot.md): no clock and no peer shows the resumption. The leader can then vote before it has a successor, or have a refusal accepted before the next timestamp comes,
-  which a fence in the group would have stopped. Likewise a follower that goes back unnoticed to the time of a suspension can help to forget the lifting, which then shows only when the group answers.
+  A refusal waits for those fences too: for the batch of timestamps that was ordered when its branch was sent. So no successor had served when the attempt began.
+
+**Two histories that were safe on 714682b now sell a seat twice.** Each takes one machine of the shard that is resumed from a snapshot of its memory, with [no clock and no peer to show it](unseen-snapshot.md).
+On 714682b every successor waited for every group, and so read the first sale. Both are reproduced in the simulator, and both tests pass if no leader suspends anything.
+
+1. The leader logs a suspension, and is resumed from before it. It votes for that group before it has a successor, and dies. The successor goes on without the group.
+2. The leader and one follower log the lifting. The group sells a seat, the leader dies, and that follower is resumed from before the lifting. The two followers go on without the group.
+
+In both, the followers hold what they would if the leader had died during the suspension, when they must serve. So no rule among the shard's replicas alone closes either. These were thought through, and none was built:
+
+| idea | verdict |
+|---|---|
+| The leader has itself confirmed when it sees a gap in the group's words | No. The words that it missed can still be delivered, in order, after it is resumed. |
+| The decision leader watches for a gap in acknowledgments, and then wants the shard's leader confirmed | Could close the first, if a suspension counted only once every replica had it. But on a slow link or under overload there is always a gap, so every vote would take another round. It does nothing for the second. |
+| A lifting counts only once every replica has it | Closes the second, but with one follower down the group would never be served again. |
+| The catalog logs each suspension and each lifting before it counts | **Left to try, and should close both.** A successor hears from the catalog anyway, and a decision leader does with each timestamp. Votes would name the last lifting. It changes the catalog's log, and what votes, timestamps and pages carry, and a restored catalog must be allowed for. |
 
 **What stays open.** A decision group and the shard's leader fail together, or within about 450 ms. In one history nothing was under way. In the other the leader had just voted for a seat, and the group had acknowledged the sale.
 The shard's other replicas hold the same bytes in both, whichever seat it was. So they can serve no key. To tell them, each vote would have to reach a follower before it is given, with its effects, in memory or on disk. That is not built: it would make every commit carry its writes over one more round trip.
@@ -32,7 +46,7 @@ A group that is idle could also be suspended beforehand, which would cost its ne
 A shard also still waits if two of its own machines have rebooted together since the suspension, or after a vouch, or if its leader made none: because its log was slow or short of room, or the votes took over 8 MiB (less with more than four groups).
 With [groups that have every coordinator](coordinator-majority-is-not-enough.md), none of this can happen while a majority of them is up.
 
-**Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and fifteen planted bugs go with them.
+**Tests.** `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` was the expected failure, and now passes. `suspension.rs` has a script for each rule, and sixteen planted bugs go with them.
 The simulator's new story, `hush`, silences groups under load while leaders change and linger: in about half of its runs a successor claims votes in doubt. In the routine stories that is one run in thirty.
 Its script passes: the shard serves 0.3 s after its leader's death. With buyers racing on real processes, and the leader killed half a second after the group, sales went on after 0.6 s in six runs of six, and each seat had one buyer.
 `testing/models/timestamps.rs` has suspensions too. Of a million random histories of each variant, so many broke each check:
@@ -45,11 +59,15 @@ Its script passes: the shard serves 0.3 s after its leader's death. With buyers 
 | votes are not inherited | 0 | 2,993 | 6,287 | 874 | 6 |
 | the entry overtakes commits | 0 | 1,733 | 2,984 | 883 | 423 |
 
-**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`, and for the refusal, `suspension::nor_does_it_refuse_a_seat_that_has_come_free`.
+**Expected to fail:** `suspension::a_shard_serves_though_its_leader_fails_together_with_an_idle_decision_group`, and for those two histories,
+`suspension::nor_is_a_seat_sold_again_that_it_sold_before_it_had_a_successor` and `suspension::a_follower_that_is_resumed_from_the_time_of_a_suspension_helps_to_sell_no_seat_again`.
 
 **Cost.** Each decision leader sends each shard ten small messages a second, where it sent two. A silence of 300 ms, which an election can take, costs every shard three log entries, and the group's first branches and decisions afterwards wait for the last.
 The first entry only times the log. If it takes over 100 ms, the shard suspends the group only after two seconds of silence.
 Branches that were queued at the shard are dropped, as are those that reach a successor before its fence is through, and are sent again within 400 to 800 ms. Shards' entries and checkpoints have a new field, and so have every replica's marks, in directory format 11 and peer protocol 7.
+
+A refusal is no sooner than the catalog's answer, which is fetched beside it, and until then the attempt keeps its keys at other shards. So refusals now wait through an election of the catalog, as commits and reads do,
+and there are none while it has no majority. That has not been timed, and no independent check has tried to break it.
 
 **Considered.** Successors could log only keys, and run the branches again when the group returns. That would be a second kind of replay, among live locks. With the intents in the log, there is none.
 

@@ -37,6 +37,8 @@ pub struct Attempt {
     blame: Blame,
     /// What the votes so far demand of its timestamp.
     bounds: Bounds,
+    /// It ends with this, once the catalog has said that the leaders who replied had no successors.
+    refusal: Option<Refusal>,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
     has_met_conflict: bool,
     phase: Phase,
@@ -44,6 +46,14 @@ pub struct Attempt {
     /// another with a shard's leader. An election must not give it the same keys for as long again.
     trying_since: Option<Moment>,
     phase_began: Moment,
+}
+
+#[derive(Clone, Copy)]
+struct Refusal {
+    reason: Reason,
+    op: Option<u16>,
+    /// The shard that replied last, and its leader's term.
+    from: (GroupId, Term),
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +105,7 @@ impl Attempt {
             progress: SmallVec::new(),
             blame: Blame::default(),
             bounds: Bounds::default(),
+            refusal: None,
             has_met_conflict: false,
             phase: Phase::Validating,
             trying_since: None,
@@ -199,6 +210,9 @@ impl Attempt {
         (admission, stamping): (&mut Admission, &Stamping),
         cx: &mut Context,
     ) {
+        if self.refusal.is_some() {
+            return;
+        }
         let front = self.front();
         let waited = self.trying_since.map_or(Duration::ZERO, |since| cx.now - since);
         for (at, branch) in self.plan.branches.iter().enumerate() {
@@ -250,6 +264,7 @@ impl Driver {
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
         (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
+        attempt.refusal = None;
         work::charge(cost::STEP);
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
         attempt.send(
@@ -277,7 +292,9 @@ impl Driver {
         }
         work::charge(cost::VISIT);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
-        let Some(at) = attempt.branch_of(shard) else { return };
+        let Some(at) = attempt.branch_of(shard).filter(|_| attempt.refusal.is_none()) else {
+            return;
+        };
         let Progress::Sent(term, heard) = attempt.progress[at] else { return };
         // A transaction counts once, however often it is blocked or queued before it is refused.
         match (reply, attempt.has_met_conflict) {
@@ -308,7 +325,9 @@ impl Driver {
             );
         }
         match attempt.note_reply(at, term, reply, cx) {
-            Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
+            Some(Reply::Refused { reason, op }) => {
+                self.refuse(sequence, Refusal { reason, op, from: (shard, term) }, cx);
+            }
             Some(Reply::Expired) => {
                 let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
                 pending.is_outdated = true;
@@ -327,25 +346,47 @@ impl Driver {
                     attempt.enter(Phase::Stamping, cx);
                     self.try_to_commit(sequence, cx);
                 }
-                Some((reason, op)) => self.try_to_blame(sequence, reason, op, cx),
+                Some((reason, op)) => {
+                    self.try_to_blame(sequence, Refusal { reason, op, from: (shard, term) }, cx)
+                }
             },
         }
     }
 
     /// Every branch has replied, and one has failed.
-    fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
+    fn try_to_blame(&mut self, sequence: u64, refusal: Refusal, cx: &mut Context) {
         let attempt = self.attempts.get_mut(&sequence).expect("it is live");
-        if !blame::implies_good_reads(reason, &attempt.plan) {
-            self.abort(sequence, reason, op, cx);
+        if !blame::implies_good_reads(refusal.reason, &attempt.plan) {
+            self.refuse(sequence, refusal, cx);
         } else if let Some(shard) = attempt.shard_behind(|it| fence_of(it, &self.fences, cx)) {
             probe!("a confirmed read is fenced before an operation is blamed");
             self.restart_fenced(sequence, shard, cx);
         } else if attempt.blame.is_at_one_instant() {
-            self.abort(sequence, reason, op, cx);
+            self.refuse(sequence, refusal, cx);
         } else {
             probe!("a failure and the reads may not have been true together");
             attempt.blame.hold_failures();
             self.restart(sequence, cx);
+        }
+    }
+
+    /// What a refusal says of the data is true only if no successor had served when the attempt began. The batch
+    /// that was ordered with the branch brings the catalog's fences as of then, and has as a rule come by now.
+    fn refuse(&mut self, sequence: u64, refusal: Refusal, cx: &mut Context) {
+        let attempt = self.attempts.get_mut(&sequence).expect("it is live");
+        let Refusal { reason, op, from: (shard, term) } = refusal;
+        let fence = |shard| fence_of(shard, &self.fences, cx);
+        if !blame::tells_of_the_data(reason) {
+            self.abort(sequence, reason, op, cx);
+        } else if cx.shared.stamper.newest_batch() < attempt.bounds.batch {
+            (attempt.phase, attempt.refusal) = (Phase::Stamping, Some(refusal));
+            self.stamping.wait(sequence, attempt.bounds.batch);
+        } else if let Some(shard) =
+            (term < fence(shard)).then_some(shard).or(attempt.shard_behind(fence))
+        {
+            self.restart_fenced(sequence, shard, cx);
+        } else {
+            self.abort(sequence, reason, op, cx);
         }
     }
 
@@ -355,7 +396,10 @@ impl Driver {
         while cx.shared.budget.allows(slice)
             && let Some(sequence) = self.stamping.pop_ready(&cx.shared.stamper)
         {
-            self.try_to_commit(sequence, cx);
+            match self.attempts.get(&sequence).and_then(|it| it.refusal) {
+                Some(refusal) => self.refuse(sequence, refusal, cx),
+                None => self.try_to_commit(sequence, cx),
+            }
         }
     }
 

@@ -7,9 +7,9 @@ use ledgerline_model::{Condition, GroupId, NodeId, Op, Outcome, ReadRequest, kv}
 use ledgerline_protocol::Response;
 use ledgerline_sim::cluster::resumption::WallClock;
 use ledgerline_sim::cluster::{Cluster, network::Link, network::both_ways};
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{Time, clients::ops, ms};
 
-use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 /// `C0` leads it, and `C2` the other.
 const SILENT: GroupId = GroupId(2);
@@ -298,16 +298,69 @@ fn a_leader_that_is_resumed_from_before_a_suspension_sells_no_seat_again() -> Re
     Ok(())
 }
 
-/// A refusal does not wait for a timestamp, and so not for the catalog's fences.
-// Known issue: unseen-snapshot
+/// A refusal needs no timestamp, but it needs the catalog's fences that come with one.
 #[test]
-#[should_panic(expected = "a free seat is called taken")]
 fn nor_does_it_refuse_a_seat_that_has_come_free() {
     let mut script = resumed_from_before_a_suspension().unwrap();
     script.hold(|link, it| is_news_of_the_successor(link, it) || it.contains("Stamped"));
     let sale = script.led_by(C0, vec![ops::take("block", "0", "eve")]);
     let response = format!("{:?}", script.call(C0, sale, ms(200)));
     assert!(!response.contains("ConditionFailed"), "a free seat is called taken");
+}
+
+/// Returns whether the seat is sold again, while the group that has sold it is silent.
+fn sells_again_without_the_group(script: &mut Script) -> bool {
+    script.hold(is_between_it_and_the_seats);
+    script.cluster.crash(SEATS[0]);
+    script.run_for(ms(3_000));
+    script.commits(C2, ops::take("block", "1", "eve"))
+}
+
+/// The catalog has no fence against it yet, and the followers have logged that it gives this group no vote.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "a seat is sold twice")]
+fn nor_is_a_seat_sold_again_that_it_sold_before_it_had_a_successor() {
+    let settled = || {
+        let mut script = Script::with_two_decision_groups();
+        script.commit(C2, vec![ops::take("block", "0", "zoe")]).expect("nothing is wrong yet");
+        script.run_for(ms(1_000));
+        script
+    };
+    let (mut script, old) = (settled(), SEATS[0]);
+    script.cut(&[C0], &[old]);
+    script.hold(is_between_it_and_the_seats);
+    script.run_for(ms(450));
+    script.cut(&[old], &[C1, C2, SEATS[1], SEATS[2]]);
+    script.cluster.network.mend(&both_ways(&[C0], &[old]));
+    script.cluster.thaw(settled().cluster.freeze(old), WallClock::Behind);
+    script.hold(|_, message| message.contains("Finish("));
+    assert!(script.commits(C0, ops::take("block", "1", "ann")), "{LOST_TRACK}");
+    assert!(!sells_again_without_the_group(&mut script), "a seat is sold twice");
+}
+
+/// Only the leader hears from that follower after its snapshot, and only those two log the lifting.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "a seat is sold twice")]
+fn a_follower_that_is_resumed_from_the_time_of_a_suspension_helps_to_sell_no_seat_again() {
+    let suspended = || {
+        let mut script = Script::with_unheard(Vec::new()).expect("nothing is wrong yet");
+        script.run_for(ms(2_000));
+        script
+    };
+    let (mut script, others) = (suspended(), [C0, C1, C2, SEATS[2]]);
+    script.cut(&SEATS[1..2], &[&others[..], &PAYMENTS, &ORDERS].concat());
+    script.cut(&SEATS[..1], &SEATS[2..]);
+    script.cluster.pause(SEATS[2]);
+    script.hold(|_, message| message.contains("Finish("));
+    script.run_for(ms(200));
+    assert!(script.commits(C0, ops::take("block", "1", "ann")), "{LOST_TRACK}");
+    script.cluster.crash(SEATS[0]);
+    script.cluster.thaw(suspended().cluster.freeze(SEATS[1]), WallClock::Behind);
+    script.cluster.resume(SEATS[2], Time::ZERO);
+    script.cluster.network.mend(&both_ways(&SEATS[1..2], &others));
+    assert!(!sells_again_without_the_group(&mut script), "a seat is sold twice");
 }
 
 /// It leads for most of a second more, and goes on sending branches.
