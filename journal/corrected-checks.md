@@ -952,3 +952,13 @@ The planted bugs run only the simulator, so these mistakes were made by hand. Ea
 
 `suspension::nor_does_it_refuse_a_seat_that_has_come_free` is no longer expected to fail, and is otherwise unchanged.
 The planted bug `deposed-leader-refuses` has one more edit, since a refusal is now held against the fences twice. Its test is unchanged.
+
+## Three planted bugs that were no longer caught
+
+Later fixes had made each harmless in the history that its test plays. No test was changed.
+
+| planted bug | now |
+|---|---|
+| `roll-call-not-awaited` | The same edit, caught by another existing test. |
+| `halt-not-passed-on` | The same edit, caught by a new test in which the group had begun to serve. |
+| `leader-announced-once` | It has a second edit, since a leader that is overdue is asked. So the loss of either mechanism alone is not shown to be caught. Nobody else has reviewed this. |

@@ -12,4 +12,4 @@ it would be less busy for giving one up. A leader that is unfit or outdone leave
 
 **Cost.** Under a heavy load, leaders are spread out again after 8 s and not 2. A leader that is not busy itself, as when the backlog waits for another group, still hands back after 2 s.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check read it, and found the wait bounded. It ran nothing against it.

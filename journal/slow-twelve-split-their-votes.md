@@ -24,4 +24,5 @@ The medians did not change.
 
 **Tried.** To give way once to each candidate was no better than once in a term. To draw out the first election too shortened the worst runs a little, and added a third to a half to the usual ones.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check read it, and found no new way to win a term or to stay without a leader. On a later branch, whose random choices differed, one of the test's 40 runs still took over a minute.
+So a split vote is now rare, and not impossible.

@@ -15,3 +15,7 @@ The buffers are charged four times a second, so a connection can hold what it se
 
 **Checked.** The same check repeated both attacks: the node hung up at 240 MB, and 200 connections held 106 MB. It then broke two versions of the fix. In the first, a connection with no room was closed, and strangers
 could take all the slots, so an honest stream was cut after any pause. In the second it had 5 s of notice, and slots were paid for afterwards, so a burst on 800 connections took 2.5 GB.
+With the last version that burst took 637 MB, which is within the stated bounds.
+
+**What stays.** Slots have no deadline but their connection's end, so one token's idle connections can keep them all, as it can [use up the other budgets](../docs/security.md#threat-model).
+Another caller's burst may then cost it its connection. A deadline would not help, since the token's holder could take them again at once.
