@@ -915,6 +915,7 @@ The expected failure that replayed `slog` seed 97362965420 is now a line in `reg
 The lying store in `lying.rs` fills in the answer's new fields with zeros. The grudges of `tangle` can name a group for more kinds of message, which that story does not use.
 The planted bugs `no-fence` and `fence-forgotten` each have one more edit, since the catalog's fence now stops the same reply. Their tests are unchanged. An independent check noted that the loss of the group's own fence alone is then not shown to be caught.
 Two tests in `suspension.rs` now deliver the messages that they had held, instead of losing them: a group counts as back once it says that it serves, and a branch that comes before that is dropped and sent again. Their demands are unchanged.
+An independent check found that this weakened `a_new_decision_leader_does_not_wait_for_a_shards_slow_disks`. That test is back as it was, and any message of a new term now counts. In the other, the change only prepares the fault.
 ## Full disks and slow merges in the simulator
 
 | change | why | as strict? |

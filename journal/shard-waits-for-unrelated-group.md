@@ -81,4 +81,4 @@ With the date in the marks, 3,000 of its random runs with old and lost disks of 
 On real processes it silenced a decision group 51 times under load while shards' leaders were killed or stopped, and audited 26,678 sales: none was lost or made twice.
 
 The recorder then killed two of a group and, half a second later, a shard's leader, and the shard waited for 10 s. The survivor had gone on leading for 0.87 s. So a leader now says that it serves only while it hears from a majority,
-and for a second after its last such word, its other messages are no sign of life. That has a test in the simulator, and passed two runs under load on real processes. The recorder has not been run on it.
+and for a second after its last such word, its other messages are no sign of life. A new leader's are. That has a test in the simulator, and passed two runs under load on real processes. The recorder has not been run on it.

@@ -187,6 +187,8 @@ impl Leader {
     fn hear_from(&mut self, group: GroupId, term: Term) {
         self.suspensions.hear_from(group);
         if self.sessions.note_term(group, term) {
+            // A majority has just elected it, whatever became of its predecessor's.
+            self.suspensions.note_life(group);
             self.inquirer.note_new_leader(group, term);
         }
     }

@@ -120,7 +120,7 @@ impl Suspensions {
         }
     }
 
-    fn note_life(&mut self, group: GroupId) {
+    pub fn note_life(&mut self, group: GroupId) {
         match self.groups.get_mut(&group) {
             Some(open @ (Standing::Open { .. } | Standing::Silent { .. })) => {
                 *open = Standing::Open { silent_looks: 0 };

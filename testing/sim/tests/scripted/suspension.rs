@@ -393,7 +393,7 @@ fn a_new_decision_leader_does_not_wait_for_a_shards_slow_disks() -> Result<()> {
             from != C2 && SEATS.contains(&to) && message.contains("Leads(GroupId(1)")
         });
         script.run_for(ms(500));
-        script.release();
+        script.lose_held();
         let sale = script.led_by(C2, vec![ops::take("block", "1", "ann")]);
         let response = script.call(C1, sale, ms(300));
         let is_sold = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
