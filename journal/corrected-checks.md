@@ -909,13 +909,16 @@ The expected failure that replayed `slog` seed 97362965420 is now a line in `reg
 | The two expected failures in `vouching` | They give the order that now stands for a vouch with no flag. | They demand the same answer, and also that the order is rejected. |
 | `after_a_power_cut_that_kills_a_disk_status_says_whom_to_vouch_for` | It expects and passes `--yes`. | It also demands a refusal without the flag. The rest is unchanged. |
 | `await_a_vouch` in `testing/independent/operators.py` | It passes `--yes` for a rebooted replica, and `--accept-loss` for a coordinator's lost one. | Its checks are unchanged: nothing may be lost. |
-## A shard no longer waits for a group that failed first
+## A fix for the shard that waits was undone
 
-`a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` is no longer expected to fail, and is otherwise unchanged. Its script has left `tests/test_known_issues.py`.
-The lying store in `lying.rs` fills in the answer's new fields with zeros. The grudges of `tangle` can name a group for more kinds of message, which that story does not use.
-The planted bugs `no-fence` and `fence-forgotten` each have one more edit, since the catalog's fence now stops the same reply. Their tests are unchanged. An independent check noted that the loss of the group's own fence alone is then not shown to be caught.
-Two tests in `suspension.rs` now deliver the messages that they had held, instead of losing them: a group counts as back once it says that it serves, and a branch that comes before that is dropped and sent again. Their demands are unchanged.
-An independent check found that this weakened `a_new_decision_leader_does_not_wait_for_a_shards_slow_disks`. That test is back as it was, and any message of a new term now counts. In the other, the change only prepares the fault.
+[That fix](shard-waits-for-unrelated-group.md) took with it the `hush` story, its variants of the model, its planted bugs, and the scripts that demand service without a group.
+`a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` and its script are expected to fail as before, and `no-fence`, `fence-forgotten` and `deposed-leader-refuses` have only their original edits.
+
+The histories that guard against wrong answers are kept in `silent_group.rs`. The two double sales are no longer expected to fail, and are otherwise unchanged.
+Two others demanded that a successor first commit without the group. They now ask it to, and forbid the same wrong answer if it has. No independent check has reviewed that.
+
+The lying store in `lying.rs` fills in the new fields of a roll call's answer with zeros.
+
 ## Full disks and slow merges in the simulator
 
 | change | why | as strict? |
@@ -948,11 +951,6 @@ The planted bugs run only the simulator, so these mistakes were made by hand. Ea
 | `a_connection_pauses_only_after_a_small_write_while_its_calls_are_turned_away` | A connection never pauses. And, apart from that, every connection does. |
 | `lone_calls_that_are_stuck_keep_out_no_others` | All lone calls share one window. |
 `a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has` tries one more wrong directory. Its other demands are unchanged.
-
-## A refusal waits for the catalog's fences
-
-`suspension::nor_does_it_refuse_a_seat_that_has_come_free` is no longer expected to fail, and is otherwise unchanged.
-The planted bug `deposed-leader-refuses` has one more edit, since a refusal is now held against the fences twice. Its test is unchanged.
 
 ## Three planted bugs that were no longer caught
 

@@ -62,5 +62,4 @@ Boot from a snapshot's disk, or better from an empty one. Never resume its memor
 
 Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, `resumed::but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot`,
 and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
-So are `suspension::nor_is_a_seat_sold_again_that_it_sold_before_it_had_a_successor` and `suspension::a_follower_that_is_resumed_from_the_time_of_a_suspension_helps_to_sell_no_seat_again`.
-**Those two histories were safe on 714682b**, and the proofs above do not cover them. They came with [suspensions](shard-waits-for-unrelated-group.md), whose page has a fix that is left to try.
+[Letting a shard go on without a silent decision group](shard-waits-for-unrelated-group.md) added two more such histories, and was undone for that reason.

@@ -17,7 +17,7 @@
 | S11 | A replay comes out differently | A safeguard, with no known cause but lost data. |
 | S12 | A store that is taken over, and shared budgets | Large messages are [fixed](store-node-stalls-coordinators.md). Lies were [tried, and failed](lying-store-halts-decisions.md). Budgets for each token, and revoking one key, are missing features. |
 | S13 | A majority of the coordinators | [Fixed by a setting](coordinator-majority-is-not-enough.md), and open without it. |
-| S14 | A shard needs every decision group | [Only if](shard-waits-for-unrelated-group.md) the group and its leader fail together, or two of its machines reboot together. |
+| S14 | A shard needs every decision group | [Open](shard-waits-for-unrelated-group.md), unless the groups have every coordinator. |
 | S15 | A rebooted replica, with another away | [Impossible](rebooted-replica-waits.md). |
 | S16 | A flood of `resolve` calls | [Fixed](resolve-flood.md). |
 | S17 | Nobody relays | [Fixed](nobody-relays.md), and [for reads](reads-take-no-detour.md). |

@@ -16,6 +16,7 @@ TIMED_OUT = 124
 
 OPEN = [
     "retries-outlast-the-surge",
+    "shard-waits-for-unrelated-group",
 ]
 
 

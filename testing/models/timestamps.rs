@@ -14,10 +14,6 @@
 //! deposed leader's batch is confirmed only if it could have been issued before the election.
 //! A branch has one operation. Messages are delayed and reordered, but never lost or repeated.
 //!
-//! The last designs add *suspensions*. A leader logs the votes that it holds for a decision group, and until
-//! the log lifts that, no leader evaluates that group's branches or acts on its decisions. A successor takes
-//! those votes over, and serves before that group has its fence.
-//!
 //! Run it with `rustc -O --edition 2024 timestamps.rs && ./timestamps HISTORIES`.
 
 use std::{collections::BTreeMap, ops::Range, thread};
@@ -30,14 +26,12 @@ const COUNTER: usize = 1;
 /// Every value starts at 1, and a counter must stay between 0 and this.
 const CEILING: i8 = 2;
 const BATCH_STAMPS: u32 = 2;
-/// No history of a sound design takes nearly so long. One that does counts as a failed replay.
-const LAST_MOMENT: usize = 20_000;
 
 type Timestamp = u32;
 /// The number of events so far, which stands for real time.
 type Instant = u32;
 
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Design {
     /// The timestamp is requested after the last vote, and needs no rules.
     AfterVotes,
@@ -56,13 +50,6 @@ enum Design {
     CountersNotNoted,
     /// Rules 3 and 4 compare arrival numbers of different terms.
     TermsConfused,
-    /// All the rules, and suspensions.
-    Suspensions,
-    VotesWhileSuspended,
-    ObeysWhileSuspended,
-    VotesNotInherited,
-    /// A suspension may be in the log without the commits before it.
-    CommitsOvertaken,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -153,17 +140,6 @@ struct Leader {
     fences_awaited: usize,
     /// How long each feed was when this leader's fence was logged.
     feed_ends: [usize; GROUPS],
-    is_suspended: [bool; GROUPS],
-    /// The intents that each group's last suspension has.
-    logging: [Vec<(Branch, Timestamp)>; GROUPS],
-}
-
-/// What every later leader of a shard is sure to have.
-#[derive(Default)]
-struct Log {
-    commits: usize,
-    /// For each group that is suspended, the intents that were held for it.
-    suspended: [Option<Vec<(Branch, Timestamp)>>; GROUPS],
 }
 
 impl Leader {
@@ -211,8 +187,7 @@ impl Leader {
         let mut is_valid = true;
         loop {
             let head = |group: usize| feeds[group][..self.feed_ends[group]].get(self.place(group));
-            let read = (0..GROUPS).filter(|&group| !self.is_suspended[group]);
-            let Some(&next) = read.filter_map(head).min_by_key(|it| it.at) else { break };
+            let Some(&next) = (0..GROUPS).filter_map(head).min_by_key(|it| it.at) else { break };
             is_valid &= next.branch.op.is_valid(value_after(&self.commits, next.branch.key));
             self.commits.push(next);
         }
@@ -283,27 +258,10 @@ enum Event {
         issued_then: Timestamp,
     },
     Reply(Branch, Reply),
-    /// Each to the leader of this term.
-    Abort(Branch, usize),
+    Abort(Branch),
     Finish {
         commit: Commit,
         place: usize,
-        term: usize,
-    },
-    Suspend {
-        shard: usize,
-        group: usize,
-    },
-    LogSuspension {
-        shard: usize,
-        term: usize,
-        group: usize,
-        commits: usize,
-    },
-    LogLifting {
-        shard: usize,
-        term: usize,
-        group: usize,
     },
     Stamp {
         group: usize,
@@ -332,7 +290,6 @@ enum Event {
     Fenced {
         shard: usize,
         term: usize,
-        group: Option<usize>,
     },
 }
 
@@ -385,7 +342,6 @@ struct World<'a> {
     groups: [Group; GROUPS],
     /// By shard, then by term or by group.
     leaders: [Vec<Leader>; SHARDS],
-    logs: [Log; SHARDS],
     feeds: [[Vec<Commit>; GROUPS]; SHARDS],
     catalog_issued: Timestamp,
     catalog_fences: [usize; SHARDS],
@@ -400,10 +356,6 @@ impl World<'_> {
         let mut starts: Vec<_> = (0..clients.len()).map(Event::Begin).collect();
         starts.extend((0..random.below(3)).map(|_| Event::ElectShardLeader(random.below(SHARDS))));
         starts.extend((random.below(4) == 0).then_some(Event::ElectDecisionLeader(0)));
-        for _ in 0..if design >= Design::Suspensions { 4 } else { 0 } {
-            starts
-                .push(Event::Suspend { shard: random.below(SHARDS), group: random.below(GROUPS) });
-        }
         let mut world = World {
             design,
             events: starts.into_iter().map(|event| (random.below(250), event)).collect(),
@@ -414,7 +366,6 @@ impl World<'_> {
             clients,
             groups: Default::default(),
             leaders: [(); SHARDS].map(|()| vec![Leader::default()]),
-            logs: Default::default(),
             feeds: Default::default(),
             catalog_issued: 0,
             catalog_fences: [0; SHARDS],
@@ -422,9 +373,6 @@ impl World<'_> {
         };
         while let Some(next) = (0..world.events.len()).min_by_key(|&it| world.events[it].0) {
             let (time, event) = world.events.swap_remove(next);
-            if time > LAST_MOMENT {
-                return world.tally.broken[4] += 1;
-            }
             (world.time, world.instant) = (time, world.instant + 1);
             world.handle(event);
         }
@@ -439,38 +387,7 @@ impl World<'_> {
         self.events.push((self.time + 1 + self.random.below(longest), event));
     }
 
-    /// A group that is suspended is slow to come back.
-    fn post_late(&mut self, event: Event) {
-        self.events.push((self.time + 1 + self.random.below(300), event));
-    }
-
-    fn is_latest(&self, shard: usize, term: usize) -> bool {
-        term + 1 == self.leaders[shard].len()
-    }
-
-    /// Whether the event must wait until a suspension is lifted. For a deposed leader it never is.
-    fn is_put_off(&mut self, event: Event) -> bool {
-        let (branch, term, mistake) = match event {
-            Event::Evaluate { branch, .. } => (branch, branch.term, Design::VotesWhileSuspended),
-            Event::Abort(branch, term)
-            | Event::Finish { commit: Commit { branch, .. }, term, .. } => {
-                (branch, term, Design::ObeysWhileSuspended)
-            }
-            _ => return false,
-        };
-        let group = self.clients[branch.client].group;
-        let must_wait =
-            self.leaders[branch.shard][term].is_suspended[group] && self.design != mistake;
-        if must_wait && self.is_latest(branch.shard, term) {
-            self.post(event);
-        }
-        must_wait
-    }
-
     fn handle(&mut self, event: Event) {
-        if self.is_put_off(event) {
-            return;
-        }
         match event {
             Event::Begin(client) => {
                 self.clients[client].window.start = self.instant;
@@ -499,43 +416,18 @@ impl World<'_> {
                 self.post(Event::Reply(branch, reply));
             }
             Event::Reply(branch, reply) => self.handle_reply(branch, reply),
-            Event::Abort(branch, term) => {
-                self.leaders[branch.shard][term].intents.retain(|it| it.0 != branch);
+            Event::Abort(branch) => {
+                self.leaders[branch.shard][branch.term].intents.retain(|it| it.0 != branch);
             }
-            Event::Finish { commit, place, term } => {
-                let leader = &mut self.leaders[commit.branch.shard][term];
+            Event::Finish { commit, place } => {
+                let leader = &mut self.leaders[commit.branch.shard][commit.branch.term];
                 if leader.place(commit.group) != place {
-                    // A group that is suspended again has its inherited commits sent twice.
-                    let is_early = leader.place(commit.group) < place;
-                    return is_early.then_some(event).into_iter().for_each(|it| self.post(it));
+                    return self.post(event);
                 }
                 leader.intents.retain(|it| it.0 != commit.branch);
                 leader.issued = leader.issued.max(commit.at);
                 leader.commits.push(commit);
             }
-            Event::Suspend { shard, group } => {
-                let term = self.leaders[shard].len() - 1;
-                let leader = &mut self.leaders[shard][term];
-                if leader.fences_awaited == 0
-                    && !std::mem::replace(&mut leader.is_suspended[group], true)
-                {
-                    let is_its = |(it, _): &&(Branch, _)| self.clients[it.client].group == group;
-                    leader.logging[group] = leader.intents.iter().filter(is_its).copied().collect();
-                    let commits = leader.commits.len();
-                    self.post(Event::LogSuspension { shard, term, group, commits });
-                }
-            }
-            Event::LogSuspension { shard, term, .. } | Event::LogLifting { shard, term, .. }
-                if !self.is_latest(shard, term) => {}
-            Event::LogSuspension { shard, term, group, commits } => {
-                let log = &mut self.logs[shard];
-                if self.design != Design::CommitsOvertaken {
-                    log.commits = log.commits.max(commits);
-                }
-                log.suspended[group] = Some(self.leaders[shard][term].logging[group].clone());
-                self.post_late(Event::LogLifting { shard, term, group });
-            }
-            Event::LogLifting { shard, term, group } => self.lift(shard, term, group),
             Event::Stamp { group, batch } => {
                 self.post(Event::Stamped { group, batch, first: self.catalog_issued + 1 });
                 self.catalog_issued += BATCH_STAMPS;
@@ -556,36 +448,17 @@ impl World<'_> {
             Event::ElectShardLeader(shard) => {
                 let term = self.leaders[shard].len();
                 let applied = &self.leaders[shard][term - 1].commits;
-                let Log { commits: logged, ref suspended } = self.logs[shard];
-                let commits =
-                    applied[..logged + self.random.below(applied.len() - logged + 1)].to_vec();
-                let is_suspended = suspended.each_ref().map(Option::is_some);
-                let mut intents = Vec::from_iter(suspended.iter().flatten().flatten().copied());
-                intents.retain(|_| self.design != Design::VotesNotInherited);
+                let commits = applied[..self.random.below(applied.len() + 1)].to_vec();
                 let observers = [u32::from(self.design != Design::WithoutRule4); 2];
-                let fences_awaited = is_suspended.iter().filter(|it| !**it).count() + 1;
-                let leader = Leader {
-                    commits,
-                    intents,
-                    observers,
-                    fences_awaited,
-                    is_suspended,
-                    ..Leader::default()
-                };
+                let fences_awaited = GROUPS + 1;
+                let leader = Leader { commits, observers, fences_awaited, ..Leader::default() };
                 self.leaders[shard].push(leader);
                 for group in (0..GROUPS).map(Some).chain([None]) {
-                    let is_away = group.is_some_and(|it| is_suspended[it]);
-                    let post = if is_away { Self::post_late } else { Self::post };
-                    post(self, Event::Fence { shard, term, group });
+                    self.post(Event::Fence { shard, term, group });
                 }
             }
             Event::Fence { shard, term, group } => self.handle_fence(shard, term, group),
-            Event::Fenced { shard, term, group: Some(group) }
-                if self.leaders[shard][term].is_suspended[group] =>
-            {
-                self.post(Event::LogLifting { shard, term, group });
-            }
-            Event::Fenced { shard, term, .. } => {
+            Event::Fenced { shard, term } => {
                 let leader = &mut self.leaders[shard][term];
                 leader.fences_awaited -= 1;
                 if leader.fences_awaited == 0 {
@@ -598,25 +471,6 @@ impl World<'_> {
         }
     }
 
-    /// A leader that has inherited the suspension is told how those votes have ended.
-    fn lift(&mut self, shard: usize, term: usize, group: usize) {
-        let leader = &mut self.leaders[shard][term];
-        if leader.fences_awaited > 0 {
-            return self.post(Event::LogLifting { shard, term, group });
-        }
-        leader.is_suspended[group] = false;
-        let (place, end) = (leader.place(group), leader.feed_ends[group]);
-        let committed = self.feeds[shard][group].get(place..end).unwrap_or_default().to_vec();
-        for (branch, _) in self.logs[shard].suspended[group].take().expect("it was logged") {
-            if branch.term < term && committed.iter().all(|it| it.branch != branch) {
-                self.post(Event::Abort(branch, term));
-            }
-        }
-        for (place, commit) in (place..).zip(committed) {
-            self.post(Event::Finish { commit, place, term });
-        }
-    }
-
     fn handle_read(&mut self, client: usize, shard: usize, term: usize, at: Timestamp) {
         let latest = self.leaders[shard].len() - 1;
         let leader = &mut self.leaders[shard][term];
@@ -625,7 +479,6 @@ impl World<'_> {
         }
         leader.issued = leader.issued.max(at);
         if leader.intents.iter().any(|(branch, above)| branch.op.is_change() && *above < at) {
-            let term = if leader.is_suspended.contains(&true) { latest } else { term };
             return self.post(Event::Read { client, shard, term, at });
         }
         let readings = &mut self.clients[client].readings;
@@ -642,7 +495,7 @@ impl World<'_> {
             return;
         }
         fences[shard] = term;
-        self.post(Event::Fenced { shard, term, group });
+        self.post(Event::Fenced { shard, term });
         let Some(group) = group else { return };
         self.leaders[shard][term].feed_ends[group] = self.feeds[shard][group].len();
         for client in self.undecided(group) {
@@ -665,7 +518,7 @@ impl World<'_> {
     }
 
     fn abort(&mut self, client: usize) {
-        self.end_attempt(client).into_iter().for_each(|it| self.post(Event::Abort(it, it.term)));
+        self.end_attempt(client).into_iter().for_each(|branch| self.post(Event::Abort(branch)));
     }
 
     fn restart(&mut self, client: usize) {
@@ -709,7 +562,7 @@ impl World<'_> {
         let client = branch.client;
         let Client { group, ref plan, ref mut attempt, .. } = self.clients[client];
         if attempt.number != branch.attempt {
-            return self.post(Event::Abort(branch, branch.term));
+            return self.post(Event::Abort(branch));
         }
         match reply {
             Reply::Blocked => return self.restart(client),
@@ -780,7 +633,7 @@ impl World<'_> {
             let (commit, place) =
                 (Commit { at, group, branch }, self.feeds[branch.shard][group].len());
             self.feeds[branch.shard][group].push(commit);
-            self.post(Event::Finish { commit, place, term: branch.term });
+            self.post(Event::Finish { commit, place });
         }
         self.conclude(client, Outcome::Committed(at));
         true
@@ -847,13 +700,6 @@ fn main() {
     let rules = [AfterVotes, AllRules, WithoutRule1, WithoutRule2, WithoutRule3, WithoutRule4];
     let mistakes =
         [BoundFromArrival, BoundLostInTakeover, ConfirmsNotNoted, CountersNotNoted, TermsConfused];
-    let suspensions = [
-        Suspensions,
-        VotesWhileSuspended,
-        ObeysWhileSuspended,
-        VotesNotInherited,
-        CommitsOvertaken,
-    ];
     let start = |design| {
         let run = move || {
             let mut tally = Tally::default();
@@ -862,7 +708,7 @@ fn main() {
         };
         (design, thread::spawn(run))
     };
-    let runs: Vec<_> = rules.into_iter().chain(mistakes).chain(suspensions).map(start).collect();
+    let runs: Vec<_> = rules.into_iter().chain(mistakes).map(start).collect();
     let promises = PROMISES.map(|it| format!("{it:>10}")).concat();
     println!("{:20}{promises}   no wait  batch after votes", "");
     for (design, run) in runs {

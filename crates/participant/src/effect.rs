@@ -3,8 +3,6 @@
 //! The list of effects is also the branch's undo, staged with it: to abort is to
 //! release each of them. There is no before-image, because nothing has been changed.
 
-use std::collections::BTreeMap;
-
 use ledgerline_model::{Reason, Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Reply, Vote, WritesHash, codec};
@@ -14,13 +12,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Key;
 use crate::locks::{Claim, Locks, Observers, Owner, Ticket};
 use crate::totals::RecentTotals;
-use crate::version::{Counter, Value, Version};
+use crate::version::{Value, Version};
 
 /// The estimated cost of turning an effect into a version, apart from what the table charges.
 const VERSION_WORK: Work = 100;
 
 /// A valid branch, whose keys are claimed.
-#[derive(Serialize, Deserialize)]
 pub struct Intent {
     pub txn: TxnId,
     pub owner: Owner,
@@ -30,12 +27,11 @@ pub struct Intent {
     /// What it would cost a new leader to evaluate the branch again.
     pub work: Work,
     /// [`Effect`]s, encoded end to end.
-    #[serde(with = "serde_bytes")]
     pub effects: Vec<u8>,
 }
 
 /// What a branch has found that bears on the reason for an abort.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Grounds {
     /// The reason may imply that its checked keys were unchanged.
     pub has_reads: bool,
@@ -190,15 +186,6 @@ impl Intent {
                 Kind::Check | Kind::Write(_) => observers.note_key(key, now),
                 Kind::CheckFrom => observers.note_range(now),
                 Kind::Add(_) | Kind::Append(..) => {}
-            }
-        }
-    }
-
-    /// Claims its keys again, under a later leader. `counters` has those that it adds to.
-    pub fn claim(&self, counters: &BTreeMap<Key, Counter>, locks: &mut Locks) {
-        for Effect { key, kind } in self.effects() {
-            if let Some(claim) = kind.claim() {
-                locks.claim(self.owner, key, claim, counters.get(key).copied().unwrap_or_default());
             }
         }
     }

@@ -100,10 +100,6 @@ impl<V> ByAttempt<V> {
         self.0.get(usize::from(group.0))?.iter().next()
     }
 
-    pub fn of(&self, group: GroupId) -> impl Iterator<Item = &(AttemptId, V)> {
-        self.0.get(usize::from(group.0)).into_iter().flat_map(SortedQueue::iter)
-    }
-
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.0.iter().flat_map(SortedQueue::iter).map(|(_, value)| value)
     }

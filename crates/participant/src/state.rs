@@ -1,10 +1,7 @@
 //! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
-use std::collections::BTreeMap;
-
 use ledgerline_model::{GroupId, Timestamp, Topology};
 use ledgerline_protocol::{Place, work::Work};
-use ledgerline_replica::Lineage;
 use serde::{Deserialize, Serialize};
 
 /// An entry of a shard's log. It holds results, so a follower only copies it into the table.
@@ -13,24 +10,6 @@ pub struct Entry<'a> {
     pub progress: Progress,
     #[serde(with = "serde_bytes")]
     pub rows: &'a [u8],
-    /// As of the end of those rows.
-    pub news: Option<News>,
-}
-
-/// About a decision group that has been silent: see `leader::suspension`.
-#[derive(Serialize, Deserialize)]
-pub enum News {
-    Suspended(GroupId, Suspension),
-    Lifted(GroupId),
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Suspension {
-    /// The votes that are held for the group, each an attempt and its intent, encoded end to end.
-    #[serde(with = "serde_bytes")]
-    pub votes: Vec<u8>,
-    /// Of the shard. Old disks could have lost the entry that lifts this.
-    pub lineage: Lineage,
 }
 
 /// Saved with each checkpoint of the table.
@@ -39,8 +18,6 @@ pub struct State {
     pub progress: Progress,
     /// Snapshots before this may have lost versions. Each replica moves its own.
     pub horizon: Timestamp,
-    /// Beyond `progress`, such a group's feed can have only the commits of those votes.
-    pub suspended: BTreeMap<GroupId, Suspension>,
 }
 
 /// Which commits a table has.
@@ -58,17 +35,8 @@ pub struct Progress {
 impl State {
     pub fn new(topology: &Topology) -> Self {
         let places = vec![Place::default(); topology.coordinator_groups().len()];
-        let (newest, horizon, suspended) = Default::default();
-        Self { progress: Progress { places, newest, work: 0 }, horizon, suspended }
-    }
-
-    pub fn apply(&mut self, progress: Progress, news: Option<News>) {
-        self.progress = progress;
-        match news {
-            Some(News::Suspended(group, it)) => drop(self.suspended.insert(group, it)),
-            Some(News::Lifted(group)) => drop(self.suspended.remove(&group)),
-            None => {}
-        }
+        let (newest, horizon) = Default::default();
+        Self { progress: Progress { places, newest, work: 0 }, horizon }
     }
 }
 

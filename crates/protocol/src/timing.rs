@@ -41,11 +41,6 @@ pub const INQUIRE_SELDOM: Duration = Duration::from_secs(1);
 /// ...and by now also through its followers, in case it alone is cut off from the coordinators.
 pub const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
 
-/// A decision leader tells every shard this often that it serves...
-pub const SERVES_EVERY: Duration = Duration::from_millis(100);
-/// ...and a shard that has heard nothing from its group for this long logs that it can do without it.
-pub const SUSPEND_AFTER: Duration = Duration::from_millis(300);
-
 /// A transaction that has waited this long for admission is shed. That is long enough for an
 /// election, and after it the client had better hear that it is not being served.
 pub const ADMISSION_WAIT: Duration = Duration::from_secs(1);
@@ -71,8 +66,6 @@ const _: () = {
     assert!(PROBE_AFTER.as_millis() + TIMELY.as_millis() < ADMISSION_WAIT.as_millis());
     // A branch that was lost is sent again before the other shards begin to ask about the attempt.
     assert!(RESEND_AFTER.as_millis() < IN_DOUBT_AFTER.as_millis());
-    // One message that is lost suspends no group.
-    assert!(2 * SERVES_EVERY.as_millis() < SUSPEND_AFTER.as_millis());
     // A read outlasts the loss of two repeats.
     assert!(3 * RESEND_AFTER.as_millis() < READ_LEASE.as_millis());
     // A shard asks twice by itself before it troubles its followers.

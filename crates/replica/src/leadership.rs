@@ -171,12 +171,6 @@ impl Replica {
         self.leadership.unwanted_term = Some(self.raft.raft.term);
     }
 
-    /// Whether a majority has been heard from in the last moment. A leader outlives its majority for much longer.
-    pub fn hears_a_majority(&self) -> bool {
-        let heard = self.peers().filter(|peer| self.links[peer.0].silent_ticks < 4);
-        heard.count() + 1 >= self.group.members.majority()
-    }
-
     /// A hint, which may be wrong. Unless a majority has it too, nothing comes of it.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         let Some(seat) = self.seat_of(peer).filter(|&seat| seat != self.me) else { return };

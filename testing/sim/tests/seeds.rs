@@ -45,11 +45,6 @@ fn ordinary_seeds_pass_on_slow_machines() {
 }
 
 #[test]
-fn ordinary_seeds_pass_while_decision_groups_are_silent() {
-    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Hush]);
-}
-
-#[test]
 fn ordinary_seeds_pass_on_cold_caches() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Cold]);
 }

@@ -10,9 +10,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
-use ledgerline_protocol::timing::{
-    GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, SUSPEND_AFTER, TIMELY, time_on_the_way,
-};
+use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, TIMELY, time_on_the_way};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
     Unavailable, WritesHash, probe, work,
@@ -37,8 +35,6 @@ pub struct Attempt {
     blame: Blame,
     /// What the votes so far demand of its timestamp.
     bounds: Bounds,
-    /// It ends with this, once the catalog has said that the leaders who replied had no successors.
-    refusal: Option<Refusal>,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
     has_met_conflict: bool,
     phase: Phase,
@@ -46,14 +42,6 @@ pub struct Attempt {
     /// another with a shard's leader. An election must not give it the same keys for as long again.
     trying_since: Option<Moment>,
     phase_began: Moment,
-}
-
-#[derive(Clone, Copy)]
-struct Refusal {
-    reason: Reason,
-    op: Option<u16>,
-    /// The shard that replied last, and its leader's term.
-    from: (GroupId, Term),
 }
 
 #[derive(Clone, Copy)]
@@ -105,7 +93,6 @@ impl Attempt {
             progress: SmallVec::new(),
             blame: Blame::default(),
             bounds: Bounds::default(),
-            refusal: None,
             has_met_conflict: false,
             phase: Phase::Validating,
             trying_since: None,
@@ -145,6 +132,11 @@ impl Attempt {
 
     fn may_hold_keys(&self) -> bool {
         self.progress.iter().any(|progress| *progress != Progress::Idle)
+    }
+
+    /// A shard whose leader has been fenced since it was sent its branch.
+    fn fenced_shard(&self, fences: &[Term]) -> Option<GroupId> {
+        self.shard_behind(|shard| fences[usize::from(shard.0)])
     }
 
     /// A shard whose branch went to a leader of an earlier term than the one given.
@@ -210,9 +202,6 @@ impl Attempt {
         (admission, stamping): (&mut Admission, &Stamping),
         cx: &mut Context,
     ) {
-        if self.refusal.is_some() {
-            return;
-        }
         let front = self.front();
         let waited = self.trying_since.map_or(Duration::ZERO, |since| cx.now - since);
         for (at, branch) in self.plan.branches.iter().enumerate() {
@@ -252,19 +241,12 @@ impl Attempt {
     }
 }
 
-/// The catalog's counts too. A shard's new leader has no fence in a group that is suspended, and a predecessor
-/// that is resumed from a snapshot may have forgotten the suspension.
-fn fence_of(shard: GroupId, fences: &[Term], cx: &Context) -> Term {
-    fences[usize::from(shard.0)].max(cx.shared.stamper.fence_of(shard))
-}
-
 impl Driver {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.next_sequence;
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
         (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
-        attempt.refusal = None;
         work::charge(cost::STEP);
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
         attempt.send(
@@ -292,9 +274,7 @@ impl Driver {
         }
         work::charge(cost::VISIT);
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
-        let Some(at) = attempt.branch_of(shard).filter(|_| attempt.refusal.is_none()) else {
-            return;
-        };
+        let Some(at) = attempt.branch_of(shard) else { return };
         let Progress::Sent(term, heard) = attempt.progress[at] else { return };
         // A transaction counts once, however often it is blocked or queued before it is refused.
         match (reply, attempt.has_met_conflict) {
@@ -307,15 +287,11 @@ impl Driver {
         }
         if reply == Reply::Queued {
             return;
-        } else if term < fence_of(shard, &self.fences, cx) {
+        } else if term < self.fences[usize::from(shard.0)] {
             probe!("a fenced leader replies");
             return self.restart_fenced(sequence, shard, cx);
         }
         if let Reply::Voted(vote) = reply {
-            if cx.now - attempt.phase_began >= SUSPEND_AFTER {
-                // So that the catalog's fences are recent too.
-                attempt.bounds.batch = cx.shared.stamper.order();
-            }
             self.stamping.note_vote(
                 (shard, term),
                 heard,
@@ -325,9 +301,7 @@ impl Driver {
             );
         }
         match attempt.note_reply(at, term, reply, cx) {
-            Some(Reply::Refused { reason, op }) => {
-                self.refuse(sequence, Refusal { reason, op, from: (shard, term) }, cx);
-            }
+            Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
             Some(Reply::Expired) => {
                 let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
                 pending.is_outdated = true;
@@ -346,47 +320,25 @@ impl Driver {
                     attempt.enter(Phase::Stamping, cx);
                     self.try_to_commit(sequence, cx);
                 }
-                Some((reason, op)) => {
-                    self.try_to_blame(sequence, Refusal { reason, op, from: (shard, term) }, cx)
-                }
+                Some((reason, op)) => self.try_to_blame(sequence, reason, op, cx),
             },
         }
     }
 
     /// Every branch has replied, and one has failed.
-    fn try_to_blame(&mut self, sequence: u64, refusal: Refusal, cx: &mut Context) {
+    fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
         let attempt = self.attempts.get_mut(&sequence).expect("it is live");
-        if !blame::implies_good_reads(refusal.reason, &attempt.plan) {
-            self.refuse(sequence, refusal, cx);
-        } else if let Some(shard) = attempt.shard_behind(|it| fence_of(it, &self.fences, cx)) {
+        if !blame::implies_good_reads(reason, &attempt.plan) {
+            self.abort(sequence, reason, op, cx);
+        } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a confirmed read is fenced before an operation is blamed");
             self.restart_fenced(sequence, shard, cx);
         } else if attempt.blame.is_at_one_instant() {
-            self.refuse(sequence, refusal, cx);
+            self.abort(sequence, reason, op, cx);
         } else {
             probe!("a failure and the reads may not have been true together");
             attempt.blame.hold_failures();
             self.restart(sequence, cx);
-        }
-    }
-
-    /// What a refusal says of the data is true only if no successor had served when the attempt began. The batch
-    /// that was ordered with the branch brings the catalog's fences as of then, and has as a rule come by now.
-    fn refuse(&mut self, sequence: u64, refusal: Refusal, cx: &mut Context) {
-        let attempt = self.attempts.get_mut(&sequence).expect("it is live");
-        let Refusal { reason, op, from: (shard, term) } = refusal;
-        let fence = |shard| fence_of(shard, &self.fences, cx);
-        if !blame::tells_of_the_data(reason) {
-            self.abort(sequence, reason, op, cx);
-        } else if cx.shared.stamper.newest_batch() < attempt.bounds.batch {
-            (attempt.phase, attempt.refusal) = (Phase::Stamping, Some(refusal));
-            self.stamping.wait(sequence, attempt.bounds.batch);
-        } else if let Some(shard) =
-            (term < fence(shard)).then_some(shard).or(attempt.shard_behind(fence))
-        {
-            self.restart_fenced(sequence, shard, cx);
-        } else {
-            self.abort(sequence, reason, op, cx);
         }
     }
 
@@ -396,10 +348,7 @@ impl Driver {
         while cx.shared.budget.allows(slice)
             && let Some(sequence) = self.stamping.pop_ready(&cx.shared.stamper)
         {
-            match self.attempts.get(&sequence).and_then(|it| it.refusal) {
-                Some(refusal) => self.refuse(sequence, refusal, cx),
-                None => self.try_to_commit(sequence, cx),
-            }
+            self.try_to_commit(sequence, cx);
         }
     }
 
@@ -411,7 +360,7 @@ impl Driver {
             return;
         };
         self.admission.answered(Topology::CATALOG, sequence, cx.now);
-        if let Some(shard) = attempt.shard_behind(|it| fence_of(it, &self.fences, cx)) {
+        if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a vote is fenced before its commit");
             return self.restart_fenced(sequence, shard, cx);
         } else if attempt.plan.snapshot >= Some(at) {
@@ -550,8 +499,8 @@ impl Driver {
     /// A fence that no takeover has set here may be from a history that the shard has given up. No election
     /// would pass it unless the shard were told.
     fn restart_fenced(&mut self, sequence: u64, shard: GroupId, cx: &mut Context) {
-        let fence = fence_of(shard, &self.fences, cx);
-        if (self.recalled.contains(&shard) || fence > self.fences[usize::from(shard.0)])
+        let fence = self.fences[usize::from(shard.0)];
+        if self.recalled.contains(&shard)
             && let Some(leader) = cx.shared.directory.leader_of(shard).filter(|it| it.term < fence)
         {
             cx.shared.send(leader.node, ToShard::Superseded(fence));

@@ -68,8 +68,3 @@ impl Blame {
         self.holds_failures = true;
     }
 }
-
-/// The others say only that the shard could not take the branch.
-pub fn tells_of_the_data(reason: Reason) -> bool {
-    !matches!(reason, Reason::Busy | Reason::Unavailable | Reason::DiskFull)
-}

@@ -28,7 +28,7 @@ type ShardLeader = (GroupId, Term);
 pub struct Stamping {
     /// Indexed by group: its latest leader that has voted, and the latest arrival voted for.
     heard: Vec<(Term, u64)>,
-    /// Attempts that have all their votes, or a refusal: the batch that each waits for, and its sequence number.
+    /// Attempts that have all their votes: the batch that each waits for, and its sequence number.
     waiting: BTreeSet<(u64, u64)>,
 }
 
@@ -77,13 +77,9 @@ impl Stamping {
                 probe!("a timestamp that was fetched ahead is too low");
                 stamper.order();
             }
-            self.wait(sequence, bounds.batch.max(next));
+            self.waiting.insert((bounds.batch.max(next), sequence));
         }
         taken
-    }
-
-    pub fn wait(&mut self, sequence: u64, batch: u64) {
-        self.waiting.insert((batch, sequence));
     }
 
     /// An attempt whose batch has come. It may have ended meanwhile.

@@ -7,7 +7,7 @@ use ledgerline_protocol::{Moment, Place, codec, work::Work};
 
 use super::{Context, Keys};
 use crate::effect::Intent;
-use crate::state::{Entry, News, Progress, Suspension};
+use crate::state::{Entry, Progress};
 
 /// A batch is closed when it is this old, or this large. The log compresses it within one turn.
 const BATCH_AGE: Duration = Duration::from_millis(80);
@@ -62,18 +62,8 @@ impl Batches {
         if self.open_bytes >= BATCH_BYTES.min(tuning.backlog_bytes / 8)
             || self.open_work >= tuning.replay_work / 8
         {
-            self.close(None, cx);
+            self.close(cx);
         }
-    }
-
-    /// The log has this only behind every commit so far.
-    pub fn suspend(&mut self, group: GroupId, votes: Vec<u8>, cx: &Context) {
-        let suspension = Suspension { votes, lineage: cx.replica.lineage() };
-        self.close(Some(News::Suspended(group, suspension)), cx);
-    }
-
-    pub fn lift(&mut self, group: GroupId, cx: &Context) {
-        self.close(Some(News::Lifted(group)), cx);
     }
 
     /// Has the table's place in a feed be this one, as it is already unless commits are lost.
@@ -93,15 +83,6 @@ impl Batches {
         self.progress.advance(group, place, at);
     }
 
-    /// Proposes an entry now, and returns its index, unless others are waiting to be.
-    pub fn try_log(&mut self, cx: &mut Context) -> Option<u64> {
-        (self.closed.is_empty() && cx.replica.can_propose()).then(|| {
-            self.close(None, cx);
-            self.propose(cx);
-            cx.replica.last_index()
-        })
-    }
-
     /// Whether there is a full batch that the log could take now.
     pub fn can_propose_more(&self, cx: &Context) -> bool {
         !self.closed.is_empty() && cx.replica.can_propose()
@@ -111,17 +92,16 @@ impl Batches {
         let is_old = self.open_since.is_some_and(|since| cx.now - since >= BATCH_AGE);
         if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
             if self.closed.is_empty() {
-                self.close(None, cx);
+                self.close(cx);
             }
             cx.replica.propose(self.closed.pop_front().expect("there is one now"));
         }
     }
 
-    fn close(&mut self, news: Option<News>, cx: &Context) {
+    fn close(&mut self, cx: &Context) {
         let ahead = cx.replica.table().ahead();
         let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
-        let progress = self.progress.clone();
-        self.closed.push_back(codec::encode(&Entry { progress, rows, news }));
+        self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
         (self.open_work, self.open_since) = (0, None);
     }
 }

@@ -34,10 +34,6 @@ impl Leader {
     pub(super) fn apply_decision(&mut self, cx: &mut Context) -> bool {
         let Some((attempt, decision)) = self.holders.next_decision() else { return false };
         let group = attempt.group;
-        if self.suspensions.has(group) {
-            self.suspensions.park(attempt, decision);
-            return true;
-        }
         match decision {
             Decision::Commit { at, place } if place > self.batches.progress.place(group).next() => {
                 if self.holders.keep_early(attempt, at, place) {

@@ -56,10 +56,6 @@ impl Holders {
         self.holders.get(attempt).map(|holder| &**holder)
     }
 
-    pub fn of(&self, group: GroupId) -> impl Iterator<Item = (AttemptId, &Intent)> {
-        self.holders.of(group).map(|(attempt, holder)| (*attempt, &holder.intent))
-    }
-
     /// What a replay would cost if all the group's holders committed.
     pub fn work_of(&self, group: GroupId) -> Work {
         self.work.get(&group).copied().unwrap_or(0)
@@ -88,11 +84,6 @@ impl Holders {
         }
         let lines = effects.iter().flat_map(|bytes| bytes.iter().step_by(64).take(3));
         black_box(lines.fold(0, |sum, byte| sum ^ byte));
-    }
-
-    /// Queues decisions that were taken from the queue, and could not be acted on then.
-    pub fn decide_again(&mut self, decisions: Option<Vec<(AttemptId, Decision)>>) {
-        self.decided.extend(decisions.into_iter().flatten());
     }
 
     pub fn next_decision(&mut self) -> Option<(AttemptId, Decision)> {

@@ -17,7 +17,6 @@ mod reads;
 mod room;
 mod session;
 mod stage;
-mod suspension;
 mod takeover;
 mod waiting;
 
@@ -66,7 +65,6 @@ pub struct Leader {
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
-    suspensions: suspension::Suspensions,
     /// The highest timestamp of any read or commit that it has seen. Its votes are for commits above it.
     issued: Timestamp,
     /// The last turn ended with work still to do.
@@ -120,7 +118,6 @@ impl Leader {
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(state.progress.clone()),
             inquirer: inquiry::Inquirer::new(),
-            suspensions: suspension::Suspensions::new(setup),
             issued: Timestamp::default(),
             has_more: false,
             heat: observe::Heat::default(),
@@ -169,8 +166,8 @@ impl Leader {
             Phase::TakingOver(takeover) => takeover.last_read(group),
             Phase::Serving { .. } => None,
         };
-        let waiting = [read, self.holders.last_early(group), self.suspensions.last_heard(group)];
-        waiting.into_iter().flatten().fold(self.batches.progress.place(group), Place::max)
+        let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
+        waiting.fold(self.batches.progress.place(group), Place::max)
     }
 
     pub fn memory_of(&self, group: GroupId) -> ShardMemory {
@@ -179,16 +176,8 @@ impl Leader {
     }
 
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.
-    pub fn hear_that_it_serves(&mut self, group: GroupId, term: Term) {
-        self.suspensions.hear_that_it_serves(group);
-        self.hear_from(group, term);
-    }
-
-    fn hear_from(&mut self, group: GroupId, term: Term) {
-        self.suspensions.hear_from(group);
+    pub fn note_term(&mut self, group: GroupId, term: Term) {
         if self.sessions.note_term(group, term) {
-            // A majority has just elected it, whatever became of its predecessor's.
-            self.suspensions.note_life(group);
             self.inquirer.note_new_leader(group, term);
         }
     }
@@ -203,9 +192,6 @@ impl Leader {
     /// Does at least one round of pending work, and more while the turn's allowance lasts.
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         self.fetches.advance(cx.replica);
-        if self.is_serving() {
-            self.watch_groups(cx);
-        }
         loop {
             self.has_more = self.take_over(cx)? || self.is_serving() && self.serve(cx)?;
             if !self.has_more || cx.turn.is_spent() {
@@ -304,12 +290,10 @@ impl Leader {
 
     fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
         let (group, as_of) = (page.group, page.as_of);
-        let takeover = match (self.suspensions.takeover_of(group), &mut self.phase) {
-            (None, Phase::TakingOver(takeover)) => Some(&mut **takeover),
-            (inherited, _) => inherited,
-        };
-        if takeover.is_some_and(|it| it.handle_page(from, page, cx)) {
-            self.hear_from(group, as_of);
+        if let Phase::TakingOver(takeover) = &mut self.phase
+            && takeover.handle_page(from, page, &self.batches.progress, cx)
+        {
+            self.note_term(group, as_of);
             self.sessions.note_page(group, as_of);
         }
     }
@@ -317,15 +301,8 @@ impl Leader {
     /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
     fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
         let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
-        for (group, rest) in takeover.end_fencing(&mut self.batches, cx) {
-            self.suspensions.inherit(group, rest, cx);
-        }
         let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
-        if !takeover.is_done() {
-            return Ok(has_more);
-        }
-        let has_more = self.claim_inherited_votes(cx)?;
-        if !self.suspensions.has_unclaimed_votes() {
+        if takeover.is_done() {
             self.phase = Phase::Serving { since: cx.now };
             // A branch that depends on one of the predecessors' commits must commit above it.
             self.issued = self.issued.max(self.batches.progress.newest);
@@ -338,7 +315,7 @@ impl Leader {
 
     /// Takes in what a message says of its sender's term and floor.
     fn track(&mut self, attempt: AttemptId, floor: u64) -> AttemptState {
-        self.hear_from(attempt.group, attempt.term);
+        self.note_term(attempt.group, attempt.term);
         self.sessions.note_floor(attempt, floor);
         self.sessions.state_of(attempt)
     }

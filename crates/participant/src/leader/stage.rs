@@ -94,10 +94,7 @@ impl Leader {
     ) -> Result<(), Fault> {
         work::charge(BRANCH_WORK);
         branch.is_scheduled = false;
-        if self.suspensions.has(branch.attempt.group) {
-            self.put_off(branch, cx);
-            return Ok(());
-        } else if !self.trusts(&branch, cx) {
+        if !self.trusts(&branch, cx) {
             self.forget(&mut branch, cx.now);
             return Ok(());
         }
@@ -199,19 +196,6 @@ impl Leader {
         self.branches.insert(branch);
     }
 
-    /// The branch keeps nothing of its work, and waits until its group's suspension is lifted.
-    fn put_off(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
-        probe!("a branch waits for a suspension to be lifted");
-        self.forget(&mut branch, cx.now);
-        branch.pins = Pins::default();
-        let bytes = branch.bytes();
-        if !self.memory.resize(&mut branch.share, bytes) {
-            return self.refuse_as_busy(branch, cx);
-        }
-        self.suspensions.put_off.insert(branch.ticket);
-        self.branches.insert(branch);
-    }
-
     pub(super) fn refuse_as_busy(&mut self, branch: Box<Branch>, cx: &mut Context) {
         self.answer(branch, Reply::Refused { reason: Reason::Busy, op: None }, cx);
     }
@@ -243,7 +227,6 @@ impl Leader {
             evaluation.abandon(&mut self.keys.locks);
             self.unblock_reads(branch.ticket, now);
         }
-        self.suspensions.put_off.remove(&branch.ticket);
         self.leave_queues(branch);
         self.long_branches.release(branch.ticket);
         self.fetches.forget(branch.ticket);

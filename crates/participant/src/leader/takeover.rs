@@ -5,9 +5,6 @@
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
 //! The catalog logs a fence too, which keeps the predecessors from answering reads.
 //!
-//! It can do without a group that the log says is [suspended](super::suspension). It gives that one a moment
-//! all the same, and as long as it takes if the shard's disks may have gone back: they could have lost the lifting.
-//!
 //! It keeps asking every replica, but only for a small page. The rest of a long feed it has from one
 //! of those that answer, a full page at a time. If a page is late, it turns to the next replica that
 //! answers. That answer cannot have overtaken a full page from the same replica, so however slow a
@@ -23,10 +20,9 @@
 //! So the leader *halts*: it serves nobody, and the feeds keep the rest. Every later leader will find
 //! the same, until an operator vouches for one.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{cmp::Ordering, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, Limits, NodeId, TxnId, status::Halt};
+use ledgerline_model::{GroupId, Limits, NodeId, status::Halt};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
@@ -43,7 +39,6 @@ use crate::state::{Progress, State};
 use crate::{Setup, locks::Owner, view::BYTE_WORK};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
-const WAIT_FOR_THE_SUSPENDED: Duration = Duration::from_millis(500);
 /// A page may take this long for each byte before another replica is asked for it. That is 8 Mbit/s.
 const PER_BYTE: Duration = Duration::from_micros(1);
 /// The estimated cost of choosing the next commit and setting it up, apart from its bytes.
@@ -86,8 +81,6 @@ struct Feed {
     /// How far it has been read.
     after: Place,
     is_complete: bool,
-    /// The group was suspended, and an entry that lifts that has been made.
-    is_lifted: bool,
     asked: Option<Asked>,
     /// Its commits up to here have been rehearsed.
     rehearsed: Place,
@@ -150,7 +143,6 @@ impl Takeover {
                     commits: VecDeque::new(),
                     after,
                     is_complete: false,
-                    is_lifted: false,
                     asked: None,
                     rehearsed: Place::default(),
                 },
@@ -158,11 +150,7 @@ impl Takeover {
         };
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
-        Self::of(nonce, feeds, now)
-    }
-
-    fn of(nonce: Nonce, feeds: BTreeMap<GroupId, Feed>, since: Moment) -> Self {
-        let stage = Stage::Fencing { since, asking: Every::new(ASK_AGAIN_AFTER) };
+        let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
         Self { nonce, feeds, stage, pins: Pins::default(), is_vouched: false }
     }
 
@@ -191,7 +179,13 @@ impl Takeover {
     }
 
     /// Returns whether the page was one that it could use.
-    pub fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) -> bool {
+    pub fn handle_page(
+        &mut self,
+        from: NodeId,
+        page: Page,
+        log: &Progress,
+        cx: &mut Context,
+    ) -> bool {
         let Page { group, nonce, after, size, mut commits, next_bytes, end, .. } = page;
         let feed = self.feeds.get_mut(&group).filter(|_| nonce == self.nonce);
         let Some(feed) = feed.filter(|feed| after <= feed.after && !feed.is_complete) else {
@@ -226,39 +220,10 @@ impl Takeover {
             };
             cx.out.push((from, next));
         }
+        if self.awaited().next().is_none() {
+            self.stage = self.gap(log).map_or(Stage::Replaying(None), halted);
+        }
         true
-    }
-
-    /// Goes on to the replay if it has every feed that it needs. Returns the suspended groups that it
-    /// goes on without, each with a takeover of its own. One that has answered is treated like any
-    /// other, once the log no longer says that its votes are held.
-    pub fn end_fencing(&mut self, batches: &mut Batches, cx: &Context) -> Vec<(GroupId, Self)> {
-        let Stage::Fencing { since, .. } = self.stage else { return Vec::new() };
-        let mut is_ready = true;
-        for (&group, feed) in &mut self.feeds {
-            let suspension = cx.state.suspended.get(&group);
-            let is_suspended = suspension.is_some();
-            let may_go_on = cx.now - since >= WAIT_FOR_THE_SUSPENDED
-                && suspension.is_some_and(|it| it.lineage == cx.replica.lineage());
-            if is_suspended && feed.is_complete && !std::mem::replace(&mut feed.is_lifted, true) {
-                probe!("a suspended group answers a new shard leader in time");
-                batches.lift(group, cx);
-            }
-            is_ready &= if feed.is_complete { !is_suspended } else { may_go_on };
-        }
-        if !is_ready {
-            return Vec::new();
-        }
-        let unread = self.feeds.extract_if(.., |_, feed| !feed.is_complete);
-        let rest = unread.map(|it| (it.0, Self::of(self.nonce, [it].into(), since))).collect();
-        self.stage = self.gap(&batches.progress).map_or(Stage::Replaying(None), halted);
-        rest
-    }
-
-    /// Whether its feeds go on from where the log ends, with commits of none but these transactions.
-    pub fn has_read_only(&self, voted: &BTreeSet<TxnId>, log: &Progress) -> bool {
-        let mut commits = self.feeds.values().flat_map(|feed| &feed.commits);
-        self.gap(log).is_none() && commits.all(|commit| voted.contains(&commit.txn))
     }
 
     /// Does one slice of whatever there is to do. Returns whether there is more to do at once.
@@ -298,7 +263,7 @@ impl Takeover {
         }
     }
 
-    pub fn fence_predecessors(&mut self, cx: &mut Context) {
+    fn fence_predecessors(&mut self, cx: &mut Context) {
         let Stage::Fencing { since, asking } = &mut self.stage else { return };
         if !asking.is_due(cx.now) {
             return;

@@ -189,9 +189,7 @@ impl Leader {
         }
         let groups = cx.setup.topology.decision_groups().iter();
         let mut firsts = groups.filter_map(|group| self.branches.first_of(group.id));
-        let over = firsts.find(|(it, _)| {
-            self.sessions.state_of(*it) == AttemptState::Over || self.suspensions.is_away(it.group)
-        });
+        let over = firsts.find(|(it, _)| self.sessions.state_of(*it) == AttemptState::Over);
         let Some((_, ticket)) = over else { return false };
         probe!("a waiter's coordinator has moved on, or is deposed");
         self.drop_branch(ticket, cx.now);

@@ -11,7 +11,6 @@ use std::collections::BTreeSet;
 
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::work::{self, Work};
-use serde::{Deserialize, Serialize};
 
 pub use self::queues::{Lane, Obstacle, Urgency, WaitQueues};
 pub use self::{escrow::Escrow, observers::Observers};
@@ -31,7 +30,7 @@ const LOCKS_AT_A_TIME: usize = 256;
 pub type Ticket = u64;
 
 /// A branch, as the lock table knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Owner {
     /// A timestamp that the shard had seen before it voted for the branch. The vote tells the
     /// coordinator to commit above it.

@@ -73,25 +73,11 @@ impl Kind {
     }
 }
 
-/// The group of coordinators that a message is from or for, or the group of a Raft message.
-fn group_of(message: &Message) -> Option<GroupId> {
-    use protocol::Message::{Coordinator, Leads, Shard};
-    Some(match message {
-        Message::Replica(group, _) | Message::Protocol(Leads(group, _)) => *group,
-        Message::Protocol(Shard(ToShard::Stage(it))) => it.attempt.group,
-        Message::Protocol(Shard(ToShard::Finish(it))) => it.attempt.group,
-        Message::Protocol(Shard(ToShard::Page(it))) => it.group,
-        Message::Protocol(Coordinator(ToCoordinator::Reply(attempt, _))) => attempt.group,
-        Message::Protocol(Coordinator(ToCoordinator::Fence(it))) => it.group,
-        _ => return None,
-    })
-}
-
 /// `None` stands for any.
 #[derive(Clone, Debug)]
 pub struct Grudge {
     pub kind: Kind,
-    /// As in [`group_of`].
+    /// Only for Raft's messages.
     pub group: Option<GroupId>,
     pub from: Option<NodeId>,
     pub to: Option<NodeId>,
@@ -102,10 +88,6 @@ pub struct Grudge {
 impl Grudge {
     pub fn new(kind: Kind, until: Time) -> Self {
         Self { kind, group: None, from: None, to: None, percent: 100, until }
-    }
-
-    pub fn of(self, group: GroupId) -> Self {
-        Self { group: Some(group), ..self }
     }
 
     pub fn from(self, node: NodeId) -> Self {
@@ -126,6 +108,6 @@ impl Grudge {
         Kind::of(message) == Some(self.kind)
             && self.from.is_none_or(|it| it == from)
             && self.to.is_none_or(|it| it == to)
-            && self.group.is_none_or(|it| group_of(message) == Some(it))
+            && self.group.is_none_or(|it| matches!(message, Message::Replica(of, _) if *of == it))
     }
 }

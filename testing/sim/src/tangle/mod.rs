@@ -1,9 +1,7 @@
 //! The `tangle` story: messages of chosen kinds are held back on chosen links, while leaders change
 //! and linger. It looks for wrong answers in narrow races, and makes no demand on time.
-//! The `hush` story adds decision groups that fall silent for so long that shards go on without them.
 
 mod grudge;
-mod hush;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -38,7 +36,6 @@ struct Tangle {
 enum Step {
     Grudge,
     Depose,
-    DeposeShard(GroupId),
     Hold(Grudge),
     Release,
     Stall(NodeId, Time),
@@ -48,13 +45,13 @@ enum Step {
     Start(NodeId),
 }
 
-pub fn tell(seed: u64, is_hushed: bool) -> Result<Sim> {
-    let mut dice = Dice::new(seed ^ if is_hushed { 0x6875_7368 } else { 0x7a6e_6731 });
+pub fn tell(seed: u64) -> Result<Sim> {
+    let mut dice = Dice::new(seed ^ 0x7a6e_6731);
     let setup = setup(group_size(seed), &mut dice);
     trace!(Time::ZERO, "{setup:?}");
     let sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
     let mut tangle = Tangle::new(sim, dice);
-    let end = if is_hushed { tangle.plan_silences() } else { tangle.plan() };
+    let end = tangle.plan();
     while tangle.sim.now() < end {
         tangle.clients.run_until(&mut tangle.sim, tangle.agenda.next_due().min(end));
         while let Some((now, step)) = tangle.agenda.take_due(tangle.sim.now()) {
@@ -155,7 +152,6 @@ impl Tangle {
         match step {
             Step::Grudge => self.bear_a_grudge(now),
             Step::Depose => self.depose(now),
-            Step::DeposeShard(shard) => self.depose_shard(shard, now),
             Step::Hold(grudge) => self.hold([grudge]),
             Step::Release => self.release(now),
             Step::Stall(node, until) => {
