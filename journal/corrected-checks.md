@@ -953,11 +953,20 @@ The planted bugs run only the simulator, so these mistakes were made by hand. Ea
 `a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has` tries one more wrong directory. Its other demands are unchanged.
 
 ## Three planted bugs that were no longer caught
+## A refusal waits for the catalog's fences
 
-Later fixes had made each harmless in the history that its test plays. No test was changed.
+`suspension::nor_does_it_refuse_a_seat_that_has_come_free` is no longer expected to fail, and is otherwise unchanged.
+The planted bug `deposed-leader-refuses` has one more edit, since a refusal is now held against the fences twice. Its test is unchanged.
+
+## Planted bugs that had fallen out of step
+
+The whole set was run again. Later fixes had made some harmless in the history that their test plays, or had moved their text. No test was changed, and nobody else has reviewed these.
 
 | planted bug | now |
 |---|---|
 | `roll-call-not-awaited` | The same edit, caught by another existing test. |
-| `halt-not-passed-on` | The same edit, caught by a new test in which the group had begun to serve. |
-| `leader-announced-once` | It has a second edit, since a leader that is overdue is asked. So the loss of either mechanism alone is not shown to be caught. Nobody else has reviewed this. |
+| `halt-not-passed-on`, `survey-answered-by-a-follower` | The same edits, each caught by a new test. The second checks the rule, and not a lost commit. |
+| `rejoin-in-one-round` | One edit where it had three. It is caught by a test of the rule, since its old history now loses nothing. |
+| `leader-announced-once` | It has a second edit, since a leader that is overdue is asked. So the loss of either mechanism alone is not shown to be caught. |
+| `copy-takes-no-generation` | The same mistake, in both places where a generation is now taken. |
+| `pre-vote-judged-as-a-heartbeat`, `cold-outcome-taken-for-none` | The same mistakes. One's text had come to match another line, and the other no longer compiled. |
