@@ -968,5 +968,6 @@ The whole set was run again. Later fixes had made some harmless in the history t
 | `halt-not-passed-on`, `survey-answered-by-a-follower` | The same edits, each caught by a new test. The second checks the rule, and not a lost commit. |
 | `rejoin-in-one-round` | One edit where it had three. It is caught by a test of the rule, since its old history now loses nothing. |
 | `leader-announced-once` | It has a second edit, since a leader that is overdue is asked. So the loss of either mechanism alone is not shown to be caught. |
+| `timestamps-go-back` | It now also deafens the catalog's roll call, which had come to cover for the reminders. So the loss of the reminders alone is not shown to be caught. |
 | `copy-takes-no-generation` | The same mistake, in both places where a generation is now taken. |
 | `pre-vote-judged-as-a-heartbeat`, `cold-outcome-taken-for-none` | The same mistakes. One's text had come to match another line, and the other no longer compiled. |
