@@ -915,7 +915,7 @@ The expected failure that replayed `slog` seed 97362965420 is now a line in `reg
 `a_shard_serves_through_a_healthy_decision_group_after_losing_one_node` and its script are expected to fail as before, and `no-fence`, `fence-forgotten` and `deposed-leader-refuses` have only their original edits.
 
 The histories that guard against wrong answers are kept in `silent_group.rs`. The two double sales are no longer expected to fail, and are otherwise unchanged.
-Two others demanded that a successor first commit without the group. They now ask it to, and forbid the same wrong answer if it has. No independent check has reviewed that.
+Two others demanded that a successor first commit without the group. They now ask it to, and forbid the same wrong answer if it has. An independent check accepted that, and noted that they cannot fail while successors wait: they only guard a further attempt.
 
 The lying store in `lying.rs` fills in the new fields of a roll call's answer with zeros.
 
@@ -952,15 +952,9 @@ The planted bugs run only the simulator, so these mistakes were made by hand. Ea
 | `lone_calls_that_are_stuck_keep_out_no_others` | All lone calls share one window. |
 `a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has` tries one more wrong directory. Its other demands are unchanged.
 
-## Three planted bugs that were no longer caught
-## A refusal waits for the catalog's fences
-
-`suspension::nor_does_it_refuse_a_seat_that_has_come_free` is no longer expected to fail, and is otherwise unchanged.
-The planted bug `deposed-leader-refuses` has one more edit, since a refusal is now held against the fences twice. Its test is unchanged.
-
 ## Planted bugs that had fallen out of step
 
-The whole set was run again. Later fixes had made some harmless in the history that their test plays, or had moved their text. No test was changed, and nobody else has reviewed these.
+About two thirds of the set were run again. Later fixes had made some harmless in the history that their test plays, or had moved their text. No test was changed. An independent check read these changes and accepted them, though the two that are marked show less than they did.
 
 | planted bug | now |
 |---|---|

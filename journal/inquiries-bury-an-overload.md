@@ -26,4 +26,4 @@ In the last row the coordinators have almost no time left for work, and the marg
 
 **Attempts that failed.** Fewer copies alone, at the old pace, only put the collapse off.
 
-**Checked.** No independent check has tried it yet.
+**Checked.** An independent check read it, and found no wrong answer and no hang. It noted that a lost finish also holds the keys of that group's later commits on that shard, for up to about 3 s while members are away.

@@ -12,4 +12,4 @@ That this is what happened in the check is inferred from its logs and from the c
 
 **Test.** `a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room`, on real sockets. Without the fix it waits in vain for a minute.
 
-**Cost.** None. No independent check has tried to break it yet.
+**Cost.** None. An independent check read the fix, and found no other way for a receipt to stay owed. It ran nothing against it.
