@@ -46,6 +46,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
+- [slow-reads-swap-leaders](slow-reads-swap-leaders.md): Two leaders with slow reads keep swapping a decision group
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
