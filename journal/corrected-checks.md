@@ -965,3 +965,14 @@ About two thirds of the set were run again. Later fixes had made some harmless i
 | `timestamps-go-back` | It now also deafens the catalog's roll call, which had come to cover for the reminders. So the loss of the reminders alone is not shown to be caught. |
 | `copy-takes-no-generation` | The same mistake, in both places where a generation is now taken. |
 | `pre-vote-judged-as-a-heartbeat`, `cold-outcome-taken-for-none` | The same mistakes. One's text had come to match another line, and the other no longer compiled. |
+
+## Reviews of the changes above
+
+| change | an independent check's verdict |
+|---|---|
+| The replaced leader in the random seeds | Stricter. |
+| The table's random test; the tests of floods and overload; the extra wrong directory | As strict. |
+| The vouches that need a flag | They demand more. |
+| The replacement of `lost-replica-lowers-its-floor` | Agreed. |
+| `what_is_sent_on_streams_that_cannot_be_read_shares_one_budget` and the resumed predecessor in `lying.rs`, whose set-up moved to a function | As strict. |
+| The model of old disks; the set-up of `a_spare_connection_does_not_hide_that_a_process_has_gone_back`, which moved to a function | **Not reviewed.** |
