@@ -13,4 +13,4 @@ All seven starts were refused, and changed no byte. But a node of another cluste
 A node now refuses any directory that bears the name of the group whose identity it holds, unless that group is its own. The test is `a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has`.
 
 A later independent check tried fifteen variants of another cluster's directories. All with an intact identity were refused and left unchanged. A replica's own subdirectory was taken for a data directory, which is now refused too, in that same test.
-A directory whose identity is already damaged is still taken: nothing in it says whose it is.
+One whose identity was already damaged was taken too, which is [now refused](damaged-directory-is-adopted.md).

@@ -94,6 +94,38 @@ async fn a_node_refuses_the_directory_of_a_group_that_only_another_cluster_has()
     theirs.until_sound(theirs.group("seats-1"), owner).await;
 }
 
+/// Its files may be the last copy, and a node that took them would delete them once it had caught up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_refuses_another_clusters_directory_whose_identity_is_lost() {
+    let theirs = Cluster::start("seats=2").await;
+    let ours = LocalCluster::prepare(BINARY.as_ref(), None, &"small".parse().unwrap()).unwrap();
+    // Both clusters have the first group, and only theirs has the second.
+    for name in ["seats-0", "seats-1"] {
+        let (shard, owner) = (theirs.group(name), theirs.group(name).members[0]);
+        for member in shard.members {
+            theirs.until_sound(shard, member).await;
+        }
+        theirs.kill(owner);
+        let (data, replica) = (theirs.data_dir(owner), theirs.data_dir(owner).join(name));
+        let is_refused = || {
+            let names = || [&data, &replica].map(|it| fs::read_dir(it).unwrap().count());
+            let (before, mut start) = (names(), Command::new("timeout"));
+            start.args(["60", BINARY, "node", "--name", "seats-0a", "--cluster"]);
+            let ended = start.arg(ours.cluster_file()).arg("--data-dir").arg(&data).output();
+            let complaint = String::from_utf8(ended.unwrap().stderr).unwrap();
+            assert!(complaint.contains("another node's"), "{complaint}");
+            assert_eq!(names(), before);
+        };
+        fs::write(replica.join("identity"), "rot").unwrap();
+        is_refused();
+        fs::rename(replica.join("identity"), replica.join("damaged-1-identity")).unwrap();
+        is_refused();
+
+        theirs.start_node(owner).unwrap();
+        theirs.until_sound(shard, owner).await;
+    }
+}
+
 /// As if the last start had been killed just after it made them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_start_syncs_the_directories_that_it_finds_into_their_parents() {

@@ -3,6 +3,7 @@
 //! Only its owner can read anything in it.
 
 mod file;
+mod label;
 mod warm;
 mod witness;
 
@@ -50,10 +51,15 @@ impl DataDir {
         for entry in fs::read_dir(&path)? {
             let name = entry?.file_name().display().to_string();
             let identity = fs::read(path.join(&name).join(directory::IDENTITY)).unwrap_or_default();
-            let owner = directory::owner_in(&identity).unwrap_or_default();
-            let is_own = topology.groups_of(me).any(|group| group.name == name);
-            let is_in_place = owner.split(' ').next() == Some(&name);
-            ensure!(is_own || !is_in_place, "it holds {owner}, so it is another node's");
+            let identified = directory::owner_in(&identity);
+            let is_identified = identified.is_some();
+            let owners = identified.map_or_else(|| label::owners(&path.join(&name)), |it| vec![it]);
+            let Some(owner) = owners.first() else { continue };
+            let is_usable = match topology.groups_of(me).find(|group| group.name == name) {
+                Some(own) => is_identified || owners.contains(&topology.describe_replica(own, me)),
+                None => owner.split(' ').next() != Some(&name),
+            };
+            ensure!(is_usable, "it holds {owner}, so it is another node's");
         }
 
         let witnesses = witness_directory(&topology.file().id)?;
@@ -69,7 +75,14 @@ impl DataDir {
             replicas.insert(group.id, Arc::new(replica));
         }
         // Only now, so that a start that is refused changes nothing.
-        replicas.values().try_for_each(|replica| create_durably(&replica.path))?;
+        for group in topology.groups_of(me) {
+            let path = &replicas[&group.id].path;
+            create_durably(path)?;
+            // A node must start on a full disk too.
+            if let Err(error) = label::put(path, &topology.describe_replica(group, me)) {
+                tracing::warn!(%error, ?path, "cannot label a directory with its owner");
+            }
+        }
         // Witnesses last as long as the boot, and so does the page cache.
         let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
         let cold = cold.map(|replica| replica.path.clone()).collect();
