@@ -12,6 +12,6 @@ There was a deadline already: a connection that has stalled cannot answer the pi
 
 **Cost.** A node with a budget under 8 GiB takes fewer than 16,384 connections: 4,096 on a store node by default, and never under 1,664. A large batch is cut into more frames, whose cost has not been measured at the peak.
 
-**What stays.** This is a bound and not a count. It comes on top of what the replicas have, and the worst case is an estimate. One token can still take all of the callers' connections.
+**What stays.** This is a bound and not a count. It comes on top of what the replicas have, and the worst case is an estimate. The connections are [shared out among tokens](one-token-fills-a-gateway.md).
 
 **Checked.** An independent check found that [small frames held far more](small-frames-keep-large-buffers.md), which is fixed.

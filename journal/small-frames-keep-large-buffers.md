@@ -17,5 +17,4 @@ The buffers are charged four times a second, so a connection can hold what it se
 could take all the slots, so an honest stream was cut after any pause. In the second it had 5 s of notice, and slots were paid for afterwards, so a burst on 800 connections took 2.5 GB.
 With the last version that burst took 637 MB, which is within the stated bounds.
 
-**What stays.** Slots have no deadline but their connection's end, so one token's idle connections can keep them all, as it can [use up the other budgets](../docs/security.md#threat-model).
-Another caller's burst may then cost it its connection. A deadline would not help, since the token's holder could take them again at once.
+It also found that [slots had no deadline](idle-connections-keep-frame-slots.md), which is fixed.

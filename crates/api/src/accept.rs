@@ -2,15 +2,17 @@
 //!
 //! A connection is a [stranger](crate::stranger) until a request on it has shown an application's or
 //! an operator's token. Strangers have few places and little time, and the oldest gives way to a
-//! newcomer. So a flood costs bounded memory, displaces no caller, and makes a new one wait only for its turn,
-//! among some thousand a second. Callers never take the strangers' places: when theirs are full, a newcomer is served
-//! as a stranger. So an application that leaks connections shuts out neither operators nor health checks.
+//! newcomer. So a flood costs bounded memory, and displaces no caller. A newcomer waits for its turn among some
+//! thousand a second, but not for those that have sat in the system's queue without beginning a handshake.
+//!
+//! Callers never take the strangers' places: when theirs are full, they are [shared out](crate::shares), and a token's
+//! connections beyond its share are served as strangers. So an application that leaks connections shuts out nobody else.
 
 use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
-use futures_util::future::{BoxFuture, FutureExt, ready};
+use futures_util::future::{BoxFuture, FusedFuture, FutureExt, ready};
 use hyper::{Request, Version, body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -26,15 +28,16 @@ use crate::answers::{Account, Collection};
 use crate::batched::Batched;
 use crate::channel::{Arrival, Multiplexed};
 use crate::frames::SLOTS;
+use crate::shares::Shares;
 use crate::stranger::{Sipped, Standing};
-use crate::unread::UNREAD_BYTES;
+use crate::unread::{Received, UNREAD_BYTES};
 use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;
 /// Calls and streams that may be open, beyond the few places that each connection has to itself.
 const SHARED_CALLS: usize = 32_768;
-/// A connection whose token has been revoked has this long for the requests of any other token.
+/// A caller's connection that has been asked to close has this long for the requests that are under way.
 const LAST_CALLS: Duration = Duration::from_secs(5);
 /// Time for a handshake and a request, during which a stranger is safe from newcomers.
 const STRANGER_GRACE: Duration = Duration::from_millis(500);
@@ -49,6 +52,17 @@ const STREAMS: u32 = 128;
 /// Out of file descriptors, accepting again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
+/// The largest that TLS allows, with its header.
+const RECORD_BYTES: usize = 5 + (16 << 10);
+
+pub struct Port {
+    pub listener: TcpListener,
+    /// No more are open at once.
+    pub connections: usize,
+    /// How long ago a connection was made that has just been accepted, or zero if the system does not say.
+    pub age: fn(&TcpStream) -> Duration,
+}
+
 struct Door {
     api: Api,
     router: Router,
@@ -57,18 +71,14 @@ struct Door {
     /// Wakes the oldest stranger that has had its grace.
     crowded: Notify,
     /// Places for connections that are no longer strangers, for open calls, and for unread bytes and frames.
-    callers: Arc<Semaphore>,
+    callers: Arc<Shares>,
     calls: Arc<Semaphore>,
     unread: Semaphore,
     slots: Arc<Semaphore>,
 }
 
-pub async fn for_ever(
-    listener: TcpListener,
-    connections: usize,
-    tls: Option<TlsAcceptor>,
-    api: Api,
-) {
+pub async fn for_ever(port: Port, tls: Option<TlsAcceptor>, api: Api) {
+    let Port { listener, connections, age } = port;
     let connections = CONNECTIONS.min(connections);
     let strangers = STRANGERS.min(connections / 4);
     let door = Arc::new(Door {
@@ -77,7 +87,7 @@ pub async fn for_ever(
         tls,
         http: http(),
         crowded: Notify::new(),
-        callers: Arc::new(Semaphore::new(connections - strangers)),
+        callers: Shares::new(connections - strangers),
         calls: Arc::new(Semaphore::new(SHARED_CALLS)),
         unread: Semaphore::new(UNREAD_BYTES),
         slots: Arc::new(Semaphore::new(SLOTS)),
@@ -88,7 +98,12 @@ pub async fn for_ever(
     loop {
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-            Ok(socket) => {
+            Ok(mut socket) => {
+                let is_crowded = strangers.available_permits().min(places.available_permits()) == 0;
+                if is_crowded && door.tls.is_some() && age(&socket) >= STRANGER_GRACE {
+                    let Some(spoken) = if_it_has_spoken(socket) else { continue };
+                    socket = spoken;
+                }
                 let stranger = door.make_room(&strangers).await;
                 let place = door.make_room(&places).await;
                 tokio::spawn(door.clone().host(socket, stranger, place));
@@ -100,6 +115,16 @@ pub async fn for_ever(
             }
         }
     }
+}
+
+/// Whether a whole TLS record has come. A client sends its first as soon as it is connected.
+fn if_it_has_spoken(socket: TcpStream) -> Option<TcpStream> {
+    // The runtime has yet to learn whether a new socket can be read.
+    let (socket, mut start) = (socket.into_std().ok()?, [0; RECORD_BYTES]);
+    let arrived = socket.peek(&mut start).ok()?;
+    let [_, _, _, high, low, ref content @ ..] = start[..arrived] else { return None };
+    let is_whole = content.len() >= u16::from_be_bytes([high, low]).into();
+    is_whole.then(|| TcpStream::from_std(socket).ok())?
 }
 
 fn http() -> auto::Builder<TokioExecutor> {
@@ -186,14 +211,20 @@ impl Door {
             self.respond(request, standing, collection.clone()).map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(self.http.serve_connection(stream, service));
+        let mut unwelcome = pin!(standing.unwelcome(&self.slots).fuse());
         // However a connection ends, it is the client's affair.
         tokio::select! {
             _ = &mut connection => return,
             () = collection.abandoned() => return,
-            () = self.dismissal(standing) => connection.as_mut().graceful_shutdown(),
+            () = &mut unwelcome => {}
+            () = self.notice(standing) => {}
+            () = self.api.node.leaving() => {}
         }
+        connection.as_mut().graceful_shutdown();
         let overstay = async {
-            standing.welcomed().await.revoked().await;
+            if !unwelcome.is_terminated() {
+                unwelcome.await;
+            }
             sleep(LAST_CALLS).await;
         };
         tokio::select! {
@@ -203,27 +234,22 @@ impl Door {
         }
     }
 
-    /// Returns when the connection should finish its requests and close.
-    async fn dismissal(&self, standing: &Standing) {
-        let unwelcome = async {
-            let notice = self.stranger_life() - STRANGER_NOTICE;
-            if let Ok(lease) = tokio::time::timeout(notice, standing.welcomed()).await {
-                lease.revoked().await;
-            }
-        };
-        tokio::select! {
-            () = unwelcome => {}
-            () = self.api.node.leaving() => {}
+    /// Returns if the connection is still a stranger when its time is nearly up.
+    async fn notice(&self, standing: &Standing) {
+        let notice = self.stranger_life() - STRANGER_NOTICE;
+        if tokio::time::timeout(notice, standing.welcomed()).await.is_ok() {
+            pending().await
         }
     }
 
     /// What this does before it returns is done before any more of the connection is read.
     fn respond(
         &self,
-        mut request: Request<Incoming>,
+        request: Request<Incoming>,
         standing: &Standing,
         collection: Arc<Collection>,
     ) -> BoxFuture<'static, Response> {
+        let mut request = request.map(|body| Received::new(body, standing.inflow.clone()));
         // A stranger's few places bound what it holds. On the callers' account, its unread answers
         // would have their reads refused.
         let account = match !standing.is_stranger() || self.greet(&request, standing) {
@@ -241,11 +267,11 @@ impl Door {
     }
 
     /// Returns whether the request is a caller's. Its connection is then welcomed, if there is room.
-    fn greet(&self, request: &Request<Incoming>, standing: &Standing) -> bool {
+    fn greet<B>(&self, request: &Request<B>, standing: &Standing) -> bool {
         let caller = self.api.keyring.identify(&Bearer::of(request.headers())).ok();
         // Every store node is shown the metrics token, so that one earns no welcome.
         let Some(caller) = caller.filter(|it| it.may(Need::Member).is_ok()) else { return false };
-        if let Ok(place) = self.callers.clone().try_acquire_owned() {
+        if let Some(place) = self.callers.take(caller.hash) {
             standing.welcome(place, caller.lease);
         }
         true

@@ -1,14 +1,19 @@
 //! Counts the frames of data in a connection's input, since the HTTP/2 library does not say how many it holds.
 //!
 //! Each frame that waits takes a slot, and a connection never gives its slots back. So it pays for the most
-//! that have ever waited. One that cannot is not read until fewer do.
+//! that have ever waited. One that cannot is not read until fewer do. No token may have all the slots, and while
+//! they are short, a connection that has had some for long is asked to close.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Over all connections. A slot has about 250 bytes, in a table that grows by doubling.
 pub const SLOTS: usize = (128 << 20) / 512;
+/// For the connections of one token.
+pub const TOKEN_SLOTS: usize = SLOTS / 4 * 3;
+/// A connection keeps its slots for this long, and then for as long again each time that they are ample.
+pub const LOAN: Duration = Duration::from_secs(60);
 /// So many are part of what any connection is reckoned to hold.
 const FREE_SLOTS: usize = 256;
 /// One whole read brings fewer frames than this.
@@ -17,26 +22,29 @@ const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
 
-/// The slots that one connection has paid for.
-pub struct Slots(OwnedSemaphorePermit);
+/// Whether a whole read could be paid for, out of all the slots and out of a token's `own`.
+pub fn are_ample(shared: &Semaphore, own: &Semaphore) -> bool {
+    shared.available_permits().min(own.available_permits()) >= AMPLE_SLOTS
+}
+
+/// The slots that one connection has paid for, to both.
+#[derive(Default)]
+pub struct Slots(Option<[OwnedSemaphorePermit; 2]>);
 
 impl Slots {
-    pub fn new(shared: Arc<Semaphore>) -> Self {
-        Self(shared.try_acquire_many_owned(0).expect("it is never closed"))
+    /// How many more it needs for so many frames.
+    pub fn lacking(&self, frames: usize) -> usize {
+        frames.saturating_sub(FREE_SLOTS + self.0.as_ref().map_or(0, |[it, _]| it.num_permits()))
     }
 
-    pub fn are_ample(&self) -> bool {
-        self.0.semaphore().available_permits() >= AMPLE_SLOTS
-    }
-
-    /// Whether there are slots for so many frames. Those that are lacking are bought, if it `may_buy`.
-    pub fn cover(&mut self, frames: usize, may_buy: bool) -> bool {
-        let due = frames.saturating_sub(FREE_SLOTS + self.0.num_permits());
-        let buy = |it: &mut Self| {
-            let more = it.0.semaphore().clone().try_acquire_many_owned(due as u32);
-            more.map(|more| it.0.merge(more)).is_ok()
-        };
-        due == 0 || may_buy && buy(self)
+    pub fn buy(&mut self, count: usize, shared: &Arc<Semaphore>, own: &Arc<Semaphore>) -> bool {
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(count as u32).ok();
+        let Some(more) = take(own).and_then(|own| Some([take(shared)?, own])) else { return false };
+        match &mut self.0 {
+            Some(paid) => paid.iter_mut().zip(more).for_each(|(paid, more)| paid.merge(more)),
+            None => self.0 = Some(more),
+        }
+        true
     }
 }
 

@@ -27,6 +27,7 @@ mod keyring;
 mod latest;
 mod lease;
 mod routes;
+mod shares;
 mod stranger;
 #[cfg(test)]
 mod tests;
@@ -39,13 +40,14 @@ use axum::http::Extensions;
 use bytes::Bytes;
 use ledgerline_model::{NodeId, ReadResponse, Topology, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
-use tokio::{net::TcpListener, time::Instant};
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 use self::{
     caller::Caller, caller::Denial, costly::Costly, ids::Ids, keyring::Keyring, latest::Latest,
     routes::router, uploads::Uploads,
 };
+pub use accept::Port;
 pub use channel::{Inbox, NodeHandle, channel};
 
 /// The HTTP API's JSON, for tools that take it and print it.
@@ -63,23 +65,21 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Accepts connections until the future is dropped. Those that are open are served for as long
 /// as the runtime lives, so a node that is leaving can still answer what it has taken.
-/// No more than `connections` are open at once.
 pub async fn serve(
-    listener: TcpListener,
-    connections: usize,
+    port: Port,
     tls: Option<Arc<ServerConfig>>,
     topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
 ) -> io::Result<()> {
     assert_eq!(tls.is_some(), topology.file().security.is_some(), "tokens travel only in TLS");
-    let trusts_loopback = tls.is_none() && listener.local_addr()?.ip().is_loopback();
+    let trusts_loopback = tls.is_none() && port.listener.local_addr()?.ip().is_loopback();
     let api = Api { trusts_loopback, ..Api::new(topology, me, node) };
     let Api { ids, node, .. } = api.clone();
     tokio::spawn(async move { ids.follow(me, &node).await });
     let Api { keyring, node, .. } = api.clone();
     tokio::spawn(async move { keyring.follow(&node).await });
-    accept::for_ever(listener, connections, tls.map(TlsAcceptor::from), api).await;
+    accept::for_ever(port, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }
 

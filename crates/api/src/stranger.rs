@@ -15,8 +15,10 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, StatusCode};
 use ledgerline_security::APP_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::sleep;
 
-use crate::{batched::Excess, frames::Frames, frames::Slots, lease::Lease, unread::Inflow};
+use crate::frames::{Frames, LOAN, Slots, are_ample};
+use crate::{batched::Excess, lease::Lease, shares::Place, unread::Inflow};
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
@@ -39,8 +41,9 @@ const KEPT_HEADERS: [&str; 8] = [
 /// Whether one connection is still a stranger, and what it has open as one.
 pub struct Standing {
     /// Its place among the callers' connections, and the lease of the token that earned it that.
-    welcome: OnceLock<(OwnedSemaphorePermit, Lease)>,
+    welcome: OnceLock<(Place, Lease)>,
     welcomed: Notify,
+    bought_slots: Notify,
     places: Arc<Semaphore>,
     pub inflow: Arc<Inflow>,
     pub excess: Excess,
@@ -49,8 +52,8 @@ pub struct Standing {
 impl Default for Standing {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
-        let (welcome, welcomed, inflow, excess) = Default::default();
-        Self { welcome, welcomed, places, inflow, excess }
+        let (welcome, welcomed, bought_slots, inflow, excess) = Default::default();
+        Self { welcome, welcomed, bought_slots, places, inflow, excess }
     }
 }
 
@@ -59,19 +62,41 @@ impl Standing {
         self.welcome.get().is_none()
     }
 
-    pub fn welcome(&self, place: OwnedSemaphorePermit, lease: Lease) {
+    pub fn welcome(&self, place: Place, lease: Lease) {
         let _ = self.welcome.set((place, lease));
         self.welcomed.notify_waiters();
     }
 
-    pub async fn welcomed(&self) -> &Lease {
+    pub async fn welcomed(&self) -> &(Place, Lease) {
         loop {
             let news = self.welcomed.notified();
             match self.welcome.get() {
-                Some((_, lease)) => return lease,
+                Some(welcome) => return welcome,
                 None => news.await,
             }
         }
+    }
+
+    /// Returns when it is a caller's connection, and must go: its token is revoked, or others need what it holds.
+    pub async fn unwelcome(&self, shared_slots: &Semaphore) {
+        let (place, lease) = self.welcomed().await;
+        let overdue = async {
+            self.bought_slots.notified().await;
+            sleep(LOAN).await;
+            while are_ample(shared_slots, &place.slots) {
+                sleep(LOAN).await;
+            }
+        };
+        tokio::select! {
+            () = lease.revoked() => {}
+            () = place.lost() => {}
+            () = overdue => {}
+        }
+    }
+
+    /// `None` for a stranger, which gets none.
+    fn slots_of_its_token(&self) -> Option<&Arc<Semaphore>> {
+        self.welcome.get().map(|(place, _)| &place.slots)
     }
 
     /// Cuts a request down. Its place must be kept until the response has been written.
@@ -105,16 +130,18 @@ pub struct Sipped<S> {
     standing: Arc<Standing>,
     frames: Frames,
     slots: Slots,
+    shared_slots: Arc<Semaphore>,
     has_just_read: bool,
 }
 
 impl<S> Sipped<S> {
-    pub fn new(stream: S, standing: Arc<Standing>, slots: Arc<Semaphore>) -> Self {
+    pub fn new(stream: S, standing: Arc<Standing>, shared_slots: Arc<Semaphore>) -> Self {
         Self {
             stream,
             standing,
             frames: Frames::default(),
-            slots: Slots::new(slots),
+            slots: Slots::default(),
+            shared_slots,
             has_just_read: false,
         }
     }
@@ -125,7 +152,15 @@ impl<S> Sipped<S> {
     }
 
     fn has_slots(&mut self) -> bool {
-        self.slots.cover(self.standing.inflow.waiting_frames(), !self.standing.is_stranger())
+        let lacking @ 1.. = self.slots.lacking(self.standing.inflow.waiting_frames()) else {
+            return true;
+        };
+        let own = self.standing.slots_of_its_token();
+        let has_bought = own.is_some_and(|own| self.slots.buy(lacking, &self.shared_slots, own));
+        if has_bought {
+            self.standing.bought_slots.notify_one();
+        }
+        has_bought
     }
 }
 
@@ -142,7 +177,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
                 return Poll::Pending;
             }
         }
-        if !self.standing.is_stranger() && self.slots.are_ample() {
+        if self.standing.slots_of_its_token().is_some_and(|own| are_ample(&self.shared_slots, own))
+        {
             let before = buffer.filled().len();
             ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
             self.count(&buffer.filled()[before..]);
@@ -197,11 +233,10 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
-    use crate::frames::SLOTS;
+    use crate::{frames::SLOTS, shares::Shares};
 
     fn welcome(standing: &Standing) {
-        standing
-            .welcome(Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(), Lease::default());
+        standing.welcome(Shares::new(1).take(None).unwrap(), Lease::default());
     }
 
     #[test]
@@ -264,5 +299,43 @@ mod tests {
         assert!(shared.available_permits() < 200);
         drop(stream);
         assert_eq!(shared.available_permits(), 10_000);
+    }
+
+    /// Each returns a connection of `token` on which as many as it can of 15,000 frames have waited.
+    fn bursts() -> (Arc<Semaphore>, impl Fn(&str) -> Sipped<io::Cursor<Vec<u8>>>) {
+        let (shares, shared) = (Shares::new(100), Arc::new(Semaphore::new(SLOTS)));
+        (shared.clone(), move |token| {
+            let frames = [0, 0, 1, 0, 0, 0, 0, 0, 1, 7].repeat(15_000);
+            let sent = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frames].concat();
+            let mut stream = Sipped::new(io::Cursor::new(sent), Arc::default(), shared.clone());
+            stream.standing.welcome(shares.take(Some(token.into())).unwrap(), Lease::default());
+            for _ in 0..1_000 {
+                let (mut bytes, mut context) = ([0; 16 << 10], Context::from_waker(Waker::noop()));
+                let _ =
+                    Pin::new(&mut stream).poll_read(&mut context, &mut ReadBuf::new(&mut bytes));
+            }
+            stream
+        })
+    }
+
+    #[test]
+    fn one_token_cannot_take_the_slots_that_another_needs() {
+        let (_, burst) = bursts();
+        let hoard = [(); 20].map(|()| burst("hoarder"));
+        assert!(hoard[19].standing.inflow.waiting_frames() < 1_000);
+        assert_eq!(burst("shop").standing.inflow.waiting_frames(), 15_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slots_have_a_deadline_but_only_while_they_are_short() {
+        let (shared, burst) = bursts();
+        let is_kept = async |stream: &Sipped<_>, time| {
+            tokio::time::timeout(time, stream.standing.unwelcome(&shared)).await.is_err()
+        };
+        let (hoard, shop) = ([(); 20].map(|()| burst("hoarder")), burst("shop"));
+        assert!(is_kept(&hoard[0], LOAN / 2).await && !is_kept(&hoard[1], 3 * LOAN / 2).await);
+        assert!(is_kept(&shop, 10 * LOAN).await);
+        // It has found none to take.
+        assert!(is_kept(&hoard[19], 10 * LOAN).await);
     }
 }

@@ -9,9 +9,12 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::{task::Context, time::Duration};
+use std::task::{Context, Poll, Waker, ready};
+use std::{pin::Pin, time::Duration};
 
+use bytes::Bytes;
 use futures_util::task::AtomicWaker;
+use hyper::body::{Body, Frame, SizeHint};
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -36,7 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Inflow {
     arrived: AtomicUsize,
     /// Frames of data: those that have come since the last look, and those that no body has taken.
-    /// The second includes any that were dropped with their streams, until a look finds nothing behind.
+    /// The second includes any that came after their streams had ended, until a look finds nothing behind.
     recent_frames: AtomicUsize,
     waiting_frames: AtomicUsize,
     /// The connection, while it is not read for want of slots.
@@ -151,10 +154,65 @@ impl Inflow {
     }
 }
 
+/// A request's body. Its frames stop counting as they are read, or when it is dropped unread.
+pub struct Received<B: Body<Data = Bytes> + Unpin> {
+    body: B,
+    inflow: Arc<Inflow>,
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Received<B> {
+    pub fn new(body: B, inflow: Arc<Inflow>) -> Self {
+        Self { body, inflow }
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Body for Received<B> {
+    type Data = Bytes;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
+        let next = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if matches!(&next, Some(Ok(frame)) if frame.data_ref().is_some_and(|it| !it.is_empty())) {
+            self.inflow.take_frame();
+        }
+        Poll::Ready(next)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Drop for Received<B> {
+    /// On HTTP/1 no frame ever waits, so this does not ask the client for a body that was refused.
+    fn drop(&mut self) {
+        let mut context = Context::from_waker(Waker::noop());
+        for _ in 0..self.inflow.waiting_frames() {
+            if self.is_end_stream()
+                || !matches!(
+                    Pin::new(&mut *self).poll_frame(&mut context),
+                    Poll::Ready(Some(Ok(_)))
+                )
+            {
+                break;
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::{future::poll_fn, task::Poll};
+    use std::{convert::Infallible, future::poll_fn};
 
+    use futures_util::{FutureExt, StreamExt, stream};
+    use http_body_util::BodyExt;
     use tokio::time::timeout;
 
     use super::*;
@@ -187,6 +245,20 @@ mod tests {
         assert_eq!(lasts(101, false).await, Some(GRACE.as_secs()));
         assert_eq!(lasts(100, false).await, Some(PATIENCE.as_secs()));
         assert_eq!(lasts(101, true).await, None);
+    }
+
+    #[test]
+    fn the_frames_of_a_body_that_is_turned_away_unread_no_longer_wait() {
+        let inflow = Arc::new(Inflow::default());
+        // Two are another body's.
+        inflow.count(5, 5);
+        let frames = stream::iter(["a", "b", "c"].map(Ok::<_, Infallible>));
+        let body = axum::body::Body::from_stream(frames.chain(stream::pending()));
+        let mut body = Received::new(body, inflow.clone());
+        assert!(body.frame().now_or_never().is_some());
+        assert_eq!(inflow.waiting_frames(), 4);
+        drop(body);
+        assert_eq!(inflow.waiting_frames(), 2);
     }
 
     #[tokio::test(start_paused = true)]

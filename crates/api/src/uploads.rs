@@ -64,8 +64,8 @@ impl Uploads {
         }
         let (budget, (rest, message, dismissal)) = (self.0.clone(), Default::default());
         let (body, is_stream) = (Some(body), matches!(framing, Framing::Stream(_)));
-        let reader = inflow.as_ref().filter(|_| is_stream).map(|it| it.open());
-        Body::new(Metered { body, framing, budget, node, inflow, reader, rest, message, dismissal })
+        let reader = inflow.filter(|_| is_stream).map(|it| it.open());
+        Body::new(Metered { body, framing, budget, node, reader, rest, message, dismissal })
     }
 }
 
@@ -75,7 +75,6 @@ struct Metered {
     framing: Framing,
     budget: Arc<Semaphore>,
     node: NodeHandle,
-    inflow: Option<Arc<Inflow>>,
     reader: Option<Arc<Reader>>,
     /// What has been taken from the body, and not yet looked at.
     rest: Bytes,
@@ -111,9 +110,6 @@ impl Metered {
                 Poll::Ready(Some(frame)) => {
                     let frame = frame.map_err(|error| Status::from_error(error.into()))?;
                     self.rest = frame.into_data().unwrap_or_default();
-                    if let Some(inflow) = self.inflow.as_ref().filter(|_| !self.rest.is_empty()) {
-                        inflow.take_frame();
-                    }
                 }
                 Poll::Ready(None) => self.body = None,
                 Poll::Pending => return self.poll_patience(context).map(Err),

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::{io, net::TcpListener, process, thread, time::Duration};
 
-use ledgerline_api::{Inbox, NodeHandle};
+use ledgerline_api::{Inbox, NodeHandle, Port};
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::{Admin, Request, Response};
 use rustls::ServerConfig;
@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use crate::sleep::Bell;
+use crate::{os, sleep::Bell};
 
 /// Leaving is always safe, so a handover that takes longer than this is given up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -85,8 +85,9 @@ async fn serve_until_signal(
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
+    let port = Port { listener, connections, age: |socket| os::connection_age(socket.into()) };
     tokio::select! {
-        result = ledgerline_api::serve(listener, connections, tls, topology, me, node.clone()) => {
+        result = ledgerline_api::serve(port, tls, topology, me, node.clone()) => {
             return result;
         }
         _ = terminate.recv() => {}

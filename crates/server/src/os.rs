@@ -126,6 +126,20 @@ mod linux {
         }
     }
 
+    /// Of one on which nothing has been sent yet. It includes the time before it was accepted.
+    #[allow(unsafe_code)]
+    pub fn connection_age(socket: socket2::SockRef) -> Duration {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the struct has only integers, and the kernel writes at most `length` bytes of it.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (level, place) = (libc::IPPROTO_TCP, (&raw mut info).cast());
+            libc::getsockopt(socket.as_raw_fd(), level, libc::TCP_INFO, place, &raw mut length);
+            info
+        };
+        Duration::from_millis(info.tcpi_last_data_sent.into())
+    }
+
     pub fn boot_id() -> io::Result<Vec<u8>> {
         fs::read("/proc/sys/kernel/random/boot_id")
     }
@@ -252,6 +266,10 @@ mod portable {
     }
 
     pub fn lower_thread_priority() {}
+
+    pub fn connection_age(_: socket2::SockRef) -> Duration {
+        Duration::ZERO
+    }
 
     pub fn limit_unacknowledged(_: socket2::SockRef, _: Duration) -> io::Result<()> {
         Ok(())

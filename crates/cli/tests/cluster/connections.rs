@@ -4,14 +4,18 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{fs, thread};
+use std::{fs, thread, time::Duration, time::Instant};
 
 use ledgerline_model::{Outcome, TxnId, access::Grant};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
 use crate::harness::*;
 use crate::stuck::Node;
-use crate::wire::{Stream, Wire, response};
+use crate::wire::{Stream, Wire, connect, response};
+
+/// A node then has places for 87 callers and 29 strangers.
+const FEW_FILES: usize = 256;
 
 /// One request on a connection that is kept. `None` if it gets no whole answer.
 fn ask(stream: &mut Box<dyn Stream>, call: &str, headers: &str, body: &str) -> Option<u16> {
@@ -45,7 +49,7 @@ async fn a_coordinator_that_is_told_to_leave_answers_every_commit_that_it_takes(
     let unanswered = thread::scope(|scope| {
         let buyers = [(); 16].map(|()| scope.spawn(buy_until_unanswered));
         while sold.load(Relaxed) < 200 && !buyers.iter().any(|it| it.is_finished()) {
-            thread::sleep(std::time::Duration::from_millis(10));
+            thread::sleep(Duration::from_millis(10));
         }
         cluster.stop(node);
         buyers.map(|buyer| buyer.join().unwrap().unwrap())
@@ -56,21 +60,25 @@ async fn a_coordinator_that_is_told_to_leave_answers_every_commit_that_it_takes(
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn leaked_connections_leave_a_node_its_own_files_and_let_newcomers_in() {
-    const LIMIT: usize = 400;
-    let cluster = Cluster::secure().await;
+/// Starts a coordinator again with a limit on its open files.
+async fn coordinator_with_files(cluster: &Cluster, limit: usize) -> (Node, Wire) {
     let group = cluster.group("catalog");
     let victim = group.members[2];
     cluster.kill(victim);
     let mut command = Command::new("sh");
-    command.args(["-c", &format!("ulimit -n {LIMIT} && exec \"$@\""), "sh", BINARY, "node"]);
+    command.args(["-c", &format!("ulimit -n {limit} && exec \"$@\""), "sh", BINARY, "node"]);
     command.args(["--name", cluster.name(victim), "--cluster"]).arg(cluster.cluster_file());
     command.arg("--data-dir").arg(cluster.data_dir(victim));
     let node = Node(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     cluster.until_sound(group, victim).await;
+    (node, Wire::to(cluster, victim))
+}
 
-    let wire = Wire::to(&cluster, victim);
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leaked_connections_leave_a_node_its_own_files_and_let_newcomers_in() {
+    const LIMIT: usize = 400;
+    let cluster = Cluster::secure().await;
+    let (node, wire) = coordinator_with_files(&cluster, LIMIT).await;
     let bearer = Wire::bearer(&cluster.keys().read_root_token().unwrap());
     let descriptors = format!("/proc/{}/fd", node.0.id());
     let mut leaked = Vec::new();
@@ -98,4 +106,55 @@ async fn a_revoked_token_loses_its_connections() {
     // It is never idle, and asks nothing that needs a token.
     until("the node to hang up", async || ask(&mut kept, "GET /healthz", "", "").is_none()).await;
     response(kept);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_hoards_connections_gives_way_to_another() {
+    let cluster = Cluster::secure().await;
+    let grant = Grant { app: "shop".into(), permissions: vec!["monitor".parse().unwrap()] };
+    let shop = Wire::bearer(&cluster.client.create_token(&grant).await.unwrap().0);
+    let hoarder = Wire::bearer(&cluster.keys().read_root_token().unwrap());
+    let (_node, wire) = coordinator_with_files(&cluster, FEW_FILES).await;
+    let open = |bearer: &str| {
+        let mut stream = wire.begin("");
+        (0..2).all(|_| ask(&mut stream, "GET /v1/node", bearer, "") == Some(200)).then_some(stream)
+    };
+    let _hoard = [(); 100].map(|()| open(&hoarder));
+    let mut kept = eventually("the token to work", async || open(&shop)).await;
+    // Every connection that is served as a stranger gives way to these.
+    let _more = [(); 60].map(|()| open(&hoarder));
+    assert_eq!(ask(&mut kept, "GET /healthz", "", ""), Some(200));
+}
+
+/// How long it takes for so many strangers to connect, and for a health check behind them to be answered.
+async fn wait_behind(strangers: usize, mut start: impl FnMut(&Wire) -> Vec<u8>) -> Duration {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let cluster = Cluster::secure().await;
+    let (_node, wire) = coordinator_with_files(&cluster, FEW_FILES).await;
+    let began = Instant::now();
+    let sit = |_| {
+        let mut socket = connect(&wire.address);
+        let _ = socket.write_all(&start(&wire));
+        socket
+    };
+    let _sitting = Vec::from_iter((0..strangers).map(sit));
+    until("an answer", async || ask(&mut wire.begin(""), "GET /healthz", "", "").is_some()).await;
+    began.elapsed()
+}
+
+/// With half a second in a place for each, they would take 34 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn strangers_that_begin_no_handshake_do_not_hold_up_a_newcomer() {
+    let mut lengths = [0, 1, 20].into_iter().cycle();
+    let waited = wait_behind(2_000, |wire| wire.hello()[..lengths.next().unwrap()].into()).await;
+    assert!(waited < Duration::from_secs(30), "the newcomer waited for {waited:?}");
+}
+
+// Known issue: stalled-handshakes-delay-newcomers
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the newcomer waited")]
+async fn strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer() {
+    let waited = wait_behind(240, Wire::hello).await;
+    assert!(waited < Duration::from_secs(2), "the newcomer waited for {waited:?}");
 }

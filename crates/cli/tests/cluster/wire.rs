@@ -31,6 +31,14 @@ impl Wire {
         format!("Authorization: Bearer {}\r\n", token.reveal())
     }
 
+    /// What a client sends first in TLS.
+    pub fn hello(&self) -> Vec<u8> {
+        let (config, mut bytes) = (self.tls.clone().unwrap(), Vec::new());
+        let mut session = ClientConnection::new(config, "127.0.0.1".try_into().unwrap()).unwrap();
+        session.write_tls(&mut bytes).unwrap();
+        bytes
+    }
+
     /// Connects, and sends the start of something.
     pub fn begin(&self, text: &str) -> Box<dyn Stream> {
         self.begin_with(text.as_bytes())
