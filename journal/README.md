@@ -46,7 +46,6 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
-- [slow-reads-swap-leaders](slow-reads-swap-leaders.md): Two leaders with slow reads keep swapping a decision group
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
@@ -172,6 +171,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [resent-commits-jam-a-link](resent-commits-jam-a-link.md): Copies of a large commit jammed a slow link
 - [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
 - [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits
+- [slow-reads-swap-leaders](slow-reads-swap-leaders.md): A decision group kept going to a follower that could not read
 - [slow-twelve-split-their-votes](slow-twelve-split-their-votes.md): Twelve coordinators with very slow disks split their votes
 - [stalled-reads-keep-leader](stalled-reads-keep-leader.md): A leader whose reads had stalled kept its group
 - [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups

@@ -1,12 +1,21 @@
-# Two leaders with slow reads keep swapping a decision group
+# A decision group kept going to a follower that could not read
 
-**This is open.** It costs time, and has given no wrong answer.
+**How it showed.** In the simulator's `cold` seed 265767299188, no new transaction committed for 29 s after a majority of each group was back.
+Two of the three coordinators took the decision group from each other about once a second. It gave no wrong answer.
 
-**How it shows.** In one simulated run of 21,596, with caches that are emptied all the time, no new transaction committed for 29 s after a majority of each group was back.
-Two of the three coordinators took the decision group from each other about once a second, until the last absent node returned. The third led once.
+**Cause.** It took two faults. One coordinator's reads hung, and it was the only one that a shard's leader could hear. The [placement policy](one-placement-policy.md) gave it the group because it reached more,
+took the group away because [its disk had stalled](stalled-reads-keep-leader.md), and gave it back. The shard would have mended the cut by changing its own leader, but no decision leader lasted long enough for it to be sure.
 
-**Cause.** It has not been found. One of the two reported that a read had waited for over 5 s. [A leader whose reads hang](stalled-reads-keep-leader.md) hands over, so each may have left before its own reads had ended.
+**Fix** (`crates/node/src/placement`).
 
-**Tried.** Nothing yet. It is not known whether `714682b` has it.
+- What a follower reaches is no reason to choose it while its disk has stalled, unless the leader's has too.
+- A decision leader's followers try a read as soon as it has lost sight of a group. One whose read is slow takes 1.6 s to prove that it reaches more, instead of 0.4 s. So the shard moves first.
+  It is a delay and not a refusal, because a leader that is cut off must still leave when every disk is slow.
 
-**Expected to fail:** `a_decision_group_commits_in_time_though_its_leaders_reads_are_slow`, in `testing/sim/tests/seeds.rs`. It replays one seed, so it stops showing the bug if the simulator's random choices move.
+**Tests.** `cold::a_decision_group_does_not_keep_going_to_a_follower_that_reaches_more_but_cannot_read`, a unit test of the policy, and the seed.
+
+**Cost.** One more field in a message, within protocol 7. A decision group's followers make five small reads a second while their leader misses a group. With slow reads on the followers, a cut costs up to 1.2 s more.
+
+**What failed.** The first part alone ended the swapping, but the seed still missed the five seconds: it takes 3 s to be sure that a read has hung.
+A follower with no table on disk at first tried a read too. That told it nothing, and it moved the simulator's random choices, so that the set-up of
+`a_group_elects_a_leader_on_any_disks_on_which_the_last_one_served` met a sync of 3.6 s and timed out. That test is unchanged, and its set-up still depends on those choices.

@@ -183,8 +183,15 @@ impl Sim {
             Vec::from_iter(self.everything().chunks(topology.limits().reads).map(Vec::from));
         while let Some(mut reads) = requests.pop() {
             let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
-            let read =
-                |sim: &mut Self| match sim.call(topology.coordinators()[0], ask.clone(), timeout) {
+            let mut extra = Duration::ZERO;
+            let read = |sim: &mut Self| {
+                let before = sim.held_back();
+                let response = sim.call(topology.coordinators()[0], ask.clone(), timeout + extra);
+                // With tiny turns and long gaps between them, a machine is hundreds of times slower
+                // than its `slowdown`. If a try was mostly such gaps, the next is not charged for them.
+                let gaps = sim.held_back().into_iter().zip(before).map(|(now, then)| now - then);
+                extra = gaps.max().filter(|&it| 2 * it > timeout + extra).unwrap_or_default();
+                match response {
                     Some(Response::Read(response)) => Ok(Some(response.results)),
                     Some(Response::Rejected(Rejection::Invalid(it)))
                         if it.too_large && reads.len() > 1 =>
@@ -192,7 +199,8 @@ impl Sim {
                         Ok(None)
                     }
                     other => bail!("{other:?}"),
-                };
+                }
+            };
             match self.wait(recovery::PATIENCE, read)? {
                 Some(answers) => reads = ops::next_pages(&reads, &answers),
                 None => requests.push(reads.split_off(reads.len() / 2)),
@@ -200,6 +208,11 @@ impl Sim {
             requests.extend((!reads.is_empty()).then_some(reads));
         }
         Ok(())
+    }
+
+    fn held_back(&mut self) -> Vec<Duration> {
+        let topology = self.setup.topology.clone();
+        topology.nodes().map(|node| self.cluster.host(node).held_back).collect()
     }
 
     /// A read of every partition that any transaction named, if it is a name that the API takes.

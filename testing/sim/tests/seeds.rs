@@ -48,10 +48,3 @@ fn ordinary_seeds_pass_on_slow_machines() {
 fn ordinary_seeds_pass_on_cold_caches() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Cold]);
 }
-
-// Known issue: slow-reads-swap-leaders
-#[test]
-#[should_panic(expected = "no new transaction has committed")]
-fn a_decision_group_commits_in_time_though_its_leaders_reads_are_slow() {
-    assert_all_pass(&[265_767_299_188], &[Story::Cold]);
-}

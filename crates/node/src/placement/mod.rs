@@ -228,7 +228,11 @@ impl Placement {
             (Signal::Compare { round, thorough, with_reads }, Some(replica)) if is_member => {
                 let reads = read_delay(replica, with_reads);
                 let mut health = self.health(group, reads, FOLLOWERS_FRESH_ROUNDS);
-                if with_reads && !replica.is_leader() {
+                // A decision leader with gaps is about to hand over, to a disk that nobody has tried.
+                let may_inherit = thorough
+                    && matches!(group.kind, GroupKind::Decision)
+                    && replica.table().runs().next().is_some();
+                if (with_reads || may_inherit) && !replica.is_leader() {
                     replica.try_read();
                 }
                 if replica.fitness() == Fitness::Hollow {
@@ -384,6 +388,7 @@ impl Placement {
             lacks_quorum: !self.prober.has_majority(group, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + stalls),
             disk_ms: writes_ms.saturating_add(whole_ms(reads.saturating_sub(HUNG_READ))),
+            has_slow_read: reads >= SLOW_READ,
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,
             is_resting: watched.policy.is_resting(self.now),

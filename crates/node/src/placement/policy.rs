@@ -57,6 +57,8 @@ pub struct Health {
     /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
     /// A read that has hung counts here too.
     pub disk_ms: u16,
+    /// A read is slow, and may yet turn out to have hung.
+    pub has_slow_read: bool,
     /// The CPU time of the node's turns, and how long they queued for a core for each 100 ms of it.
     pub worked_ms: u16,
     pub contention: u16,
@@ -224,9 +226,11 @@ impl Policy {
             return false;
         }
         follower.round = term.rounds;
-        let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps;
-        // What a leader reaches is no reason to keep it once its disk has stalled: it serves nobody.
+        // What a replica reaches is no reason to keep it or to choose it once its disk has stalled: it
+        // serves nobody. Were it a reason only to choose it, two would pass the group to and fro.
         let has_stalled = mine.disk_ms >= STALLED_DISK_MS;
+        let would_stall = theirs.disk_ms >= STALLED_DISK_MS && !has_stalled;
+        let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps && !would_stall;
         let is_quicker = (has_stalled || theirs.gaps.leaders <= mine.gaps.leaders)
             && mine.delay_ms() > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
         // A shard's new leader can do nothing at all until it has heard from every decision group,
@@ -248,7 +252,9 @@ impl Policy {
             // leader too starved to keep its rounds on time would otherwise be the slowest to leave.
             let is_urgent = reaches_more && matches!(self.kind, GroupKind::Decision)
                 || is_quicker && term.was_overdue;
-            let is_doubtful = !is_quicker && theirs.contention >= CROWDED;
+            // Beside a slow read, the other end of the cut should move first. A hung one takes seconds to tell.
+            let is_doubtful = !is_quicker
+                && (theirs.contention >= CROWDED || theirs.has_slow_read && !mine.has_slow_read);
             let evidence = follower.evidence
                 + match (is_doubtful, is_urgent) {
                     (true, _) => EVIDENCE_PER_ROUND - 1,

@@ -276,6 +276,9 @@ impl Cluster {
         host.clocks.worked += took;
         host.clocks.queued += queued;
         let has_backlog = result.as_ref().is_ok_and(|&next| host.clocks.when(next) <= self.now);
+        if has_backlog {
+            host.held_back += overhead;
+        }
         process.record_turn(took + queued, took, has_backlog);
         let next = result.map(|next| host.clocks.when(next).max(process.busy_until));
         match next {

@@ -7,11 +7,12 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{Response, Tuning};
 use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::network::one_way;
 use ledgerline_sim::cluster::page_cache::PageCache;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 /// Ann has seat 1, which is in a run on every replica, and in no page cache.
 fn with_a_cold_seat() -> Result<Script> {
@@ -262,6 +263,49 @@ fn a_leader_whose_reads_hang_hands_over_and_returns_only_once_they_do_not() -> R
     let is_back = |script: &mut Script| script.cluster.leader(seats) == Some(SEATS[0]);
     script.until(script.now() + ms(5_000), "it leads again", is_back)?;
     script.finish()
+}
+
+/// The shard's leader hears only one coordinator, whose reads hang: from the first, or once it leads.
+#[test]
+fn a_decision_group_does_not_keep_going_to_a_follower_that_reaches_more_but_cannot_read()
+-> Result<()> {
+    for hangs_at_once in [false, true] {
+        let setup = Setup::steady(Shape::default());
+        let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
+        let mut script = Script::with(Setup { tuning, ..setup });
+        let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+        let id = sale.id().expect("it is a commit");
+        script.decide(C0, sale)?;
+        script.run_for(ms(2_000));
+        let group = script.setup.topology.decision_groups()[0].id;
+        let cache = PageCache::new(ms(60_000), Dice::new(0));
+        script.cluster.host(C0).drive.state().page_cache = Some(cache);
+        script.cluster.network.cut(&one_way(&[C1, C2], &[SEATS[0]]));
+        if !hangs_at_once {
+            let others = one_way(&[C1, C2], &SEATS[1..]);
+            script.cluster.network.cut(&others);
+            let leads = |script: &mut Script| script.cluster.leader(group) == Some(C0);
+            script.until(script.now() + ms(2_000), "it takes the group", leads)?;
+            script.cluster.network.mend(&others);
+        }
+        script.cluster.stall(C0, &[Lane::Fetch]);
+
+        let mut leaders = Vec::new();
+        for _ in 0..45 {
+            script.send(C1, Ask::Lookup(id), ms(500));
+            script.run_for(ms(100));
+            leaders.extend(script.cluster.leader(group));
+        }
+        leaders.dedup();
+        let turns = leaders.iter().filter(|&&leader| leader == C0).count();
+        ensure!(turns == usize::from(!hangs_at_once), "it was led by {leaders:?}");
+        let began = script.now();
+        ensure!(matches!(script.call(C1, Ask::Lookup(id), ms(400)), Some(Response::Decided(_))));
+        script.commit(C1, pass_on("ann", "bob"))?;
+        ensure!(script.now() <= began + ms(500), "a sale took {:?}", script.now() - began);
+        script.finish()?;
+    }
+    Ok(())
 }
 
 /// Who leads the shard in 25 s of cold reads. `stalls` is given the leader, a node and a step of 100 ms.
