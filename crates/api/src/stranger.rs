@@ -301,8 +301,10 @@ mod tests {
         assert_eq!(shared.available_permits(), 10_000);
     }
 
-    /// Each returns a connection of `token` on which as many as it can of 15,000 frames have waited.
-    fn bursts() -> (Arc<Semaphore>, impl Fn(&str) -> Sipped<io::Cursor<Vec<u8>>>) {
+    type Connection = Sipped<io::Cursor<Vec<u8>>>;
+
+    /// The node's slots, and a way to make a token's connection that reads what it can of 15,000 frames.
+    fn bursts() -> (Arc<Semaphore>, impl Fn(&str) -> Connection) {
         let (shares, shared) = (Shares::new(100), Arc::new(Semaphore::new(SLOTS)));
         (shared.clone(), move |token| {
             let frames = [0, 0, 1, 0, 0, 0, 0, 0, 1, 7].repeat(15_000);
@@ -329,7 +331,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slots_have_a_deadline_but_only_while_they_are_short() {
         let (shared, burst) = bursts();
-        let is_kept = async |stream: &Sipped<_>, time| {
+        let is_kept = async |stream: &Connection, time| {
             tokio::time::timeout(time, stream.standing.unwelcome(&shared)).await.is_err()
         };
         let (hoard, shop) = ([(); 20].map(|()| burst("hoarder")), burst("shop"));
