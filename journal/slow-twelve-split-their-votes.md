@@ -25,4 +25,4 @@ The medians did not change.
 **Tried.** To give way once to each candidate was no better than once in a term. To draw out the first election too shortened the worst runs a little, and added a third to a half to the usual ones.
 
 **Checked.** An independent check read it, and found no new way to win a term or to stay without a leader. On a later branch, whose random choices differed, one of the test's 40 runs still took over a minute.
-So a split vote is now rare, and not impossible.
+That could not be repeated on the final code: of 300 runs the median took 14 s, and the worst 53 s. A split vote is now rare, and not impossible.

@@ -78,7 +78,7 @@ const _: () = {
     // An attempt is seen to have given up at its next resend, two periods later at most. If its
     // finish is then lost, the shard's next inquiry frees the keys.
     let freed = GIVE_UP_AFTER.as_millis() + 2 * RESEND_AFTER.as_millis();
-    assert!(freed + INQUIRE_AGAIN_AFTER.as_millis() < PROMISE.as_millis());
+    assert!(freed + INQUIRE_SELDOM.as_millis() < PROMISE.as_millis());
     // A commit that goes again has time for admission, and its patience ends within the promise.
     assert!(ADMISSION_WAIT.as_millis() < LEAST_PATIENCE.as_millis());
     assert!(RESENT_PATIENCE.as_millis() + OVERTIME.as_millis() <= PROMISE.as_millis());

@@ -451,14 +451,26 @@ fn each_step_of_a_long_merge_lets_more_writes_in() -> Result<()> {
     script.finish()
 }
 
-/// Every replica's merges take a step every six seconds, as if the table were large and the disk slow.
 // Known issue: writes-wait-for-copies-and-merges
 #[test]
 #[should_panic(expected = "a write has waited")]
 fn writes_slow_down_but_do_not_stop_while_merges_are_slow() {
+    write_during_slow_merges(6_000, 0);
+}
+
+/// It takes bad luck, so there are many runs, up to the first that fails.
+// Known issue: writes-wait-for-copies-and-merges
+#[test]
+#[should_panic(expected = "a write has waited")]
+fn writes_do_not_stop_while_merges_take_a_step_every_two_seconds() {
+    (0..100).for_each(|seed| write_during_slow_merges(2_000, seed));
+}
+
+/// Every replica's merges take a step only so often, as if the table were large and the disk slow.
+fn write_during_slow_merges(step_ms: u64, seed: u64) {
     let mut setup = with_small_files().setup.clone();
     (setup.tuning.merge_runs, setup.tuning.backlog_bytes) = (2, 32 << 10);
-    let (mut script, mut key) = (Script::with(setup), 0);
+    let (mut script, mut key) = (Script::seeded(setup, seed), 0);
     let (mut last_commit, mut next_step) = (script.now(), script.now());
     while key < 2_000 {
         if script.now() >= next_step {
@@ -466,7 +478,7 @@ fn writes_slow_down_but_do_not_stop_while_merges_are_slow() {
                 SEATS.iter().for_each(|&node| script.cluster.stall(node, lanes));
                 script.run_for(ms(2));
             }
-            next_step = script.now() + ms(6_000);
+            next_step = script.now() + ms(step_ms);
         }
         let ask = script.transaction(put(key, 0));
         if let Some(Response::Decided(Outcome::Committed(_))) = script.call(C0, ask, ms(100)) {
