@@ -31,7 +31,7 @@ models the receipts. The real ones have unit tests, and `a_process_that_has_gone
 In about one storm in seven, random seeds now try to take a machine back by 0.5 ms to 1 s. The snapshot comes from a second run of the seed.
 
 **Cost.** About 45 bytes and a checksum for each write between nodes, and up to 16 KB for each peer. A node that dials waits one round trip before it sends. A clock that is stepped ahead, or a virtual machine that
-was suspended, costs the node's groups an election. A jump within 30 s of another is ignored. The peer protocol changed, and is still 6.
+was suspended, costs the node's groups an election. A jump within 30 s of another is ignored. The peer protocol changed, within the unreleased version 6.
 
 **Considered and dropped.**
 

@@ -8,3 +8,5 @@ The disk holds the same bytes as one whose write never began, and for that one t
 Without the vouch the group waits, and loses nothing. A frame that is [broken but leaves a trace](damaged-last-frame-passes-for-torn.md) needs `--even-if-torn`.
 
 Expected to fail: `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_last_write_without_a_trace`.
+
+**Checked.** There is no fix to break, and no independent check of the argument above is on record.

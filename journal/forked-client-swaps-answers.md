@@ -21,7 +21,7 @@ faults](clients-under-faults.md) are checked too.
 
 **Cost.** The Python package also depends on `sniffio`.
 An outcome on a stream is 18 bytes longer. The Rust client takes every outcome from a coordinator of an older build for
-"unknown", so upgrade the coordinators first. The Python clients got no slower: in one run on a busy machine, a commit took 0.9 ms
+"unknown". The Python clients got no slower: in one run on a busy machine, a commit took 0.9 ms
 of processor time against 1.5 ms before, and with asyncio 1.7 against 2.9.
 
 **Not chosen.** A hook that runs after a fork is not enough by itself, because a server that forks from C does not run it. Nor is

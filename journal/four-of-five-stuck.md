@@ -22,3 +22,6 @@ resumes with four, and survives two old disks. Committing on four would, but the
 
 Expected to fail: `the_cluster_comes_back_from_a_power_cut_without_one_coordinator` and
 `four_of_five_resume_after_a_power_cut_though_the_fifth_was_back_for_a_moment`. Each has a twin that vouches, and passes.
+On real processes those are the scripts `four-of-five-stuck` and `four-of-five-need-a-vouch`.
+
+**Checked.** There is no fix to break, and no independent check of the argument above is on record.

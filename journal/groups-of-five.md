@@ -51,4 +51,4 @@ At 800 a second, the catalog's leader and a decision leader were paused and then
 no second fell short of its rate, and the longest wait was 0.6 s. With three replicas and one decision group killed for 16 s, 34 buyers gave up,
 and the rate was back in the next second, because new ids went to the other groups.
 
-Five has not been measured at peak. Three stays the default until it has.
+Five had not been measured at peak, so three stayed the default. It [has been since](../docs/benchmarks.md#current-figures), and `init` now chooses five where it can.

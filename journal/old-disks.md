@@ -61,7 +61,7 @@ every election. Parts 13 to 15 keep a commit or an election from being completed
 - Two live machines for one seat keep displacing each other, and the seat counts for nothing meanwhile.
 - A log that falls quiet writes one more frame, 100 ms later. Every entry is checksummed once more on each replica, and messages and frames are longer by the marks.
 - A shard's leader defers votes and reads for one round trip to its followers whenever any node connects to it.
-- The directory format is 10 and the peer protocol 6, with no migration. A node refuses a directory of another format, says so, and changes nothing in it.
+- The directory format became 10 and the peer protocol 6, with no migration. [They are now 11 and 7](two-histories-share-a-term.md). A node refuses a directory of another format, says so, and changes nothing in it.
 
 ## How it was checked
 
@@ -75,10 +75,10 @@ and for power cuts on both, at a low rate. It found [one more wrong answer](rest
 - [A majority of old disks that nothing contradicts](unnoticed-old-majority.md).
 - [A last frame that is erased without a trace, and then vouched for](erased-last-frame.md).
 
-## What remains, with a fix left to try
+## What remained, and has been fixed since
 
-- [A stale answer ends a restored group's roll call](stale-answer-ends-roll-call.md).
-- [A restored catalog does not wait for a silent decision group](restored-catalog-outwaits-a-group.md).
+- [A stale answer ended a restored group's roll call](stale-answer-ends-roll-call.md).
+- [A restored catalog did not wait for a silent decision group](restored-catalog-outwaits-a-group.md).
 
 ## What was tried and dropped
 
@@ -100,7 +100,7 @@ in two ways, with a successor on a copied disk (part 7) and with a shard's leade
 overwritten logs past `vouch --rebooted`, and wedged groups that had a majority of old disks, with a `status` that named no way out. Those are fixed too,
 as is what it found on a rerun: the generations of a restored group counted against the newer disks when those were put back. That last fix [was incomplete](newer-disks-count-as-lost.md).
 
-One finding is left as it is: a shard's leader that has just been deposed can still [end a roll call with an answer that is too low](stale-answer-ends-roll-call.md). That needs a restored decision group as well.
+One finding was fixed only later: a shard's leader that had just been deposed could [end a roll call with an answer that was too low](stale-answer-ends-roll-call.md).
 
 **The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).
 

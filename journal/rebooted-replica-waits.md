@@ -11,3 +11,5 @@ the second, where serving would sell that seat again. Only one disk of three is 
 A node that restarts without a reboot can tell the two apart, by its witness in the machine's memory. See [one lost and one rebooted](one-lost-and-one-rebooted.md).
 
 **Expected to fail:** `known_issues::a_majority_gives_outcomes_though_one_of_it_has_rebooted`, in the simulator.
+
+**Checked.** There is no fix to break, and no independent check of the argument above is on record.

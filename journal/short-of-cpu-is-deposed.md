@@ -13,3 +13,5 @@ Heartbeats from another thread would wait for a core too, and would keep a leade
 What can be promised is the cost: `starved::a_leader_that_is_deposed_for_want_of_a_core_costs_a_commit_under_a_second`, for each kind of group, five times running.
 
 **Expected to fail:** `starved::a_leader_that_waits_half_a_second_for_a_core_stays`, in the simulator.
+
+**Checked.** There is no fix to break, and no independent check of the argument above is on record.

@@ -21,6 +21,6 @@ The recorder's run that first showed it needs 32 quiet cores, and has not been r
 
 **Cost.** None that was seen. No format changed.
 
-**Not changed.** A leader is [still handed back](hand-back-in-mid-backlog.md) to its preferred node in mid-backlog after a power cut.
+**Fixed separately.** A leader was also [handed back](hand-back-in-mid-backlog.md) to its preferred node in mid-backlog after a power cut.
 
-**Checked.** Nobody else has tried to break it yet.
+**Checked.** An independent check read the index, and found nothing. It ran nothing aimed at it.

@@ -11,3 +11,5 @@ So it must wait.
 **What would narrow it.** A witness outside the group that is trusted and hears of every commit before it is acknowledged. That is one more replica, and fails in the same way if it is restored with the others.
 
 **Test.** `lying::a_store_that_keeps_silent_holds_up_no_other_after_the_coordinators_have_rebooted`, an expected failure.
+
+**Checked.** There is no fix to break, and no independent check of the argument above is on record.

@@ -22,6 +22,8 @@ a damaged log would pass for a short one. More frequent checkpoints would make t
 
 [Shards' inquiries could bury a backlog](inquiries-bury-an-overload.md), which may be why sales stayed low after a power cut. That is fixed too.
 [A coordinator's work grew with the square of a backlog](short-pause-jams-commits.md), also when it applied its log again at a start. That is fixed as well.
-The recorder's run at the peak has not been repeated with these fixes.
+With these fixes the recorder's power cut at the peak [passed once](../docs/test-records.md), on a quiet machine. One run does not show that the bug is gone.
 
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
+
+**Checked.** An independent check read the removal of spare files, and found no fault. It killed a leader ten times among 2,125 large commits, with no damage or wrong read, but did not confirm that a file was removed in that run.

@@ -10,3 +10,5 @@ That holds even if [the two histories share a term](two-histories-share-a-term.m
 
 Expected to fail: `losses::a_sale_survives_though_every_disk_goes_back_to_before_it`.
 So is `forgotten::a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it`. A read is not logged, so once every node that saw its timestamp has restarted, a restored catalog can issue lower ones.
+
+**Checked.** There is no fix to break, and no independent check of the argument above is on record.
