@@ -15,4 +15,4 @@ A directory that has lost both the identity and the name is still taken: nothing
 
 **Not done.** To refuse every directory that has logs and no identity would make an operator's job of each damaged identity, which a replica now repairs by itself.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** All fifteen variants of the first case are now refused and left unchanged. An independent check read the fix against the procedures for recovery, and found nothing.

@@ -9,6 +9,7 @@ An honest client that sent 3,000 calls during a short pause of the node was then
 A body's frames stop counting when it is dropped (`unread.rs`).
 
 **Tests.** `one_token_cannot_take_the_slots_that_another_needs`, `slots_have_a_deadline_but_only_while_they_are_short` and `the_frames_of_a_body_that_is_turned_away_unread_no_longer_wait`.
+In the first case, another token's bursts now keep their connections. The hoarder's connections are asked to close after 60 s, and its own bursts then keep theirs too.
 
 **Cost.** A single token has 196,608 slots, where it had 262,144. If it uses them up, those of its connections that have some must reconnect, even busy ones.
 While slots are ample no connection is closed for them, since that would cut honest streams and help nobody.

@@ -13,4 +13,4 @@ Only Linux says how old a connection is, so elsewhere nothing has changed.
 
 **What stays.** [Strangers that do begin a handshake](stalled-handshakes-delay-newcomers.md).
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check used 1,500 to 8,000 strangers. Silent ones delayed a new connection by 0.2 to 2.7 s. Ones that sent a whole record of six bytes delayed it as before, by up to 24 s, which is the issue that stays.

@@ -6,7 +6,7 @@ The same token could then have those connections cut after half a second, by ope
 **Cause.** Places went to whoever came first, and an idle connection that answers pings keeps its place for good.
 
 **Fix** (`crates/api/src/shares.rs`). While there are free places nothing has changed. Once they are full, a newcomer takes the newest place of the token that has most, if that has at least two more than its own.
-The connection that loses it is asked to close, and has 5 s for what is under way.
+The connection that loses it is asked to close, and has 5 s for what is under way, or half a second if a newcomer needs its room.
 
 **Tests.** `connections::a_token_that_hoards_connections_gives_way_to_another`, and `a_token_gives_up_its_newest_places_until_it_has_no_more_than_its_share`.
 
@@ -14,4 +14,5 @@ The connection that loses it is asked to close, and has 5 s for what is under wa
 
 **Not done.** A limit on idle time would cut the pools and streams that honest clients keep open, and a hoarder need only send a request now and then.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check had the connections that lost their places ignore the request to close. In the first version they then filled the port, and a health check waited for 3.7 s.
+They now give way as strangers do: `connections_that_have_lost_their_places_and_stay_do_not_hold_up_a_newcomer`.

@@ -70,6 +70,8 @@ struct Door {
     http: auto::Builder<TokioExecutor>,
     /// Wakes the oldest stranger that has had its grace.
     crowded: Notify,
+    /// Likewise a connection that has lost its place to another token's, and has yet to close.
+    overfull: Notify,
     /// Places for connections that are no longer strangers, for open calls, and for unread bytes and frames.
     callers: Arc<Shares>,
     calls: Arc<Semaphore>,
@@ -87,6 +89,7 @@ pub async fn for_ever(port: Port, tls: Option<TlsAcceptor>, api: Api) {
         tls,
         http: http(),
         crowded: Notify::new(),
+        overfull: Notify::new(),
         callers: Shares::new(connections - strangers),
         calls: Arc::new(Semaphore::new(SHARED_CALLS)),
         unread: Semaphore::new(UNREAD_BYTES),
@@ -105,6 +108,9 @@ pub async fn for_ever(port: Port, tls: Option<TlsAcceptor>, api: Api) {
                     socket = spoken;
                 }
                 let stranger = door.make_room(&strangers).await;
+                if places.available_permits() == 0 {
+                    door.overfull.notify_one();
+                }
                 let place = door.make_room(&places).await;
                 tokio::spawn(door.clone().host(socket, stranger, place));
             }
@@ -231,7 +237,15 @@ impl Door {
             _ = connection => {}
             () = collection.abandoned() => {}
             () = overstay => {}
+            () = self.displacement(standing) => {}
         }
+    }
+
+    /// A connection that has lost its place takes up a stranger's room, so it must give way as one does.
+    async fn displacement(&self, standing: &Standing) {
+        standing.welcomed().await.0.lost().await;
+        sleep(STRANGER_GRACE).await;
+        self.overfull.notified().await;
     }
 
     /// Returns if the connection is still a stranger when its time is nearly up.

@@ -126,6 +126,31 @@ async fn a_token_that_hoards_connections_gives_way_to_another() {
     assert_eq!(ask(&mut kept, "GET /healthz", "", ""), Some(200));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connections_that_have_lost_their_places_and_stay_do_not_hold_up_a_newcomer() {
+    let cluster = Cluster::secure().await;
+    let grant = Grant { app: "shop".into(), permissions: vec!["monitor".parse().unwrap()] };
+    let shop = Wire::bearer(&cluster.client.create_token(&grant).await.unwrap().0);
+    let hoarder = Wire::bearer(&cluster.keys().read_root_token().unwrap());
+    let (_node, wire) = coordinator_with_files(&cluster, FEW_FILES).await;
+    let unfinished = format!("POST /v1/reads HTTP/1.1\r\n{hoarder}Content-Length: 9\r\n\r\n");
+    // Each try would take over 5 s if they kept their room for as long as they have to close.
+    until("a pool to open promptly", async || {
+        let _hoard = [(); 87].map(|()| {
+            let mut stream = wire.begin("");
+            ask(&mut stream, "GET /v1/node", &hoarder, "");
+            let _ = stream.write_all(unfinished.as_bytes());
+            stream
+        });
+        let (began, mut pool) = (Instant::now(), [(); 40].map(|()| None));
+        let is_open = pool.iter_mut().all(|stream| {
+            ask(stream.insert(wire.begin("")), "GET /v1/node", &shop, "") == Some(200)
+        });
+        is_open && began.elapsed() < Duration::from_secs(5)
+    })
+    .await;
+}
+
 /// How long it takes for so many strangers to connect, and for a health check behind them to be answered.
 async fn wait_behind(strangers: usize, mut start: impl FnMut(&Wire) -> Vec<u8>) -> Duration {
     let limit = getrlimit(Resource::Nofile);
@@ -151,6 +176,7 @@ async fn strangers_that_begin_no_handshake_do_not_hold_up_a_newcomer() {
     assert!(waited < Duration::from_secs(30), "the newcomer waited for {waited:?}");
 }
 
+// The node's own timers make the wait at least 4 s, however quick or slow the machine is.
 // Known issue: stalled-handshakes-delay-newcomers
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the newcomer waited")]
