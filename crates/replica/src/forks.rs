@@ -120,7 +120,12 @@ impl Replica {
     }
 
     pub(crate) fn thin_samples(&mut self) {
-        self.terms.thin_samples((0..self.links.len()).map(|it| self.marks.index_of(Seat(it))));
+        let marks = Vec::from_iter((0..self.links.len()).map(|seat| {
+            let Print { position: Position { index, .. }, checksum } = self.marks.of(Seat(seat));
+            let logged = self.raft.store().print(index).map(|it| it.checksum);
+            (index, logged.or_else(|| self.terms.samples.at(index)) == Some(checksum))
+        }));
+        self.terms.thin_samples(&marks);
     }
 
     /// Whether the sender has another history, so that nothing which it says counts in this one.

@@ -6,7 +6,8 @@
 //! Samples are kept at every scale: at each index, at every 16th, at every 256th, and so on.
 //!
 //! - A replica keeps the last of each scale, which are its *trail*. Every message has that.
-//! - It also keeps the first 64 of each scale after each member's mark, in case that member is away.
+//! - It also keeps the first 64 of each scale after each member's mark, in case that member is away. A mark may
+//!   come from the other history, through a third member. So the last that is known to be of this one counts too.
 //!
 //! So however far a member has gone beyond its mark, the others have a sample on its trail, in the last quarter of
 //! that way. If it has gone less than 64 entries, they have the last.
@@ -21,7 +22,8 @@ const PER_SCALE: u64 = 64;
 pub struct Samples {
     /// The index and the checksum, in the order of the log.
     sums: Vec<(u64, u32)>,
-    /// By seat: the highest mark. An operator's word voids the marks, but the other history is still to be found.
+    /// By seat: the highest mark that was seen to be of this history. An operator's word voids the marks, but the
+    /// other history is still to be found.
     #[serde(with = "crate::by_seat")]
     marks: [u64; Membership::MOST],
     /// Where another history was last seen to differ. That sample is kept and sent, so that the fork still
@@ -43,15 +45,17 @@ impl Samples {
         }
     }
 
-    /// `marks` has one index for each member.
-    pub fn thin(&mut self, end: u64, marks: impl ExactSizeIterator<Item = u64>) {
+    /// `marks` has one for each member: its index, and whether this history is seen to have that entry.
+    pub fn thin(&mut self, end: u64, marks: &[(u64, bool)]) {
         let highest = &mut self.marks[..marks.len()];
-        highest.iter_mut().zip(marks).for_each(|(it, mark)| *it = mark.max(*it).min(end));
+        for (it, &(mark, is_own)) in highest.iter_mut().zip(marks) {
+            *it = if is_own { mark.max(*it) } else { *it }.min(end);
+        }
         self.sums.retain(|&(index, _)| {
             let step = SCALE.pow(index.trailing_zeros() / SCALE.ilog2());
             let follows = |&mark: &u64| index >= mark && (index - mark) / step < PER_SCALE;
             end.saturating_sub(index) < step
-                || highest.iter().any(follows)
+                || highest.iter().chain(marks.iter().map(|it| &it.0)).any(follows)
                 || self.disputed == Some(index)
         });
     }
@@ -94,7 +98,7 @@ impl Samples {
         theirs.sums.iter().find(differs).map(|it| it.0)
     }
 
-    fn at(&self, index: u64) -> Option<u32> {
+    pub fn at(&self, index: u64) -> Option<u32> {
         self.sums.binary_search_by_key(&index, |it| it.0).ok().map(|at| self.sums[at].1)
     }
 }
@@ -109,7 +113,7 @@ mod tests {
         for index in 1..=end {
             samples.note(index, if index > fork { own } else { 0 });
             if index % 50 == 0 || index == end {
-                samples.thin(index, [index, mark.min(index)].into_iter());
+                samples.thin(index, &[(index, true), (mark.min(index), true)]);
             }
         }
         samples
@@ -134,7 +138,7 @@ mod tests {
     #[test]
     fn samples_outlast_marks_that_are_voided() {
         let mut samples = history(1, 0, 5_000, 1_001);
-        samples.thin(5_000, [0, 0].into_iter());
+        samples.thin(5_000, &[(0, true); 2]);
         assert!(samples.at(1_002).is_some());
     }
 }

@@ -107,7 +107,7 @@ impl Terms {
         self.add(Span { term: end.term, tag: None, first: index + 1, last: end.index });
     }
 
-    pub fn thin_samples(&mut self, marks: impl ExactSizeIterator<Item = u64>) {
+    pub fn thin_samples(&mut self, marks: &[(u64, bool)]) {
         self.samples.thin(self.last_tagged(u64::MAX), marks);
     }
 
@@ -285,7 +285,7 @@ mod tests {
             for index in (backup.end() + 2..=history.end()).step_by(2) {
                 history.samples.note(index, seed as u32);
             }
-            history.thin_samples([backup.end()].into_iter());
+            history.thin_samples(&[(backup.end(), true)]);
             history
         });
         let both = [false; 2].map(|is_early| Some(Fork::Both { is_early }));

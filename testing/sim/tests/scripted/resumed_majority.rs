@@ -1,13 +1,13 @@
-//! Every machine but a shard's third is resumed from a snapshot of its memory, and no clock shows it.
+//! A majority of a group is resumed from a snapshot of its memory, and no clock shows it.
 //! Runs are deterministic, so a second one is such a snapshot.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::Admin;
-use ledgerline_sim::{clients::ops, cluster::platter::Directory, ms};
+use ledgerline_sim::{Setup, Shape, clients::ops, cluster::platter::Directory, ms};
 
-use crate::{C0, SEATS, Script};
+use crate::{C0, LOST_TRACK, SEATS, Script, forgetful};
 
 const SHARD: GroupId = GroupId(2);
 const THIRD: NodeId = SEATS[2];
@@ -18,6 +18,17 @@ impl Script {
         (0..count).try_for_each(|it| self.sell_seat(&format!("{name}{it}")).map(drop))?;
         self.run_for(ms(500));
         Ok(())
+    }
+
+    /// Stops at such an entry, or just after it.
+    fn sell_until_a_16th_entry(&mut self, node: NodeId, group: GroupId) -> Result<()> {
+        for seat in 0..32 {
+            if self.cluster.replica(node, group).context(LOST_TRACK)?.last_index % 16 < 4 {
+                return Ok(());
+            }
+            self.sell_in_turn(&format!("fay{seat}-"), 1)?;
+        }
+        bail!(LOST_TRACK)
     }
 
     fn meet_the_third(&mut self, files: Directory) {
@@ -101,4 +112,58 @@ fn a_third_is_kept_though_it_never_heard_that_its_sale_was_replicated() {
     resumed.meet_the_third(files);
     let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "2", "bob")]);
     assert!(sale.is_err(), "the seat is sold twice");
+}
+
+/// The others keep every 16th sample that far beyond its mark, and it stops short of the next.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "the seat is sold twice")]
+fn a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyond_it() {
+    let [mut first, mut resumed] = [(); 2].map(|()| {
+        let mut script = Script::forgetful(3_600);
+        script.cluster.crash(THIRD);
+        script.sell_in_turn("eve", 80).unwrap();
+        script.sell_until_a_16th_entry(SEATS[0], SHARD).unwrap();
+        script
+    });
+    first.cluster.start(THIRD);
+    first.run_for(ms(2_000));
+    first.sell_in_turn("ann", 1).unwrap();
+    let [.., files] = first.back_up(SHARD);
+
+    resumed.cluster.cut_power(THIRD);
+    resumed.sell_in_turn("bob", 20).unwrap();
+    resumed.meet_the_third(files);
+    let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "ann0", "bob")]);
+    assert!(sale.is_err(), "the seat is sold twice");
+}
+
+/// The laggard has no entry from after the snapshot, but has heard how far the fifth went.
+#[test]
+fn a_fifth_is_kept_though_a_laggard_has_brought_its_later_mark_first() -> Result<()> {
+    const GROUP: GroupId = GroupId(1);
+    let [laggard, fifth] = [NodeId(3), NodeId(4)];
+    let [mut first, mut resumed] = [(); 2].map(|()| {
+        let shape = Shape { coordinators: 5, replicas: 5, ..Shape::default() };
+        Script::with(Setup { tuning: forgetful(3_600).tuning, ..Setup::steady(shape) })
+    });
+    first.hold(move |(_, to), text| {
+        let brings_entries = text.contains("MsgAppend") || text.contains("MsgSnapshot");
+        to == laggard && text.starts_with(&format!("Replica({GROUP:?}")) && brings_entries
+    });
+    first.sell_in_turn("ann", 70)?;
+    first.sell_until_a_16th_entry(fifth, GROUP)?;
+    first.sell_in_turn("dee", 1)?;
+
+    [laggard, fifth].into_iter().for_each(|node| resumed.cluster.cut_power(node));
+    resumed.sell_in_turn("bob", 120)?;
+    resumed.cluster.has_lost_data = true;
+    for node in [laggard, fifth] {
+        let files = first.cluster.host(node).drive.state().directory(GROUP).copy();
+        resumed.cluster.swap_files(node, GROUP, files);
+        resumed.cluster.start(node);
+        resumed.run_for(ms(3_000));
+    }
+    [C0, fifth].into_iter().for_each(|node| resumed.expect_a_choice(node, GROUP));
+    Ok(())
 }
