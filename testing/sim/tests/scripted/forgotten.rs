@@ -1,13 +1,16 @@
 //! Coordinators on old disks have forgotten more than commits: fences, terms, and the timestamps of reads.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology, kv};
-use ledgerline_protocol::Response;
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Term, Topology, kv};
+use ledgerline_node::Message;
+use ledgerline_protocol::{
+    Admin, Message::Coordinator, Response, ToCoordinator::SurveyedByLeader, codec,
+};
 use ledgerline_sim::cluster::{Cluster, network::both_ways};
 use ledgerline_sim::{clients::ops, ms};
 
-use crate::{C0, C1, C2, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
 
 const GROUP: GroupId = GroupId(1);
 const COORDINATORS: [NodeId; 3] = [C0, C1, C2];
@@ -20,6 +23,10 @@ impl Script {
         }
         self.run_for(ms(2_000));
         Ok(())
+    }
+
+    fn term_of(&mut self, node: NodeId) -> Result<Term> {
+        Ok(self.cluster.replica(node, GROUP).context(LOST_TRACK)?.term)
     }
 }
 
@@ -152,9 +159,7 @@ fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {
 }
 
 /// The shards answer the roll call only after an operator has excused them.
-// Known issue: restored-group-forgets-a-fence
 #[test]
-#[should_panic(expected = "the shard ignores the group")]
 fn a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_late() {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
@@ -167,4 +172,57 @@ fn a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_la
     script.release();
     script.run_for(ms(5_000));
     assert!(script.sell_seat("1").is_ok(), "the shard ignores the group");
+}
+
+/// Another leader would serve until it had the same answer, so this one stays until the loss is accepted.
+#[test]
+fn a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on() -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    script.restart_leaders(GROUP, 4)?;
+    let id = script.sell_seat("1")?;
+    let leader = script.await_leader(GROUP)?;
+    let later_term = script.term_of(leader)?;
+    script.hold(|_, message| message.contains("Surveyed"));
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.vouch_for_rebooted(&COORDINATORS);
+    let leader = script.await_leader(GROUP)?;
+    script.release();
+    script.run_for(ms(200));
+    script.denies_no_sale(id)?;
+    ensure!(script.cluster.replica(leader, GROUP).is_some_and(|it| it.halt().is_some()));
+    ensure!(script.term_of(leader)? < later_term, "it did not wait");
+
+    script.cluster.admin(leader, Admin::Vouch(GROUP));
+    script.run_for(ms(2_000));
+    ensure!(script.term_of(leader)? > later_term, "the shards still ignore it");
+    Ok(())
+}
+
+#[test]
+fn a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once() -> Result<()> {
+    let mut script = Script::new();
+    script
+        .hold(|(from, _), message| ORDERS.contains(&from) && message.contains("SurveyedByLeader"));
+    let leader = script.await_leader(GROUP)?;
+    script.cluster.admin(leader, Admin::Drain);
+    for _ in 0..1_000 {
+        for (link, bytes) in std::mem::take(&mut script.cluster.held) {
+            let mut answer = codec::decode(&bytes)?;
+            let Message::Protocol(Coordinator(SurveyedByLeader { memory, .. })) = &mut answer
+            else {
+                bail!(LOST_TRACK)
+            };
+            memory.group_term = Term(memory.group_term.0 + 1_000);
+            script.cluster.release(link, codec::encode(&answer));
+        }
+        script.run_for(ms(10));
+    }
+    script.sell_seat("1")?;
+    let leader = script.await_leader(GROUP)?;
+    let term = script.term_of(leader)?;
+    ensure!((1..=COORDINATORS.len() as u64).contains(&(term.0 / 1_000)), "it is in {term:?}");
+    script.cluster.hold = None;
+    script.finish()
 }
