@@ -10,9 +10,13 @@ A halted leader goes on asking, so that it has the fences by the time of a vouch
 
 **Every commit of a restored group was aborted as `unavailable`,** with nothing amiss in `status`. The shards' leaders had heard of a later term of it, and ignored its requests.
 
-*Fix.* The answer names that term, and the group moves beyond it. It believes this only until it has served since the reboot, during which a store that lies [could hold it up anyway](silent-store-holds-up-rebooted-groups.md). The log names the shard.
-If the shard answers only later, as after a vouch or when one member never rebooted, its leader must still be restarted, as [recovery.md](../docs/recovery.md#a-whole-group-on-old-disks) says.
-That is open, and costs only time. To believe a shard then would let one that lies depose every leader. Expected to fail: `forgotten::a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_late`.
+*Fix.* The answer names that term, and the group moves beyond it. It always believes this until it has served since the reboot, during which a store that lies [could hold it up anyway](silent-store-holds-up-rebooted-groups.md). The log names the shard.
+
+The shard may answer only later, as after a vouch or when one member never rebooted. At first that answer was ignored, since a shard that lies could otherwise depose every leader. Now each coordinator believes each shard once for as long as its process runs.
+The leader first logs the fences that it was told of, and if it has found a loss it stays, halted, until a vouch. Its successor would otherwise serve until it had the same answers.
+Under harmless faults only a leader that has already been deposed hears of a later term, and it steps down as Raft would have it.
+
+A group that is resumed with its memory holds no roll call until its next election, so it can be ignored until then. That belongs to [unseen-snapshot](unseen-snapshot.md). So can a leader that has already believed that shard once. Restarting the leader ends either.
 
 **A restored catalog opened below a read's timestamp.** It asks the decision groups for their newest, and only a read had had one of its later terms. The shard then demanded more than the catalog would ever issue. After a change of the shard's leader, commits went into the old snapshot.
 
@@ -23,10 +27,11 @@ A read is not logged, so this needs the shard's leader to have stayed up, and so
 
 *Fix.* It goes on asking, leader or not, without holding anything up. Once every shard's leader has answered with a place that is not ahead, the vouch has lapsed.
 
-**Tests.** `forgotten.rs` in the simulator has one for each, and five planted bugs go with them.
+**Tests.** `forgotten.rs` in the simulator has one for each, and seven planted bugs go with them. `a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_late` was an expected failure, and is otherwise unchanged.
+Two more show that a late answer with a loss halts the group first, and that a liar is believed only once.
 
 **Cost.** The answers have more fields, in peer protocol 7, and decision logs one more kind of record, in directory format 11. After a power cut of the whole cluster a decision group makes one more write before it serves.
-A store that lies can end a vouch by agreeing once, and then [halt that replica again](lying-store-halts-decisions.md).
+A shard that lies can cost a decision group one election for each start of one of its members. It can end a vouch by agreeing once, and then [halt that replica again](lying-store-halts-decisions.md).
 
 **Checked.** The same check found that its four tests pass, and that a liar could hold a rebooted group up unnamed by naming ever higher terms. Only its first answer now counts for that.
 In its 3,000 random restores of a decision group, two aborts were forgotten, of which no shard keeps a trace.

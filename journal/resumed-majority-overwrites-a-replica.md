@@ -10,18 +10,21 @@ It was sent a copy of their table, set nothing aside, and a seat was sold again.
 - Each entry has the checksum of its leader's previous one. So two histories of a leader differ at every index after the fork, and any one will do to compare them.
 - A replica keeps the checksums of a few replicated entries for good: at each index, at every 16th, every 256th and so on. Of each scale it keeps the last, which every message carries, and the first 64 after each member's mark.
   They are in checkpoints, so they outlast a restart and come with a copy.
-- A member that is away has a mark from before the fork. However far it went beyond that, one of its last samples is among the others' first, in the last quarter of that way.
+- A member that is away has a mark from before the fork. A later mark of it may come from the other history, through a member that lagged. So a replica also keeps the samples after the last mark whose checksum it found in its own history. However far it went beyond that, one of its last samples is among the others' first, in the last quarter of that way.
 - If two samples differ, and the outlines cannot decide, both replicas stop and `status` reports two histories. Only replicated entries are compared, so no harmless fault can cause that.
 
 **Tests.** `forks::a_resumed_majority_does_not_overwrite_a_third_that_had_more_from_the_same_leader` was an expected failure, and is otherwise unchanged.
-`resumed_majority.rs` has long histories, restarts, and the operator's choice of either side. Unit tests cover the sampling, the chain, and a fork 2,048 terms back.
-The planted bugs are `samples-not-compared`, `checkpoint-has-no-samples` and `fork-forgotten-after-the-choice`.
+`resumed_majority.rs` has long histories, restarts, the operator's choice of either side, and a group of five whose laggard returns first. Unit tests cover the sampling, the chain, and a fork 2,048 terms back.
+The planted bugs are `samples-not-compared`, `checkpoint-has-no-samples`, `samples-follow-any-mark` and `fork-forgotten-after-the-choice`.
 
 **Cost.** Four more bytes in each entry, and a second checksum of it on the leader. Up to about 60 bytes in each message and frame, and about 2 KB in each checkpoint for a member that has been away for long.
 It is part of directory format 11 and peer protocol 7. Throughput was not measured.
 
 **What failed.** At first nothing kept the sample that differed. If the returning replica had the longer history, it dropped that sample, the fork no longer showed when the operator chose, and the group was stuck: 7 random runs of 150.
 Now that sample is kept and sent, and a replica also compares with the entries in its log. Then 400 runs of 400 passed.
+
+At first the samples also followed every mark. In a group of five, a member that had heard of the fifth's later mark, but had none of those entries, made the others drop the samples before it. The fifth was then overwritten.
+The fix only keeps more checksums of replicated entries, at most twice as many, so it cannot raise a false alarm. It changes no format.
 
 **Who tried to break it.** Those runs were the author's. An independent check read it for false alarms and found none, nor did one stop a group in 3,000 random runs of other faults. It did not resume a majority itself.
 
@@ -31,8 +34,8 @@ These belong to [unseen-snapshot](unseen-snapshot.md). The replica is overwritte
 
 - It went down before it heard that any entry after the fork was replicated, which takes one heartbeat. Its disk is then what it would be if a resumed leader had sent it an entry that nobody was told of.
   Expected to fail: `resumed_majority::a_third_is_kept_though_it_never_heard_that_its_sale_was_replicated`.
-- It was over 64 entries behind at the snapshot, and caught up, and then went less than a third of that distance beyond the fork. No bounded sample can cover every such case.
-- In a group of five or more, a replica that lagged returns first, and brings its later mark. The others then drop the samples before that mark.
+- It was over 64 entries behind at the snapshot, and caught up, and then went less than a third of that distance beyond the fork.
+  Expected to fail: `resumed_majority::a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyond_it`.
 
 If the returning replica has the longer history and has trimmed it, the samples may not meet. The others are then behind their marks, so they wait for a vouch as old disks do, and keep their files.
 

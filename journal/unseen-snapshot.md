@@ -56,7 +56,7 @@ A prototype was timed at the peak on one machine, in turns with `714682b`, with 
 
 A suspended leader that was replaced had a like gap, [which is closed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write).
 
-**A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the three cases on that page.
+**A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the two cases on that page.
 
 Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
