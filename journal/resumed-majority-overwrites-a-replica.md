@@ -39,4 +39,13 @@ These belong to [unseen-snapshot](unseen-snapshot.md). The replica is overwritte
 
 If the returning replica has the longer history and has trimmed it, the samples may not meet. The others are then behind their marks, so they wait for a vouch as old disks do, and keep their files.
 
+**Tried for the first, and dropped.** A replica also compared the last entry of another's log, replicated or not, with its own sample at that position, and stopped if they differed. That kept the third.
+But one resumed leader, a mere minority, leaves the same entry behind, and its group then stopped until an operator chose. Three tests in `gone_back.rs` failed for that, as did one in `forks.rs`.
+No comparison of logs can tell the two apart. Whether the buyer was told was known only to the memory that the snapshot replaced.
+
+**No bounded sample covers the second.** The third may have been down at the snapshot, so nothing marks where the histories part, and it may have stopped one entry later. The others would have to check any
+index since its mark, which takes some bits for every entry, for as long as a member is away. More samples of each scale would only move the limit.
+
+One idea was not tried. A leader's marks only rise, so two sets of one term's marks, each ahead in some seat, show that it was resumed. But one resumed leader can cause that with no fork at all, and the next leader's marks erase the evidence.
+
 To set aside the files of every replica that cannot be compared exactly was weighed, and not built. Nobody would be told, and an ordinary catch-up could fill a disk.
