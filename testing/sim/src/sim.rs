@@ -17,7 +17,7 @@ use crate::{Dice, History, Setup, Time, both, ms, recovery, trace, unix_ms};
 
 /// How often [`Sim::wait`] looks.
 const POLL: Duration = ms(100);
-/// More than it takes to read all that a run has written to one shard.
+/// To read all that a run has written to one shard has taken up to 1.5 million.
 const LAST_READ_WORK: u64 = 2_000_000;
 
 pub struct Sim {
