@@ -16,4 +16,4 @@ While slots are ample no connection is closed for them, since that would cut hon
 
 **What stays.** A token that uses up its own slots can still cost its own bursts their connections, until the deadline. So can two tokens together, for everybody.
 
-**Checked.** No independent check has tried to break it yet.
+**Checked.** An independent check had one token's idle connections take all that they could. Another token's bursts of 3,000 calls were answered, and the hoarder's own were cut. It did not try the deadline, or two tokens together.

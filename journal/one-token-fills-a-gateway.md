@@ -15,4 +15,4 @@ The connection that loses it is asked to close, and has 5 s for what is under wa
 **Not done.** A limit on idle time would cut the pools and streams that honest clients keep open, and a hoarder need only send a request now and then.
 
 **Checked.** An independent check had the connections that lost their places ignore the request to close. In the first version they then filled the port, and a health check waited for 3.7 s.
-They now give way as strangers do: `connections_that_have_lost_their_places_and_stay_do_not_hold_up_a_newcomer`.
+They now give way as strangers do: `connections_that_have_lost_their_places_and_stay_do_not_hold_up_a_newcomer`. On a second try nobody waited for over 0.1 s.
