@@ -985,11 +985,9 @@ No promise gives such a machine a second for it, so the check was wrong.
 
 The first try is unchanged. If one node spent over half of a try between turns with work left, the next try gets that time added. So a run that passed is the same run, a read that waits for a disk, a lock or a message still has one second,
 and one that spins for ever still fails after 60 s. The seed passed with this change alone, and is kept.
+`storm` seed 158090502867 failed in the same way. An independent check agreed that the old check was wrong, and that only gaps which the simulator imposes are refunded.
+It noted one loss: on such a machine, a read that does several times too much work is no longer noticed here.
 
-## The simulator's last read, on tiny turns
+## Other changes with the last fixes
 
-A run ends by reading everything, and gave each request a second, or more on a slow machine. That overlooked a second kind of slowness. `storm` seed 158090502867 drew turns of a microsecond's work that each took up to 1.6 ms.
-Its read needed 1.15 s, so it timed out sixty times, with nothing wrong. The limit now also covers two milliseconds' work at the run's pace of turns, which is at most 4 s.
-It is unchanged unless a turn does less than 4 µs of work. No promise limits that read, everything is still read and checked, and the five-second bound is checked elsewhere. Other changes have since moved that seed's course, so it is not kept.
-
-The planted `restored-group-stays-in-its-term` now takes out both ways of believing a shard, since the new one covered for the old. The unit tests of samples say that their marks are of their own history, as they were taken to be.
+An independent check found these as strict. The planted `restored-group-stays-in-its-term` now takes out both ways of believing a shard, since the new one covered for the old. The unit tests of samples say that their marks are of their own history, as they were taken to be.

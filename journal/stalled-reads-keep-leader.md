@@ -5,7 +5,7 @@
 
 **Cause.** A leader judged its disk only by its writes.
 
-**Fix.** The [placement policy](one-placement-policy.md) now counts for how long a leader's fetch has gone without a piece, once that is 100 ms.
+**Fix.** The [placement policy](one-placement-policy.md) now counts for how long a leader's fetch has gone without a piece, once that is 100 ms ([later 50](slightly-slow-reads-keep-leader.md)).
 It is timed by the piece, so that a large fetch is not taken for a slow disk. Two things keep a group from going round:
 
 - A follower looks nothing up, and so would always seem quicker. A leader whose reads are slow now has its followers read from their devices too,

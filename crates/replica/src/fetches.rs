@@ -39,6 +39,7 @@ impl Fetches {
     /// Notices the end of a fetch, and begins the next.
     pub fn advance(&mut self, replica: &mut Replica) {
         if replica.reading.is_under_way {
+            replica.reading.is_trial &= self.queued.is_empty();
             return;
         }
         self.fetched.append(&mut self.fetching);
@@ -67,6 +68,8 @@ impl Fetches {
 #[derive(Default)]
 pub(crate) struct Reading {
     is_under_way: bool,
+    /// It began as a follower's try, and no request has had to wait for it.
+    is_trial: bool,
     /// Counts up with each piece that comes, and with each fetch that ends. And its value at the last tick.
     pieces: Arc<AtomicU64>,
     seen: u64,
@@ -87,22 +90,27 @@ impl Reading {
 
     pub fn end(&mut self) {
         self.pieces.fetch_add(1, Relaxed);
-        (self.is_under_way, self.wait) = (false, Duration::ZERO);
+        (self.is_under_way, self.is_trial, self.wait) = (false, false, Duration::ZERO);
         self.last = std::mem::take(&mut self.longest);
     }
 }
 
 impl Replica {
-    /// For how long a leader's requests have been waiting for their next piece. For a follower it is at
-    /// least what its last read took.
+    /// For how long a leader's requests have been waiting for their next piece. While they wait, and for a
+    /// follower, it is at least what the last fetch waited: a sample seldom finds a short wait at its end.
     pub fn read_wait(&self) -> Duration {
-        let Reading { wait, longest, last, .. } = self.reading;
-        if self.is_leader() { wait } else { longest.max(last) }
+        let Reading { wait, longest, last, is_under_way, is_trial, .. } = self.reading;
+        match self.is_leader() {
+            true if is_trial || !is_under_way => Duration::ZERO,
+            true => wait.max(last),
+            false => longest.max(last),
+        }
     }
 
     /// Has a follower find out how quickly its disk reads, unless it is still waiting to.
     pub fn try_read(&mut self) {
         if !std::mem::replace(&mut self.reading.is_under_way, true) {
+            self.reading.is_trial = true;
             self.spawn(self.table.try_read(self.ticks), |()| Finished::Fetched);
         }
     }

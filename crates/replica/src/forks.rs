@@ -90,9 +90,21 @@ impl Replica {
     /// Another replica's log ends in this entry. A leader has every entry of its own term.
     pub(crate) fn note_last_entry(&mut self, last: Print) {
         let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.raft.term;
-        if is_of_its_reign && (self.last_index() < last.position.index || self.differs_from(last)) {
+        if self.has_a_false_entry_at(last) && self.has_written(last.position.index) {
+            // The other may have been replicated before this leader went back. Its own may make the
+            // longer log, which would reach its floor and win the next election.
+            self.discard_log();
+        } else if is_of_its_reign
+            && (self.last_index() < last.position.index || self.differs_from(last))
+        {
             self.doubt_disk("a follower has an entry from this leader that it knows nothing of");
         }
+    }
+
+    /// Whether it made that entry of its log itself, as the leader, in this life or an earlier one.
+    fn has_written(&self, index: u64) -> bool {
+        let tag = self.raft.store().entry(index).and_then(|it| Tag::of(&it.data));
+        tag.is_some_and(|it| it.leader() == self.me)
     }
 
     /// It does not wait until entries are applied, since a commit may be acknowledged before then.

@@ -409,7 +409,7 @@ impl Replica {
     fn note_victory(&mut self) {
         let term = self.raft.raft.term;
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
-        let tag = Tag::new(self.links[self.me.0].my_incarnation(), self.unix_ms);
+        let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);
         self.leadership.author = Author::new(tag);
         // Its first check for a majority may come before their first answers can.
         for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {

@@ -17,8 +17,6 @@ use crate::{Dice, History, Setup, Time, both, ms, recovery, trace, unix_ms};
 
 /// How often [`Sim::wait`] looks.
 const POLL: Duration = ms(100);
-/// To read all that a run has written to one shard has taken up to 1.5 million.
-const LAST_READ_WORK: u64 = 2_000_000;
 
 pub struct Sim {
     pub setup: Setup,
@@ -179,11 +177,8 @@ impl Sim {
     /// Follows every cursor, and splits a request that is too large.
     fn read_everything(&mut self) -> Result<()> {
         let topology = self.setup.topology.clone();
-        // A second is plenty at full speed, and a slow machine has the same work to do. So has one
-        // whose turns are tiny, though each takes as long as any other.
-        let turns = (LAST_READ_WORK / self.setup.tuning.turn_work) as u32;
+        // A second is plenty at full speed, and a slow machine has the same work to do.
         let timeout = ms(1_000).max(ms(250) * self.setup.pace.slowdown as u32);
-        let timeout = timeout.max(self.setup.pace.turn * turns);
         let mut requests =
             Vec::from_iter(self.everything().chunks(topology.limits().reads).map(Vec::from));
         while let Some(mut reads) = requests.pop() {

@@ -38,8 +38,9 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 const ASKED_ROUNDS: u32 = 3;
 /// Only a decision group's syncs are on a commit's path. The other groups' logs can lag a little.
 const OTHER_DISKS_MATTER_LESS_BY: u32 = 3;
-/// A disk that is merely busy gives some piece of a fetch sooner than this (guessed).
-const SLOW_READ: Duration = Duration::from_millis(100);
+/// A disk that is merely busy gives some piece of a fetch sooner than this (guessed). Waits are counted in
+/// whole ticks of a replica, so they come out up to 25 ms short.
+const SLOW_READ: Duration = Duration::from_millis(50);
 /// Leading may make a read wait this long. Beyond it the disk is to blame: the request has been refused
 /// by then, so to change leader every few seconds is no worse than to keep this one.
 const HUNG_READ: Duration = BRANCH_WAIT;
@@ -388,7 +389,7 @@ impl Placement {
             lacks_quorum: !self.prober.has_majority(group, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + stalls),
             disk_ms: writes_ms.saturating_add(whole_ms(reads.saturating_sub(HUNG_READ))),
-            has_slow_read: reads >= SLOW_READ,
+            has_slow_read: reads >= ROUND / 2,
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,
             is_resting: watched.policy.is_resting(self.now),

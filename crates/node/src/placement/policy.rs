@@ -229,7 +229,7 @@ impl Policy {
         // What a replica reaches is no reason to keep it or to choose it once its disk has stalled: it
         // serves nobody. Were it a reason only to choose it, two would pass the group to and fro.
         let has_stalled = mine.disk_ms >= STALLED_DISK_MS;
-        let would_stall = theirs.disk_ms >= STALLED_DISK_MS && !has_stalled;
+        let would_stall = theirs.disk_ms >= STALLED_DISK_MS && theirs.is_resting && !has_stalled;
         let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps && !would_stall;
         let is_quicker = (has_stalled || theirs.gaps.leaders <= mine.gaps.leaders)
             && mine.delay_ms() > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;

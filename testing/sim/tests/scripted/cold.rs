@@ -381,3 +381,42 @@ fn reads_end_on_a_cache_that_keeps_nothing_and_leave_the_disk_to_a_checkout() ->
     ensure!(read == scans.len(), "only {read} scans have ended");
     relax_and_finish(script)
 }
+
+/// Each read is too short to be caught waiting for long, but a request needs several and keeps the disk busy.
+#[test]
+fn a_leader_whose_every_read_is_a_little_slow_hands_over() -> Result<()> {
+    for disk_delay_ms in [85, 110] {
+        let mut script = with_many_seats()?;
+        let seats = script.group_of(SEATS[0]);
+        squeeze_page_caches(&mut script);
+        script.cluster.host(SEATS[0]).disk_delay = ms(disk_delay_ms);
+        for seat in 0..20 {
+            let reads = vec![ops::get("block", &seat.to_string())];
+            script.send(C0, Ask::Read(ReadRequest { reads, snapshot: None }), ms(400));
+            script.run_for(ms(100));
+        }
+        ensure!(script.await_leader(seats)? != SEATS[0], "with {disk_delay_ms} ms, it still leads");
+        relax_and_finish(script)?;
+    }
+    Ok(())
+}
+
+/// A read that it tried as a follower has hung, but no request needs one.
+#[test]
+fn a_decision_leader_that_is_cut_off_gives_way_to_the_only_follower_though_that_cannot_read()
+-> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 2_000, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    (0..60)
+        .try_for_each(|seat| script.commit(C0, vec![ops::put("block", &seat.to_string(), "")]))?;
+    script.run_for(ms(2_000));
+    script.cluster.crash(C1);
+    script.cluster.stall(C0, &[Lane::Fetch]);
+    script.cut(&[C2], &SEATS);
+    for seat in 0..5 {
+        script.run_for(ms(4_000));
+        script.commit_unlogged(C0, vec![ops::put("row", &seat.to_string(), "")])?;
+    }
+    script.finish()
+}

@@ -201,3 +201,45 @@ fn a_seat_is_sold_if_the_first_buyers_commit_record_reached_no_follower() -> Res
 fn but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot() {
     assert!(!sells_after_a_snapshot(true).unwrap(), "it is sold again");
 }
+
+/// `C2` leads, and goes back to before a sale that `C0` has, but does not know to be replicated. `C1` has none of it.
+/// Before it finds out, `C2` logs other entries in the same term, and so has the longest log.
+#[test]
+fn a_resumed_leader_is_not_elected_on_the_entries_of_its_second_life() -> Result<()> {
+    for (entries, finds_out) in [(1, true), (3, true), (1, false), (3, false)] {
+        let without_c1 = || {
+            let mut script = Script::new();
+            script.run_for(ms(1_000));
+            script.cut(&[C1], &[C0, C2]);
+            script
+        };
+        let mut script = without_c1();
+        script.hold(|_, text| text.contains("Finish("));
+        let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+        let id = sale.id().context(LOST_TRACK)?;
+        script.decide(C2, sale)?;
+        script.lose_held();
+        script.cut(&[C2], &[&[C0], &SEATS[..], &PAYMENTS, &ORDERS].concat());
+        script.cluster.pause(C0);
+        script.cluster.thaw(without_c1().cluster.freeze(C2), Behind);
+        for _ in 0..entries {
+            let other = script.new_id(0);
+            script.send(C2, Ask::Resolve(other), ms(100));
+            script.run_for(ms(10));
+        }
+        if finds_out {
+            script.cluster.expose(C2);
+            script.run_for(ms(1));
+        } else {
+            script.cluster.cut_power(C2);
+        }
+        script.cluster.start(C2);
+        script.cluster.network.heal();
+        script.cut(&[C0], &[C1]);
+        script.cluster.resume_unaware(C0, ms(0));
+        script.run_for(ms(3_000));
+        script.does_not_deny(C2, id).with_context(|| format!("{entries} entries, {finds_out}"))?;
+        script.finish()?;
+    }
+    Ok(())
+}

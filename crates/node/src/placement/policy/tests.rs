@@ -218,8 +218,10 @@ fn a_leader_whose_disk_has_stalled_moves_though_it_reaches_more_than_its_followe
 #[test]
 fn a_follower_that_reaches_more_is_not_chosen_with_a_stalled_disk_and_only_late_with_a_slow_read() {
     let against = |mine, theirs| Leader::of(GroupKind::Decision).against(lacking(1, mine), theirs);
-    let (stalled, reading) =
-        (disk(STALLED_DISK_MS), Health { has_slow_read: true, ..waiting(150) });
+    let (stalled, reading) = (
+        Health { is_resting: true, ..disk(STALLED_DISK_MS) },
+        Health { has_slow_read: true, ..waiting(150) },
+    );
     assert_eq!(
         [waiting(1), reading, stalled].map(|it| against(waiting(1), it)),
         [Some(2), Some(8), None]
