@@ -41,7 +41,6 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
-- [restored-group-forgets-a-fence](restored-group-forgets-a-fence.md): A restored decision group took a deposed leader's vote
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
@@ -50,6 +49,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
+- [stalled-handshakes-delay-newcomers](stalled-handshakes-delay-newcomers.md): Handshakes that are begun and left delay every new connection
 
 **Fixed: lost commits**
 
@@ -74,6 +74,9 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch could lose commits without a flag
 - [two-histories-share-a-term](two-histories-share-a-term.md): Two histories that began one term at one index were misjudged
 - [resumed-majority-overwrites-a-replica](resumed-majority-overwrites-a-replica.md): A resumed majority overwrote the replica that knew better
+- [restored-group-forgets-a-fence](restored-group-forgets-a-fence.md): A restored decision group took a deposed leader's vote
+- [second-life-wins-an-election](second-life-wins-an-election.md): A resumed leader was elected again on the entries of its second life
+- [damaged-directory-is-adopted](damaged-directory-is-adopted.md): Another cluster's directory was taken if its identity was damaged
 
 **Fixed: wrong answers**
 
@@ -112,6 +115,9 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [connections-hold-buffers](connections-hold-buffers.md): Connections' buffers were charged to no budget
 - [small-frames-keep-large-buffers](small-frames-keep-large-buffers.md): Small HTTP/2 frames held memory that was not charged
 - [store-node-floods-the-log](store-node-floods-the-log.md): A store node could fill every coordinator's log
+- [idle-connections-keep-frame-slots](idle-connections-keep-frame-slots.md): One token's idle connections kept all the slots for frames
+- [idle-strangers-delay-newcomers](idle-strangers-delay-newcomers.md): Strangers that only sat there delayed every new connection
+- [one-token-fills-a-gateway](one-token-fills-a-gateway.md): One token's connections left no place for another's
 
 **Fixed: crashes, and replicas that never recovered**
 
@@ -171,6 +177,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [resent-commits-jam-a-link](resent-commits-jam-a-link.md): Copies of a large commit jammed a slow link
 - [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
 - [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits
+- [slightly-slow-reads-keep-leader](slightly-slow-reads-keep-leader.md): A leader whose every read was a little slow kept its group
 - [slow-reads-swap-leaders](slow-reads-swap-leaders.md): A decision group kept going to a follower that could not read
 - [slow-twelve-split-their-votes](slow-twelve-split-their-votes.md): Twelve coordinators with very slow disks split their votes
 - [stalled-reads-keep-leader](stalled-reads-keep-leader.md): A leader whose reads had stalled kept its group
