@@ -963,6 +963,7 @@ About two thirds of the set were run again. Later fixes had made some harmless i
 | `rejoin-in-one-round` | One edit where it had three. It is caught by a test of the rule, since its old history now loses nothing. |
 | `leader-announced-once` | It has a second edit, since a leader that is overdue is asked. So the loss of either mechanism alone is not shown to be caught. |
 | `timestamps-go-back` | It now also deafens the catalog's roll call, which had come to cover for the reminders. So the loss of the reminders alone is not shown to be caught. |
+| `leaders-share-a-tag`, `late-votes-dropped` | The same edits, found missed in a later run of the rest. The first is caught by another existing test, and the second by a new one. |
 | `copy-takes-no-generation` | The same mistake, in both places where a generation is now taken. |
 | `pre-vote-judged-as-a-heartbeat`, `cold-outcome-taken-for-none` | The same mistakes. One's text had come to match another line, and the other no longer compiled. |
 
