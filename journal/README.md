@@ -49,6 +49,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
+- [bursts-clear-slowly](bursts-clear-slowly.md): A burst can take over five seconds to clear
 - [stalled-handshakes-delay-newcomers](stalled-handshakes-delay-newcomers.md): Handshakes that are begun and left delay every new connection
 
 **Fixed: lost commits**

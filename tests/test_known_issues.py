@@ -63,6 +63,18 @@ def test_recorder(name, tmp_path, capsys):
         raise StillBroken(verdict)
 
 
+@known_issue("bursts-clear-slowly", always=False)
+def test_search():
+    if len(os.sched_getaffinity(0)) < 24:
+        pytest.skip("four runs side by side need 24 cores")
+    command = ["cargo", "xtask", "search", "--runs", "4"]
+    ran = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    print(ran.stdout, ran.stderr)
+    assert "4 runs in" in ran.stdout and "A failed audit" not in ran.stdout
+    if ran.returncode != 0:
+        raise StillBroken(ran.stdout.split("4 runs in")[1])
+
+
 def verdict_of(command, start):
     """The last line that starts so. A run that could not begin, or did not end, shows nothing."""
     env = os.environ | {"LEDGERLINE": str(BINARY)}
