@@ -11,6 +11,9 @@ use ledgerline_protocol::{Every, Leader, Message, Moment, Outbox};
 /// if it stays silent, clients are told that its group has no leader.
 const OVERDUE_ROUNDS: u32 = 6;
 const SILENT_ROUNDS: u32 = 8;
+/// After so long, one of an earlier term may take its place, since the group may have gone back to old disks.
+/// If that one has been deposed instead, it is as if this node had missed the later news.
+const GONE_ROUNDS: u32 = 20;
 /// A leader that has left more questions than this unanswered may be cut off from this node. A busy one
 /// still answers them, since they do not queue behind reads.
 const UNANSWERED: u32 = 2;
@@ -57,8 +60,10 @@ impl Directory {
     /// Returns whether that is news.
     pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
         let known = &mut self.leaders[usize::from(group.0)];
+        let is_gone = self.silences[usize::from(group.0)] >= GONE_ROUNDS;
         // A term has a second leader only if the whole group has gone back to old disks.
-        let is_news = known.is_none_or(|known| known.term <= leader.term && known != leader);
+        let is_news =
+            known.is_none_or(|known| (known.term <= leader.term || is_gone) && known != leader);
         if is_news {
             *known = Some(leader);
         }

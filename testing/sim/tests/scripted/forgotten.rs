@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Admin, Message::Coordinator, Response, ToCoordinator::SurveyedByLeader, codec,
 };
 use ledgerline_sim::cluster::{Cluster, network::both_ways};
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
 
@@ -224,5 +224,27 @@ fn a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once() ->
     let term = script.term_of(leader)?;
     ensure!((1..=COORDINATORS.len() as u64).contains(&(term.0 / 1_000)), "it is in {term:?}");
     script.cluster.hold = None;
+    script.finish()
+}
+
+/// The shards' leaders restart, so none of them names the later term. The other coordinators still know it.
+#[test]
+fn a_restored_decision_group_is_found_again_by_the_coordinators_outside_it() -> Result<()> {
+    let shape = Shape { coordinators: 8, decision_groups: 4, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    let topology = script.setup.topology.clone();
+    let group = &topology.decision_groups()[3];
+    let backup = script.back_up(group.id);
+    script.restart_leaders(group.id, 4)?;
+    // So that the leader which they remember is not the one that will lead.
+    script.cluster.admin(group.members[0], Admin::Drain);
+    script.run_for(ms(1_000));
+    script.swap(group.id, backup, Cluster::cut_power);
+    script.restart(&Vec::from_iter(topology.shards().iter().flat_map(|it| it.members)));
+    script.run_for(ms(4_000));
+    for &via in topology.coordinators() {
+        let sale = script.led_by(group.members[0], vec![ops::put("block", "1", "ann")]);
+        script.decide(via, sale).with_context(|| format!("through {via}"))?;
+    }
     script.finish()
 }
