@@ -65,6 +65,11 @@ impl Author {
     }
 }
 
+/// The checksum of its leader's previous entry, unless that is the empty one that began the term.
+pub fn previous(data: &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(*data.get(Tag::BYTES..)?.first_chunk()?)).filter(|&it| it != 0)
+}
+
 /// `None` for an entry that a replica has logged for its own purposes.
 pub fn owners(data: &[u8]) -> Option<Vec<u8>> {
     data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty()).map(codec::decompress)

@@ -18,7 +18,7 @@ use ledgerline_storage::{Fault, Job, Lane, checksum, directory};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::content::Tag;
+use crate::content::{self, Tag};
 use crate::marks::Marks;
 use crate::message::Message;
 use crate::terms::{Fork, Terms};
@@ -114,14 +114,20 @@ impl Replica {
         for index in first..=self.outlined_index {
             let entry = self.raft.store().entry(index).expect("it is within the log");
             let print = self.raft.store().print(index).expect("it is within the log");
-            self.add_to_outline(print, Tag::of(&entry.data));
+            self.add_to_outline(print, &entry.data.clone());
         }
         if let Some(last) = self.raft.store().entry(self.last_index()) {
             self.terms.note_leader(last.term, Tag::of(&last.data));
         }
     }
 
-    pub(crate) fn add_to_outline(&mut self, Print { position, checksum }: Print, tag: Option<Tag>) {
+    pub(crate) fn add_to_outline(&mut self, Print { position, checksum }: Print, data: &[u8]) {
+        // Raft goes by position, so it takes an entry that follows another than this replica has applied.
+        let own = self.terms.samples.at(position.index - 1);
+        if own.zip(content::previous(data)).is_some_and(|(own, named)| own != named) {
+            self.discard_log();
+        }
+        let tag = Tag::of(data);
         self.terms.note(position, tag, self.is_in_use);
         if tag.is_some() {
             self.terms.samples.note(position.index, checksum);

@@ -231,9 +231,10 @@ impl Replica {
 
     /// Logs an empty entry, so that every replica finds out how quick its disk is.
     pub fn try_disks(&mut self) {
-        if self.is_raft_leader() {
-            // It is refused only during a handover.
-            let _ = self.raft.propose(Vec::new(), self.leadership.author.bare_entry());
+        // Raft would refuse it during a handover, and the next entry would name one that no log has.
+        if self.is_raft_leader() && self.raft.raft.lead_transferee.is_none() {
+            let entry = self.leadership.author.bare_entry();
+            self.raft.propose(Vec::new(), entry).expect("a leader takes proposals");
         }
     }
 

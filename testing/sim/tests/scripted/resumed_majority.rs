@@ -97,6 +97,18 @@ fn a_shorter_history_of_the_same_leader_is_told_by_the_log() -> Result<()> {
     Ok(())
 }
 
+/// The third's log begins just where the others' ends, so it has no checksum there to show them.
+#[test]
+fn the_history_that_is_kept_is_not_applied_on_top_of_the_other() -> Result<()> {
+    let [mut first, mut resumed] = [(); 2].map(|()| Script::forgetful(3_600));
+    first.sell_in_turn("ann", 2)?;
+    let [.., files] = first.back_up(SHARD);
+    resumed.cluster.cut_power(THIRD);
+    resumed.sell_in_turn("bob", 1)?;
+    resumed.meet_the_third(files);
+    resumed.keep_the_history_of(THIRD)
+}
+
 // Known issue: unseen-snapshot
 #[test]
 #[should_panic(expected = "the seat is sold twice")]
