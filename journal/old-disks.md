@@ -69,6 +69,22 @@ Besides the tests above, every procedure of [recovery.md](../docs/recovery.md) w
 Processes were killed and witnesses removed in place of `systemctl` and reboots, and the `ssh` and `scp` steps were left out. The recorder ran its faults for old, empty and damaged disks
 and for power cuts on both, at a low rate. It found [one more wrong answer](restored-group-answers-too-soon.md), which is fixed. With five, only `power-but-one` missed the 5 seconds.
 
+The page was followed again near the end, by somebody who had not written it, with a few sales before each fault and a check of every seat and outcome afterwards. The same stand-ins were used, and the coordinators' groups had three members, and five where noted.
+
+| procedure | result |
+|---|---|
+| Replacing a machine, only its disk, and at another peer address (three and five) | Sound within a second, and nothing lost. |
+| A power cut, with all back, and with one machine away (three and five) | The second needed `vouch --rebooted --yes`. Nothing lost. |
+| `locks`, `resolve` and `drain` (three and five) | As described. |
+| No majority; a shard or the catalog that needs a group; a roll call that needs a shard; a reboot while another is away or empty | `status` said what the table says, and its command ended the wait. The last needed none. Nothing lost. |
+| A majority have lost data: the files put back with the page's commands, and the loss accepted, for a shard and for coordinators (three and five) | Nothing lost, since one replica had everything. |
+| Every log of a shard lost | `bootstrap` refused. `status` offers no vouch at first, and three were needed, which the page did not say. The shard began empty. |
+| Two histories of the catalog | The choice needed a second vouch, which the page now says. Nothing lost. |
+| A shard (three) or a decision group (three and five) on old disks | It halted. With the newer disks back, nothing was lost. With the vouches, exactly the three later sales or outcomes were. |
+| The catalog on old disks (three and five) | It moved beyond its old term by itself. |
+
+Not followed: `ssh`, `scp`, `systemctl`, new keys and tokens, `--even-if-torn`, `--even-if-behind`, a last replica that is still copying, and a commit that comes out differently.
+
 ## What provably remains
 
 - [A snapshot that nobody present saw go further](unseen-snapshot.md).

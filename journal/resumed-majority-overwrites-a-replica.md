@@ -15,7 +15,7 @@ It was sent a copy of their table, set nothing aside, and a seat was sold again.
 
 **Tests.** `forks::a_resumed_majority_does_not_overwrite_a_third_that_had_more_from_the_same_leader` was an expected failure, and is otherwise unchanged.
 `resumed_majority.rs` has long histories, restarts, the operator's choice of either side, and a group of five whose laggard returns first. Unit tests cover the sampling, the chain, and a fork 2,048 terms back.
-The planted bugs are `samples-not-compared`, `checkpoint-has-no-samples`, `samples-follow-any-mark` and `fork-forgotten-after-the-choice`.
+The planted bugs are `samples-not-compared`, `checkpoint-has-no-samples`, `samples-follow-any-mark`, `chain-of-entries-not-checked` and `fork-forgotten-after-the-choice`.
 
 **Cost.** Four more bytes in each entry, and a second checksum of it on the leader. Up to about 60 bytes in each message and frame, and about 2 KB in each checkpoint for a member that has been away for long.
 It is part of directory format 11 and peer protocol 7. Throughput was not measured.
@@ -26,7 +26,12 @@ Now that sample is kept and sent, and a replica also compares with the entries i
 At first the samples also followed every mark. In a group of five, a member that had heard of the fifth's later mark, but had none of those entries, made the others drop the samples before it. The fifth was then overwritten.
 The fix only keeps more checksums of replicated entries, at most twice as many, so it cannot raise a false alarm. It changes no format.
 
-**Who tried to break it.** Those runs were the author's. An independent check read it for false alarms and found none, nor did one stop a group in 3,000 random runs of other faults. It did not resume a majority itself.
+**Who tried to break it.** The first runs were the author's. An independent check read it for false alarms and found none, nor did one stop a group in 3,000 random runs of other faults. It did not resume a majority itself.
+
+A later check did, 2,000 times. In five runs all replicas ended sound, with different tables. The returning replica had one entry more, and its log began just where the others' ended, so it had no checksum to show there. After the vouches they applied its last entry on top of their false one.
+Now a replica gives up its files if a replicated entry names another predecessor than the one that it has applied. For that the chain must be exact, so a leader no longer makes an entry that Raft would refuse during a handover.
+The check proposed that fix, and its 2,000 runs then passed. The test is `the_history_that_is_kept_is_not_applied_on_top_of_the_other`.
+In one run, of five replicas, four went on waiting for an entry of the history that had been given up. That rig never uses `--even-if-behind`, which should end the wait. Nobody has checked that it does.
 
 ## What remains
 
@@ -38,6 +43,7 @@ These belong to [unseen-snapshot](unseen-snapshot.md). The replica is overwritte
   Expected to fail: `resumed_majority::a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyond_it`.
 
 If the returning replica has the longer history and has trimmed it, the samples may not meet. The others are then behind their marks, so they wait for a vouch as old disks do, and keep their files.
+The chain begins anew in each term. So, by reading, they could still take its entries on top of their own if its term ended at exactly their last index. A search of 108 short histories did not show that.
 
 **Tried for the first, and dropped.** A replica also compared the last entry of another's log, replicated or not, with its own sample at that position, and stopped if they differed. That kept the third.
 But one resumed leader, a mere minority, leaves the same entry behind, and its group then stopped until an operator chose. Three tests in `gone_back.rs` failed for that, as did one in `forks.rs`.
