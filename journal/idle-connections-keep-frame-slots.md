@@ -13,6 +13,7 @@ In the first case, another token's bursts now keep their connections. The hoarde
 
 **Cost.** A single token has 196,608 slots, where it had 262,144. If it uses them up, those of its connections that have some must reconnect, even busy ones.
 While slots are ample no connection is closed for them, since that would cut honest streams and help nobody.
+In surges over 40 HTTP/2 connections, none was cut, and the API's CPU for each call was the same within the noise (59 to 70 µs, against 58 to 73, in six runs each).
 
 **What stays.** A token that uses up its own slots can still cost its own bursts their connections, until the deadline. So can two tokens together, for everybody.
 

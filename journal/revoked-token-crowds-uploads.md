@@ -11,4 +11,4 @@ A connection that the token had earned is asked to close, and is closed after 5 
 
 **Cost.** A proxy that sends several tokens over one connection must connect again when the first of them is revoked.
 
-**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. It made no attempt at this bug in particular.
+**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. Another filled the budget with half-sent calls and streams of one token, on connections that another token had opened. Large commits went through as soon as the first was revoked.

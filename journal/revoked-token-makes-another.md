@@ -11,4 +11,4 @@
 
 **Cost.** One more read of the catalog for each new token.
 
-**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. It made no attempt at this bug in particular.
+**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. Another revoked 123 tokens with `admin`, each while it was making six more, as coordinators were paused at random. No token appeared after its maker's revocation had returned.

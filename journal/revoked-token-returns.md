@@ -13,4 +13,4 @@ Since any copy is now harmless, a creation is also sent again after silence.
 
 **Tried and dropped.** Never sending a creation twice, which fails it at every election, and relies on no message ever being repeated. A tombstone for each revoked token, which would fill the registry.
 
-**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. It made no attempt at this bug in particular.
+**Checked.** An independent check [raced commits with revocations](revoked-token-keeps-calls.md), and found nothing. Another revoked 456 tokens, some as soon as they were listed, while coordinators were paused at random. None came back. It did not delay single links.
