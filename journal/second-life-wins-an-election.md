@@ -10,10 +10,17 @@
 **Cause.** A floor is a term and an index, and in one term the longer log wins. The checksum of the follower's last entry was in its answer, but was compared only by a replica that still led.
 
 **Fix** (`crates/replica/src/forks.rs`). A leader's tag now names its seat. A replica that sees another's last entry differ from one that it wrote itself, and does not know to be replicated, has had two lives in that term.
-It sets its files aside and is rebuilt, and so can help to elect only a log that reaches the others' floor. A rejoining replica hears from a member of every quorum, so it sees the difference, or else gets a floor beyond its own log.
+A rejoining replica hears from a member of every quorum, so it sees that, or else gets a floor beyond its own log.
 
-**Tests.** `resumed::a_resumed_leader_is_not_elected_on_the_entries_of_its_second_life`, and the seed. The planted bug is `second-life-is-kept`.
+- If so many others lack everything of its present life that none of it can have been acknowledged, it sets its files aside and is rebuilt.
+- If that is not certain, it keeps its log, but does not stand for election unless another replica has the contradicted entry too. The others can compare their own logs.
 
-**Cost.** Four of the tag's 32 bits, within format 11. Such a replica now needs a copy of the table, and counts as an empty disk until it has one.
+**Tests.** In `resumed.rs`: `a_resumed_leader_is_not_elected_on_the_entries_of_its_second_life`, `nor_if_the_third_has_an_entry_that_may_be_of_either_life`, and the other way round. The seed is kept. The planted bug is `second-life-is-kept`.
 
-**What remains** belongs to [unseen-snapshot](unseen-snapshot.md). If the second life's entries reach another replica, that one holds them in good faith. Nobody can then tell which of the two histories was acknowledged, and the longer wins.
+**Cost.** Four of the tag's 32 bits, within format 11. A replica that is rebuilt counts as an empty disk until it has its copy. In the uncertain case the group waits until the others can elect one of themselves.
+That may need an operator, if one of them has rebooted or has an entry of the second life, and `status` shows only that there is no leader. Nothing of this can happen unless a leader's memory has gone back.
+
+**What failed, and who tried to break it.** The first fix always gave up the log. An independent check tried 180 histories in which the second life's entry was the acknowledged one. That fix lost it, or stopped the group, in 20 of the first 36.
+The check proposed the first rule above. Groups of five were only reasoned through.
+
+**What remains** belongs to [unseen-snapshot](unseen-snapshot.md). If the contradicted entry has reached another replica, that one holds it in good faith. Nobody can then tell which of the two histories was acknowledged, and the longer wins.

@@ -10,3 +10,5 @@ A lookup needs several reads, so requests timed out and began again.
 **Tests.** `cold::a_leader_whose_every_read_is_a_little_slow_hands_over`, and both seeds.
 
 **Cost.** A leader on a busy disk hands over sooner, at most once for each member in 30 s. Waits are counted in ticks of 25 ms, so reads of under about 80 ms still move nobody.
+
+**Who tried to break it.** An independent check read it, and ran 25 simulated mixes of cuts and sick disks. It found nothing, and did not try real disks.

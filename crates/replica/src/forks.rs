@@ -90,7 +90,7 @@ impl Replica {
     /// Another replica's log ends in this entry. A leader has every entry of its own term.
     pub(crate) fn note_last_entry(&mut self, last: Print) {
         let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.raft.term;
-        if self.has_a_false_entry_at(last) && self.has_written(last.position.index) {
+        if self.has_an_entry_of_a_second_life() {
             // The other may have been replicated before this leader went back. Its own may make the
             // longer log, which would reach its floor and win the next election.
             self.discard_log();
@@ -99,6 +99,35 @@ impl Replica {
         {
             self.doubt_disk("a follower has an entry from this leader that it knows nothing of");
         }
+    }
+
+    /// Whether a peer contradicts an entry that it wrote, and too few can have anything of this life for a majority.
+    /// Otherwise this life's entries may have been acknowledged, and the peer's never.
+    fn has_an_entry_of_a_second_life(&self) -> bool {
+        let links = || self.peers().map(|peer| &self.links[peer.0]);
+        links().any(|link| {
+            let Some(other) = link.last.filter(|&it| self.has_a_false_entry_at(it)) else {
+                return false;
+            };
+            // The two lives agree on what that peer knows to be replicated, and may part right after it.
+            let has_none = |end: &Print| end.position.index <= link.reach.end() || *end == other;
+            let without = links().filter_map(|it| it.last).filter(has_none).count();
+            self.has_written(other.position.index)
+                && self.links.len() - without < self.group.members.majority()
+        })
+    }
+
+    /// Whether a peer contradicts an entry that it wrote, and no other has this life's entry there. Then the
+    /// peer's may have been acknowledged, which the peers can tell from each other's logs. So it must not stand.
+    pub(crate) fn may_have_a_second_life(&self) -> bool {
+        let ends = || self.peers().filter_map(|peer| self.links[peer.0].last);
+        let is_own = |end: &Print| self.raft.store().print(end.position.index) == Some(*end);
+        ends().any(|other| {
+            let index = other.position.index;
+            self.has_a_false_entry_at(other)
+                && self.has_written(index)
+                && !ends().filter(is_own).any(|end| end.position.index >= index)
+        })
     }
 
     /// Whether it made that entry of its log itself, as the leader, in this life or an earlier one.

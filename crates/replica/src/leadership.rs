@@ -490,6 +490,7 @@ impl Replica {
             && timer.tick(raft.term)
             && self.standing.is_sound()
             && !self.lacks_a_marked_entry()
+            && !self.may_have_a_second_life()
         {
             self.leadership.stood = self.ticks;
             self.raft.campaign().expect("a member may stand");

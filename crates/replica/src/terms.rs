@@ -57,6 +57,13 @@ pub enum Fork {
     },
 }
 
+impl Reach {
+    /// The last index that it knows to be replicated.
+    pub fn end(self) -> u64 {
+        self.0[2]
+    }
+}
+
 impl Span {
     /// An index by which two histories that have these must have parted, if there is one.
     fn parting_from(&self, other: &Self) -> Option<u64> {

@@ -3,9 +3,10 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{NodeId, Outcome, Query, ReadRequest, ledger};
+use ledgerline_model::{GroupId, NodeId, Outcome, Query, ReadRequest, ledger};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::Doubt;
 use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::cluster::resumption::WallClock::{self, Behind, Right};
 use ledgerline_sim::{Time, ms, us};
@@ -202,44 +203,117 @@ fn but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot() {
     assert!(!sells_after_a_snapshot(true).unwrap(), "it is sold again");
 }
 
-/// `C2` leads, and goes back to before a sale that `C0` has, but does not know to be replicated. `C1` has none of it.
+/// `C2` leads, and goes back to before a sale that `C0` has, but does not know to be replicated. `C1` lacks it.
 /// Before it finds out, `C2` logs other entries in the same term, and so has the longest log.
+/// With `one_in_flight`, both followers have an earlier entry that neither knows to be replicated.
+fn is_not_elected_on_a_second_life(
+    entries: usize,
+    finds_out: bool,
+    one_in_flight: bool,
+) -> Result<()> {
+    let without_c1 = || {
+        let mut script = Script::new();
+        script.run_for(ms(1_000));
+        if one_in_flight {
+            script.hold(|(_, to), text| to == C2 && text.starts_with("Replica(GroupId(1)"));
+            let earlier = script.new_id(0);
+            script.send(C2, Ask::Resolve(earlier), ms(100));
+            script.run_for(ms(5));
+        }
+        script.cut(&[C1], &[C0, C2]);
+        script
+    };
+    let mut script = without_c1();
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().context(LOST_TRACK)?;
+    let sale = script.send(C2, sale, ms(1_000));
+    if one_in_flight {
+        script.run_for(ms(8));
+        script.cluster.network.cut(&[(C2, C0)]);
+        script.release();
+    }
+    script.hold(|_, text| text.contains("Finish("));
+    script.run_for(ms(8));
+    let answer = script.response(sale);
+    ensure!(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
+    script.lose_held();
+    script.cut(&[C2], &[&[C0], &SEATS[..], &PAYMENTS, &ORDERS].concat());
+    script.cluster.pause(C0);
+    script.cluster.thaw(without_c1().cluster.freeze(C2), Behind);
+    for _ in 0..entries {
+        let other = script.new_id(0);
+        script.send(C2, Ask::Resolve(other), ms(100));
+        script.run_for(ms(10));
+    }
+    if finds_out {
+        script.cluster.expose(C2);
+        script.run_for(ms(1));
+    } else {
+        script.cluster.cut_power(C2);
+    }
+    script.cluster.start(C2);
+    script.cluster.network.heal();
+    script.cut(&[C0], &[C1]);
+    script.cluster.resume_unaware(C0, ms(0));
+    script.run_for(ms(3_000));
+    script.does_not_deny(C2, id)?;
+    script.finish()
+}
+
 #[test]
 fn a_resumed_leader_is_not_elected_on_the_entries_of_its_second_life() -> Result<()> {
     for (entries, finds_out) in [(1, true), (3, true), (1, false), (3, false)] {
-        let without_c1 = || {
+        is_not_elected_on_a_second_life(entries, finds_out, false)
+            .with_context(|| format!("{entries} entries, {finds_out}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_if_the_third_has_an_entry_that_may_be_of_either_life() -> Result<()> {
+    is_not_elected_on_a_second_life(3, true, true)
+}
+
+/// The other way round: the first life's entry reached only `C0`, and nobody was told. The second life's was
+/// acknowledged with `C1`, but `C2` restarts before it has logged that, and hears `C0` first.
+#[test]
+fn a_resumed_leader_keeps_the_entries_of_its_second_life_if_they_may_have_been_acknowledged()
+-> Result<()> {
+    for (after, alone) in [(0, 0), (0, 600), (5, 3_000), (30, 600)] {
+        let before = || {
             let mut script = Script::new();
             script.run_for(ms(1_000));
-            script.cut(&[C1], &[C0, C2]);
             script
         };
-        let mut script = without_c1();
-        script.hold(|_, text| text.contains("Finish("));
-        let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
-        let id = sale.id().context(LOST_TRACK)?;
-        script.decide(C2, sale)?;
-        script.lose_held();
-        script.cut(&[C2], &[&[C0], &SEATS[..], &PAYMENTS, &ORDERS].concat());
+        let mut script = before();
+        script.cluster.has_lost_data = true;
+        script.cut(&[C2], &[&[C1], &SEATS[..], &PAYMENTS, &ORDERS].concat());
+        script.cluster.network.cut(&[(C0, C1), (C0, C2)]);
+        let [first, second] = [(); 2].map(|()| script.new_id(0));
+        script.send(C2, Ask::Resolve(first), ms(100));
+        script.run_for(ms(10));
         script.cluster.pause(C0);
-        script.cluster.thaw(without_c1().cluster.freeze(C2), Behind);
-        for _ in 0..entries {
-            let other = script.new_id(0);
-            script.send(C2, Ask::Resolve(other), ms(100));
-            script.run_for(ms(10));
-        }
-        if finds_out {
-            script.cluster.expose(C2);
-            script.run_for(ms(1));
-        } else {
-            script.cluster.cut_power(C2);
-        }
+        script.cluster.host(C0).doubt(GroupId(1), Doubt::Harmed);
+        script.cluster.host(C0).gone_back.insert(GroupId(1), u32::MAX);
+        script.cluster.thaw(before().cluster.freeze(C2), Behind);
+        script.cluster.network.heal();
+        script.cut(&[C0], &[C1, C2]);
+        let told = script.call(C2, Ask::Resolve(second), ms(200));
+        ensure!(matches!(told, Some(Response::Decided(_))), "{LOST_TRACK}");
+        script.run_for(ms(after));
+        script.cluster.crash(C2);
+        script.cluster.pause(C1);
         script.cluster.start(C2);
         script.cluster.network.heal();
-        script.cut(&[C0], &[C1]);
         script.cluster.resume_unaware(C0, ms(0));
-        script.run_for(ms(3_000));
-        script.does_not_deny(C2, id).with_context(|| format!("{entries} entries, {finds_out}"))?;
-        script.finish()?;
+        script.run_for(ms(alone));
+        script.cluster.resume_unaware(C1, ms(0));
+        script.run_for(ms(6_000));
+        let again = script.call(C2, Ask::Lookup(second), ms(3_000));
+        ensure!(
+            matches!(again, Some(Response::Decided(_))),
+            "it was told {told:?}, and now {again:?}"
+        );
     }
     Ok(())
 }
