@@ -13,12 +13,12 @@
 A rejoining replica hears from a member of every quorum, so it sees that, or else gets a floor beyond its own log.
 
 - If so many others lack everything of its present life that none of it can have been acknowledged, it sets its files aside and is rebuilt.
-- If that is not certain, it keeps its log, but does not stand for election unless another replica has the contradicted entry too. The others can compare their own logs.
+- If that is not certain, it keeps its log, but neither counts as sound nor stands for election, unless another replica has the contradicted entry too. The others can compare their own logs.
 
 **Tests.** In `resumed.rs`: `a_resumed_leader_is_not_elected_on_the_entries_of_its_second_life`, `nor_if_the_third_has_an_entry_that_may_be_of_either_life`, and the other way round. The seed is kept. The planted bug is `second-life-is-kept`.
 
 **Cost.** Four of the tag's 32 bits, within format 11. A replica that is rebuilt counts as an empty disk until it has its copy. In the uncertain case the group waits until the others can elect one of themselves.
-That may need an operator, if one of them has rebooted or has an entry of the second life, and `status` shows only that there is no leader. Nothing of this can happen unless a leader's memory has gone back.
+That may need an operator, if one of them has rebooted or has an entry of the second life, and `status` shows only that it is catching up. Nothing of this can happen unless a leader's memory has gone back.
 
 **What failed, and who tried to break it.** The first fix always gave up the log. An independent check tried 180 histories in which the second life's entry was the acknowledged one. That fix lost it, or stopped the group, in 20 of the first 36.
 The check proposed the first rule above. Groups of five were only reasoned through.
