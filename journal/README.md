@@ -45,6 +45,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
+- [resumed-leader-leaves-no-leader](resumed-leader-leaves-no-leader.md): A resumed leader can leave its group without a leader
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
@@ -157,6 +158,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [cold-commit-starves](cold-commit-starves.md): A large commit starved on a cold cache
 - [cold-replay-never-ends](cold-replay-never-ends.md): A replay never ended on a cold cache
 - [commits-delay-outcomes](commits-delay-outcomes.md): New commits delayed the outcomes of a backlog
+- [cut-off-leader-stays-in-its-roll-call](cut-off-leader-stays-in-its-roll-call.md): A decision leader that was cut off stayed in its roll call
 - [distant-client-starves-backlog](distant-client-starves-backlog.md): A distant client starved its own backlog
 - [distant-followers-keep-a-sick-leader](distant-followers-keep-a-sick-leader.md): Followers that were far apart kept a sick leader
 - [hand-back-in-mid-backlog](hand-back-in-mid-backlog.md): A group was handed back to its preferred leader in the middle of a backlog

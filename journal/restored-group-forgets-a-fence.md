@@ -40,4 +40,4 @@ A shard that lies can cost a decision group one election for each start of one o
 **Checked.** The same check found that its four tests pass, and that a liar could hold a rebooted group up unnamed by naming ever higher terms. Only its first answer now counts for that.
 In its 3,000 random restores of a decision group, two aborts were forgotten, of which no shard keeps a trace.
 
-Another independent check attacked the late answer. In 12 restores that had lost a sale, the group halted, and committed again after the documented vouches. It found the coordinators outside the group. Nobody has attacked that last fix.
+Another independent check attacked the late answer. In 12 restores that had lost a sale, the group halted, and committed again after the documented vouches. It found the coordinators outside the group. It then read that last fix for harmless faults, and found nothing. Its 12 cases pass.

@@ -18,9 +18,9 @@ A rejoining replica hears from a member of every quorum, so it sees that, or els
 **Tests.** In `resumed.rs`: `a_resumed_leader_is_not_elected_on_the_entries_of_its_second_life`, `nor_if_the_third_has_an_entry_that_may_be_of_either_life`, and the other way round. The seed is kept. The planted bug is `second-life-is-kept`.
 
 **Cost.** Four of the tag's 32 bits, within format 11. A replica that is rebuilt counts as an empty disk until it has its copy. In the uncertain case the group waits until the others can elect one of themselves.
-That may need an operator, if one of them has rebooted or has an entry of the second life, and `status` shows only that it is catching up. Nothing of this can happen unless a leader's memory has gone back.
+That [may need an operator](resumed-leader-leaves-no-leader.md), if one of them has rebooted or has an entry of the second life, and `status` shows only that it is catching up. Nothing of this can happen unless a leader's memory has gone back.
 
 **What failed, and who tried to break it.** The first fix always gave up the log. An independent check tried 180 histories in which the second life's entry was the acknowledged one. That fix lost it, or stopped the group, in 20 of the first 36.
-The check proposed the first rule above. Groups of five were only reasoned through.
+The check wrote the first rule above, and lost no outcome in 288 histories with the final fix. Groups of five were only reasoned through.
 
 **What remains** belongs to [unseen-snapshot](unseen-snapshot.md). If the contradicted entry has reached another replica, that one holds it in good faith. Nobody can then tell which of the two histories was acknowledged, and the longer wins.

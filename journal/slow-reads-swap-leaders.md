@@ -21,4 +21,4 @@ A follower with no table on disk at first tried a read too. That told it nothing
 `a_group_elects_a_leader_on_any_disks_on_which_the_last_one_served` met a sync of 3.6 s and timed out. That test is unchanged, and its set-up still depends on those choices.
 
 **Who tried to break it.** An independent check tried 25 mixes of a cut with slow and hung disks. One stopped a shard for as long as the cut lasted: the only follower got the group, took its own trial read for a stall, gave the group back, and was never chosen again.
-A leader now counts a trial read only once a request waits for it. `cold::a_decision_leader_that_is_cut_off_gives_way_to_the_only_follower_though_that_cannot_read` shows that.
+A leader now counts a trial read only once a request waits for it. `cold::a_decision_leader_that_is_cut_off_gives_way_to_the_only_follower_though_that_cannot_read` shows that. The check wrote that change itself.

@@ -1,6 +1,7 @@
 # A majority of old disks that nothing contradicts
 
 Open, and no fix is possible. If a majority of a group is restored from backups, and no replica or shard that answers knows better, the commits since the backups are silently gone.
+So are aborts, of which no shard knows: in 3 of 1,000 simulated restores of a decision group, an id that had been aborted was sent again and committed.
 
 Every machine that is heard then holds what it would after a power cut at the time of the backup. From that the cluster must resume by itself.
 

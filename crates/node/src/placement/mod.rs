@@ -213,8 +213,10 @@ impl Placement {
         let Some(group) = topology.groups().get(usize::from(id.0)) else { return };
         let is_member = group.members.contains(&from);
         match (signal, role.replica(id)) {
-            // One that doubts its disk is of no use to anyone.
-            (Signal::Ping(sent), Some(replica)) if replica.term().is_some() => {
+            // One that doubts its disk is of no use to anyone, except that a shard's answers roll calls.
+            (Signal::Ping(sent), Some(replica))
+                if replica.term().is_some() || is_shard(group) && !is_member =>
+            {
                 let (held_ms, leads) = (whole_ms(self.cpu.longest_hold()), replica.is_serving());
                 let disk_ms = self.replicas[&id].log.ms;
                 self.signals.push((from, id, Signal::Pong { sent, held_ms, disk_ms, leads }));

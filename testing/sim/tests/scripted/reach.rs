@@ -1,11 +1,14 @@
 //! Leaders that stay where they are, because moving would do harm.
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId};
+use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, Shape, Time, ms};
 
-use crate::{C0, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 /// A cluster whose last decision group shares no node with the first, or with the catalog.
 struct StandIn {
@@ -136,5 +139,26 @@ fn a_decision_leader_stays_while_votes_come_and_pongs_queue_behind_them() -> Res
     script.run_for(ms(2_500));
     ensure!(script.cluster.leader(decision) != Some(C2), "{LOST_TRACK}");
     script.release();
+    script.finish()
+}
+
+/// After a power cut each shard has an empty disk, and waits for an operator. Outcomes need only their roll call.
+#[test]
+fn a_decision_leader_that_is_cut_off_from_shards_which_doubt_their_disks_hands_over() -> Result<()>
+{
+    let mut script = Script::new();
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().context(LOST_TRACK)?;
+    script.decide(C0, sale)?;
+    script.run_for(ms(1_000));
+    let topology = script.setup.topology.clone();
+    topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    for shard in topology.shards() {
+        script.cluster.swap_files(shard.members[1], shard.id, Directory::default());
+    }
+    script.cut(&[C2], &[SEATS, PAYMENTS, ORDERS].concat());
+    topology.nodes().for_each(|node| script.cluster.start(node));
+    let answer = script.call(C0, Ask::Resolve(id), ms(5_000));
+    ensure!(matches!(answer, Some(Response::Decided(_))), "it got {answer:?}");
     script.finish()
 }

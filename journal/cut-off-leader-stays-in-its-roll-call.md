@@ -1,0 +1,13 @@
+# A decision leader that was cut off stayed in its roll call
+
+**How it showed.** In the simulator's `slog` seed 186608024256, no outcome could be had for as long as the run lasted. After a power cut every shard had an empty disk, and waited for an operator.
+The decision group's leader was cut off from all the store nodes, and its two followers were not.
+
+**Cause.** A rebooted decision group serves once it has [heard from every shard](restored-group-answers-too-soon.md), and a replica that doubts its disk answers that roll call. But it answered no ping.
+So the followers seemed to reach no more than their leader did, and it kept the group.
+
+**Fix** (`crates/node/src/placement/mod.rs`). A shard's replica answers pings from outside its group even while it doubts its disk. Its own group still counts it as away.
+
+**Tests.** `reach::a_decision_leader_that_is_cut_off_from_shards_which_doubt_their_disks_hands_over`, and the seed.
+
+**Cost.** A few more small messages while a replica rejoins.
