@@ -65,8 +65,8 @@ def test_recorder(name, tmp_path, capsys):
 
 @known_issue("bursts-clear-slowly", always=False)
 def test_search():
-    if len(os.sched_getaffinity(0)) < 24:
-        pytest.skip("four runs side by side need 24 cores")
+    if len(os.sched_getaffinity(0)) < 12:
+        pytest.skip("each run needs six cores, and four in turn would take too long")
     command = ["cargo", "xtask", "search", "--runs", "4"]
     ran = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     print(ran.stdout, ran.stderr)
