@@ -11,3 +11,10 @@ So the followers seemed to reach no more than their leader did, and it kept the 
 **Tests.** `reach::a_decision_leader_that_is_cut_off_from_shards_which_doubt_their_disks_hands_over`, and the seed.
 
 **Cost.** A few more small messages while a replica rejoins.
+
+**Who tried to break it.** An independent check read it, and found no way to a wrong answer, since pings only steer who leads. It named three gaps, none of which has been reproduced or has a test.
+All need a cut while shards wait for an operator:
+
+- A preferred leader that is cut off gets its group back after its rest of 30 s or more, and loses it again.
+- An empty replica answers pings but not roll calls, so a leader that is partly cut off can still stay.
+- New with this fix: a leader that is cut off from one healthy shard stays, if its followers are cut off from two that doubt their disks.

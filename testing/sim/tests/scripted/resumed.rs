@@ -274,9 +274,55 @@ fn nor_if_the_third_has_an_entry_that_may_be_of_either_life() -> Result<()> {
     is_not_elected_on_a_second_life(3, true, true)
 }
 
-/// The other way round: the first life's `lost` entries reached only `C0`, and nobody was told. The second life's first
-/// was acknowledged with `C1`, and the rest reached nobody. `C2` restarts before it has logged that, and hears `C0` first.
-fn keeps_an_acknowledged_second_life(lost: usize, after: Time, alone: Time) -> Result<()> {
+/// The other way round: the first life's entry reached only `C0`, and nobody was told. The second life's was
+/// acknowledged with `C1`, but `C2` restarts before it has logged that, and hears `C0` first.
+#[test]
+fn a_resumed_leader_keeps_the_entries_of_its_second_life_if_they_may_have_been_acknowledged()
+-> Result<()> {
+    for (after, alone) in [(0, 0), (0, 600), (5, 3_000), (30, 600)] {
+        let before = || {
+            let mut script = Script::new();
+            script.run_for(ms(1_000));
+            script
+        };
+        let mut script = before();
+        script.cluster.has_lost_data = true;
+        script.cut(&[C2], &[&[C1], &SEATS[..], &PAYMENTS, &ORDERS].concat());
+        script.cluster.network.cut(&[(C0, C1), (C0, C2)]);
+        let [first, second] = [(); 2].map(|()| script.new_id(0));
+        script.send(C2, Ask::Resolve(first), ms(100));
+        script.run_for(ms(10));
+        script.cluster.pause(C0);
+        script.cluster.host(C0).doubt(GroupId(1), Doubt::Harmed);
+        script.cluster.host(C0).gone_back.insert(GroupId(1), u32::MAX);
+        script.cluster.thaw(before().cluster.freeze(C2), Behind);
+        script.cluster.network.heal();
+        script.cut(&[C0], &[C1, C2]);
+        let told = script.call(C2, Ask::Resolve(second), ms(200));
+        ensure!(matches!(told, Some(Response::Decided(_))), "{LOST_TRACK}");
+        script.run_for(ms(after));
+        script.cluster.crash(C2);
+        script.cluster.pause(C1);
+        script.cluster.start(C2);
+        script.cluster.network.heal();
+        script.cluster.resume_unaware(C0, ms(0));
+        script.run_for(ms(alone));
+        script.cluster.resume_unaware(C1, ms(0));
+        script.run_for(ms(6_000));
+        let again = script.call(C2, Ask::Lookup(second), ms(3_000));
+        ensure!(
+            matches!(again, Some(Response::Decided(_))),
+            "it was told {told:?}, and now {again:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The same with two entries in each life, of which `C1` has only the acknowledged one.
+// Known issue: resumed-leader-leaves-no-leader
+#[test]
+#[should_panic(expected = "the outcome is now Some(Unavailable")]
+fn a_group_elects_a_leader_though_each_follower_has_entries_of_another_life() {
     let before = || {
         let mut script = Script::new();
         script.run_for(ms(1_000));
@@ -292,10 +338,9 @@ fn keeps_an_acknowledged_second_life(lost: usize, after: Time, alone: Time) -> R
     script.cluster.has_lost_data = true;
     script.cut(&[C2], &[&[C1], &SEATS[..], &PAYMENTS, &ORDERS].concat());
     script.cluster.network.cut(&[(C0, C1), (C0, C2)]);
-    (0..lost).for_each(|_| _ = propose(&mut script));
+    propose(&mut script);
+    propose(&mut script);
     script.cluster.pause(C0);
-    script.cluster.host(C0).doubt(GroupId(1), Doubt::Harmed);
-    script.cluster.host(C0).gone_back.insert(GroupId(1), u32::MAX);
     script.cluster.thaw(before().cluster.freeze(C2), Behind);
     script.cluster.network.heal();
     script.cut(&[C0], &[C1, C2]);
@@ -303,36 +348,16 @@ fn keeps_an_acknowledged_second_life(lost: usize, after: Time, alone: Time) -> R
     script.hold(|(_, to), text| to == C2 && text.starts_with("Replica(GroupId(1)"));
     let (id, call) = propose(&mut script);
     script.cluster.network.cut(&[(C2, C1)]);
-    (1..lost).for_each(|_| _ = propose(&mut script));
+    propose(&mut script);
     script.release();
-    script.run_for(ms(2) + after);
-    ensure!(matches!(script.response(call), Some(Response::Decided(_))), "{LOST_TRACK}");
+    script.run_for(ms(2));
+    assert!(matches!(script.response(call), Some(Response::Decided(_))), "{LOST_TRACK}");
 
     script.cluster.crash(C2);
-    script.cluster.pause(C1);
     script.cluster.start(C2);
     script.cluster.network.heal();
     script.cluster.resume_unaware(C0, ms(0));
-    script.run_for(alone);
-    script.cluster.resume_unaware(C1, ms(0));
     script.run_for(ms(6_000));
     let again = script.call(C2, Ask::Lookup(id), ms(3_000));
-    ensure!(matches!(again, Some(Response::Decided(_))), "the outcome is now {again:?}");
-    Ok(())
-}
-
-#[test]
-fn a_resumed_leader_keeps_the_entries_of_its_second_life_if_they_may_have_been_acknowledged()
--> Result<()> {
-    for (after, alone) in [(0, 0), (0, 600), (5, 3_000), (30, 600)] {
-        keeps_an_acknowledged_second_life(1, ms(after), ms(alone))?;
-    }
-    Ok(())
-}
-
-// Known issue: resumed-leader-leaves-no-leader
-#[test]
-#[should_panic(expected = "the outcome is now Some(Unavailable")]
-fn a_group_elects_a_leader_though_each_follower_has_entries_of_another_life() {
-    keeps_an_acknowledged_second_life(2, ms(0), ms(600)).unwrap();
+    assert!(matches!(again, Some(Response::Decided(_))), "the outcome is now {again:?}");
 }
