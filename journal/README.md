@@ -47,6 +47,7 @@ One page for each. See also [the rule for old disks](old-disks.md), [the clients
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
 - [resumed-leader-leaves-no-leader](resumed-leader-leaves-no-leader.md): A resumed leader can leave its group without a leader
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
+- [buyers-give-up-after-a-pause](buyers-give-up-after-a-pause.md): Buyers gave up long after a pause at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry

@@ -3,7 +3,7 @@
 **This is open.** It costs time, and has given no wrong answer.
 
 **How it shows.** [The search for collapses](../docs/testing.md#collapses-cargo-xtask-search) offers a small cluster two to four times what it can carry, for a few seconds, and demands a p99 of 250 ms from five seconds afterwards.
-Before the fixes, 31 of 128 seeds failed. After them, on a crowded machine, [10 of 16 did](../docs/test-records.md#bursts-and-surges-after-the-fixes-for-overload).
+Before the fixes, 31 of 128 seeds failed. After them, on a crowded machine, [10 of 16 did](../docs/test-records.md#bursts-and-surges-after-the-fixes-for-overload). On the final nodes, three of the first four did.
 
 **Cause.** It has not been found for these seeds. The buyers of the burst go on trying after it, and they share six cores with the cluster.
 

@@ -1004,3 +1004,10 @@ It noted one loss: on such a machine, a read that does several times too much wo
 ## Other changes with the last fixes
 
 An independent check found these as strict. The planted `restored-group-stays-in-its-term` now takes out both ways of believing a shard, since the new one covered for the old. The unit tests of samples say that their marks are of their own history, as they were taken to be.
+
+## Who stays broken, when an ambush strikes during the choice
+
+Before it demands the five seconds, the simulator picks nodes that stay broken, and leaves each group a majority whose disks are not in question. Its questions give nodes turns, in which an ambush can strike.
+In `cold` seed 100613596806 one cut a replica's power after another of its group had been picked. That is [a wait that cannot be avoided](rebooted-replica-waits.md), so the check had broken its own premise.
+The picks are now looked at again at the end, without a question, and one that is needed is healed. Every other run is the same, and the seed is kept.
+An independent check agreed that the old check was wrong. It found that a first version moved the random choices and could heal a node too many, and proposed this one.

@@ -22,7 +22,7 @@ a damaged log would pass for a short one. More frequent checkpoints would make t
 
 [Shards' inquiries could bury a backlog](inquiries-bury-an-overload.md), which may be why sales stayed low after a power cut. That is fixed too.
 [A coordinator's work grew with the square of a backlog](short-pause-jams-commits.md), also when it applied its log again at a start. That is fixed as well.
-With these fixes the recorder's power cut at the peak [passed once](../docs/test-records.md), on a quiet machine. One run does not show that the bug is gone.
+With these fixes the recorder's power cut at the peak [passed once](../docs/test-records.md), on a quiet machine. In [the last whole check](../docs/test-records.md#the-check-of-the-promises-on-6f9ad01) it failed again: locks took 5.4 s to clear, a resend 5.2 s, and sales stayed under half for 7.1 s.
 
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 

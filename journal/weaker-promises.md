@@ -27,4 +27,4 @@
 | S22 | Writes wait for a copy or for merges | [Open](writes-wait-for-copies-and-merges.md). |
 | S23 | A leader that is short of CPU is deposed | [Open](short-of-cpu-is-deposed.md): it cannot be told from one that has stopped. |
 | S24 | Starved backlogs and reads | Fixed for [distant clients](distant-client-starves-backlog.md) and [abandoned reads](read-outlives-client.md). Also for [clients that just retry](retries-outlast-the-surge.md). |
-| S25 | Not checked at the peak | It was, on `714682b`. The fixes have been checked at a fifth of it, and at the peak only for a power cut. |
+| S25 | Not checked at the peak | It was, [before and after the fixes](../docs/test-records.md#the-latest-results). No answer was wrong, and two faults missed their times. |

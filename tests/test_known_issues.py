@@ -39,6 +39,10 @@ RECORDED = {
         "RATE=1.0 SHAPE=brambleway REPLICAS=5 LAYOUT=init DISK=20G FAULTS=^power:",
         "outcome-5s|unlock-5s|resend-5s|resumes",
     ),
+    "buyers-give-up-after-a-pause": (
+        "RATE=1.0 SHAPE=brambleway REPLICAS=5 LAYOUT=init DISK=20G FAULTS=^pause:everything",
+        "resumes",
+    ),
 }
 
 

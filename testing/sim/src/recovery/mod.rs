@@ -110,6 +110,15 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
             minority.push(node);
         }
     }
+    // A question gives a node a turn, in which an ambush may have cut its power. This asks none.
+    for node in minority.clone() {
+        let is_needed = topology.groups_of(node).any(|group| {
+            let others = group.members.into_iter().filter(|it| !minority.contains(it));
+            let counted = others.filter(|&it| !cluster.host(it).doubts.contains_key(&group.id));
+            counted.count() < group.members.majority()
+        });
+        minority.retain(|&it| it != node || !is_needed);
+    }
     minority
 }
 
