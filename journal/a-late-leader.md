@@ -30,7 +30,7 @@ Without that, `late-followers-go-round` shows a group that commits nothing. [Lar
   what they could carry, that gave 4 and 4 elections in two runs, against 1 and 0 with lateness ignored. Counting the wait for a core as well gave 4 and 0, two of them handovers.
 - **That one threshold suits heartbeats and pre-votes.** A heartbeat's echo includes the wait for that heartbeat, and a pre-vote's does not. With members 325 to 350 ms apart,
   each found its leader late and itself timely: an independent attack counted 69 elections in 65 simulated seconds. A pre-vote must now be answered within 200 ms, and eleven
-  round trips from 250 to 400 ms gave none. So followers that were over 200 ms from each other did not replace a late leader, [until they compared](distant-followers-keep-a-sick-leader.md).
+  round trips from 250 to 400 ms gave none. So followers that were over 200 ms from each other did not replace a late leader, [until they compared](bugs/distant-followers-keep-a-sick-leader.md).
 - **That the starved leader had the same trouble as the one behind a queue.** It was seldom late for long enough. Its health, logged in each round, showed the cause: it waited
   100 to 500 ms and its followers under 15 ms, but the policy ignored any follower that queued for a core twice as long as it worked. On one shared machine nearly all do.
   That exemption is gone, since a follower is already judged by what its machine would do with the leader's work. Proof against a slow leader now takes four rounds there too, not eight.

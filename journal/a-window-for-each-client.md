@@ -38,14 +38,14 @@ machines of 8 cores. The variants were environment switches in throwaway builds,
 | 125 ms, overtaking after 1.5 s | | 2 of 9 |
 | 250 ms, overtaking after 1.5 s, old calls only while a quarter is taken | 0 of 20, worst 2.2 s | 2 of 9 |
 | The same, but old calls have a third of the window to themselves, and admission sheds once a lane's wait has *grown* by 100 ms (`812a4a1`) | 0 of 20, worst 2.2 s | 3 |
-| **Old calls only while half is taken, and admission sheds only once a wait runs out** | [final results](../docs/test-records.md) | |
+| **Old calls only while half is taken, and admission sheds only once a wait runs out** | [final results](runs/fault-tests.md) | |
 
 An independent review showed that a quarter starves old calls wherever a call takes over 62 ms, since new ones alone fill it. With half, that begins at 125 ms, and
-**remains a known loss** where the cluster is slow, though [no longer where the client is far](distant-client-starves-backlog.md). The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
+**remains a known loss** where the cluster is slow, though [no longer where the client is far](bugs/distant-client-starves-backlog.md). The review also found that callers with short timeouts were served just as they left, and that a `resolve` could queue behind a crowd of repeats.
 
 `812a4a1` then failed after a 10 s outage of one shard, in four runs of four on 8 cores: newcomers' p99 stayed over a second for 15 s or more. Without the rule about a growing wait it
 recovered. The rule shed clients that were keeping to their windows, so two controllers were correcting each other. The price of removing it is that clients who ignore
-their windows could cause waits of 1.25 s for the first 3 s of an overload, [until that was foreseen](overload-is-noticed-late.md).
+their windows could cause waits of 1.25 s for the first 3 s of an overload, [until that was foreseen](bugs/overload-is-noticed-late.md).
 
 An independent attack found that the first formula, an equal share of the total and of what was free, starved a busy client on an idle cluster. 200 other clients with one call each on a hot
 key were enough, and 55% of its commits ended unknown. A window is now never below seven eighths of what its own stream was lately served. Calls that wait for a key also

@@ -32,4 +32,4 @@ lost its disk also skips, and still counts as lost until it has a table.
 **Evidence.** The scripts in `testing/sim/tests/scripted/hollow.rs` hold back every chunk, so they
 stand for a table of any size. In the first 3,000 seeds a hollow replica was elected in 116 and
 turned to its other peer in 160. One of them failed: see
-[the bugs](bugs-found-by-simulation.md#in-the-repairs).
+[the bugs](bugs/bugs-found-by-simulation.md#in-the-repairs).

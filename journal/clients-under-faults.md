@@ -17,8 +17,8 @@ be, and a value must be that of the run which committed. Ids that went over HTTP
 and must get one reply each, with the same outcome. A fault lasts until so many purchases have ended, so a slow machine changes no
 verdict. Each test fails if its faults never left some kind of call in doubt.
 
-**Found.** Nothing, in the first eleven runs. They were written after the fixes of [forks](forked-client-swaps-answers.md) and
-[saved ids](saved-id-returns-wrong-value.md). On the earlier Python client the test stopped at once, because an `AsyncClient`
+**Found.** Nothing, in the first eleven runs. They were written after the fixes of [forks](bugs/forked-client-swaps-answers.md) and
+[saved ids](bugs/saved-id-returns-wrong-value.md). On the earlier Python client the test stopped at once, because an `AsyncClient`
 could not be used in a second event loop.
 
 **Not covered.** Links between nodes are not cut here: a paused node stands in for that. Nor is the cluster secure.

@@ -8,7 +8,7 @@ block is not cached, Linux begins to read it and says so, and the lookup fails w
 reads under way, and we need no pool of threads: one lane waits for them, 128 at a time, for the oldest requests first.
 
 - **A branch** gives up its claims and its place in any queue, and is evaluated afresh. After its first miss it goes on only to
-  find the others. Nothing that it found then is used, so there is nothing to validate. The blocks that were fetched for it [are kept](cold-commit-starves.md).
+  find the others. Nothing that it found then is used, so there is nothing to validate. The blocks that were fetched for it [are kept](bugs/cold-commit-starves.md).
 - **A read** goes on from its last row. At each miss it also looks up its next 16 queries, so that their blocks come together.
   The first version looked each up once, which fetched only its filter. The simulator's seed 527 then had a read that never met its deadline.
   That fix was half of the cause, and the seed soon failed again: a long scan took one block at a time. It now asks for the next 16 too,
@@ -16,7 +16,7 @@ reads under way, and we need no pool of threads: one lane waits for them, 128 at
   They still stopped at the end of a run, and each further run cost four waits: its index, its filter, its first block and the rest (seed 17086064616).
   The 16 are now counted through the whole layer, and a scan does not ask the filter about a run's last family. In `table/tests/cold.rs`,
   a scan through 74 short runs waited 296 times, and now waits 28 times. That test is the evidence, since the change also alters the seed's history.
-- **A lookup** that misses in one layer asks the older ones too, [until a filter says yes](cold-cache-stops-checkouts.md), so it takes three rounds of the disk however many there are. Before that, seed 182
+- **A lookup** that misses in one layer asks the older ones too, [until a filter says yes](bugs/cold-cache-stops-checkouts.md), so it takes three rounds of the disk however many there are. Before that, seed 182
   missed the five-second bound: a decision leader with a slow disk read one filter after another.
 - **A replay** must keep its order. While one commit waits, the leader evaluates the later ones and throws the results away.
 - **A request about an old id** is set aside at its decision leader before anything is done for it. A new id reads nothing. This was not timed.
@@ -49,7 +49,7 @@ read the evicted blocks one at a time, which made it longer still. A fetch is no
 | A pool of threads that read | The kernel already has the reads under way. |
 | `io_uring` | It is often forbidden in containers, and the warm path would change too. |
 | Trying again on a timer, with no lane | A sector that cannot be read would never be reported. |
-| A cache of blocks of our own | It would need a budget beside the page cache's. [Each branch now keeps its own blocks](cold-commit-starves.md) instead. |
+| A cache of blocks of our own | It would need a budget beside the page cache's. [Each branch now keeps its own blocks](bugs/cold-commit-starves.md) instead. |
 | Keeping a branch's claims while it waits | Keys would be held for as long as the disk is slow, and two such branches could block each other. |
 
 ## What still blocks

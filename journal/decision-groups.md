@@ -43,7 +43,7 @@ With twelve coordinators on twelve machines, four groups leave eight machines ne
 | 11 | 5 | 25 / 81 / 116, 29 / 83 / 122 | |
 
 **Decision.** `init` gives each coordinator's host one group to lead. The gain at the peak is modest, but the cluster's best rate rises by nearly half, and a failed leader holds up an eleventh of the buyers
-and not a quarter. Local shapes kept four, because on one machine the groups share the cores. They [now have the same groups](coordinator-majority-is-not-enough.md) as real clusters.
+and not a quarter. Local shapes kept four, because on one machine the groups share the cores. They [now have the same groups](bugs/coordinator-majority-is-not-enough.md) as real clusters.
 
 `init` also chooses five replicas wherever they fit. Only five keep the promise of five seconds when any two of twelve coordinators fail. **Wrong guess:** that they cost nothing. With four groups that held, since the extra followers
 ran on idle machines. With eleven every machine leads and follows, and the median rises by about a quarter. We ranked the promise above that. Later runs in turns, on `97ab23f`, showed no clear difference: medians of 17, 26 and 20 ms with five, and 20 and 19 with three.

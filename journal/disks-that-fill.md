@@ -26,7 +26,7 @@ A shard aborts as `disk_full`. A decision group gives no outcome at all, since a
 **When the reserve is gone,** a write waits and is tried again. To the replica that is a stalled disk, which it handles already, so there is no new state. A failed *sync* still ends the node.
 
 **Repair without room for two tables.** A replica that has been offered a table, and cannot fit it, first deletes its own old table and what it has set aside. A majority has
-applied more than those hold. That was [too quick](repair-deletes-last-good-copy.md), and after a vouch it was [never done](vouch-stops-later-copies.md).
+applied more than those hold. That was [too quick](bugs/repair-deletes-last-good-copy.md), and after a vouch it was [never done](bugs/vouch-stops-later-copies.md).
 
 **Pages.** The usual design gives each stretch of blocks its own small filter. A lookup would then search the index of every layer before it could ask the filter, and
 [cache misses](cache-misses.md) are what a shard's time goes on. We keep one filter for each file, and cut it into pages by hash. With the pages in memory, a lookup
@@ -41,5 +41,5 @@ Both numbers are multiples of the 48 layers that a follower lets pile up, and we
 - Nothing here had been measured on a table of many gigabytes. [It has been since](a-memory-budget.md).
 - A block or page that is not in the page cache is still read on the core thread.
 - A replica that missed more than 64 MiB of log still copied the whole table. [That is fixed](catching-up-from-the-log.md).
-- A leader that is short of disk while its followers are not led on until its disk was quite full. [That is fixed](garbage-fills-a-follower.md).
-- Scrubbing read through the page cache. [That is fixed](scrub-reads-the-cache.md).
+- A leader that is short of disk while its followers are not led on until its disk was quite full. [That is fixed](bugs/garbage-fills-a-follower.md).
+- Scrubbing read through the page cache. [That is fixed](bugs/scrub-reads-the-cache.md).

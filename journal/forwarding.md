@@ -46,7 +46,7 @@ was busy with new commits. So we compared these, on the 231 hardest runs of seed
 | **Seven places in eight** | 11 | 0 | 4.6 s | 4.4 s |
 | And the leader sheds commits while a sixteenth of its room is cancellations | 5 | 0 | 4.1 s | 3.5 s |
 
-The last was left out. It is another rule, and delayed the first new commit to 4.1 s. It is the next thing to try if seeds are late again. [They were](commits-delay-outcomes.md).
+The last was left out. It is another rule, and delayed the first new commit to 4.1 s. It is the next thing to try if seeds are late again. [They were](bugs/commits-delay-outcomes.md).
 
 **The margin is thin.** The slowest runs have thousands of ids in doubt, which stand for
 several hundred thousand on real machines. The promise depends on capacity: a leader cannot decide more ids in five seconds than it has time for.

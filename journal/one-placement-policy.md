@@ -27,7 +27,7 @@ The first three were argued, not built.
 | The core thread queues behind the node's own API threads. | Their CPU time is subtracted, and then as much as it worked. |
 | A burst fills the leader's table before its followers'. | A full table counts only once a single checkpoint has kept it so for 500 ms. The first draft moved leaders for this in simulated bursts. |
 | The disk is full of the leader's writes. | Followers write the same bytes. |
-| The network card is full, or a quota is spent. | It cannot be seen beforehand. A replica that was well as soon as it followed stays the next time, [if its successor was outdone too](starved-winner-keeps-its-groups.md), so a group changes leader at most once for each member in 30 s. |
+| The network card is full, or a quota is spent. | It cannot be seen beforehand. A replica that was well as soon as it followed stays the next time, [if its successor was outdone too](bugs/starved-winner-keeps-its-groups.md), so a group changes leader at most once for each member in 30 s. |
 
 ## What the drafts got wrong
 

@@ -12,7 +12,7 @@ Each such vouch was recorded in 2,164 runs (400 seeds from 777000), with the sta
 | 15 | The group had a leader. | No. |
 
 **The last row is fixed.** Those groups were not excused from anything, but the vouch could hide a replica that never rejoins. The simulator now vouches only where there is no leader. In most of them a rebooted replica
-[waited for another's copy](reboot-waits-for-a-copy.md), which it no longer does.
+[waited for another's copy](bugs/reboot-waits-for-a-copy.md), which it no longer does.
 
 **The first two rows are slack, and not a necessity.** While a majority of the disks are good, those groups could go on by themselves and lose nothing: all have answered, and only a minority is known to be bad. They wait because one more
 old disk would lose commits unnoticed, just when people restore backups. `714682b` waited there too, and no case may become less safe.

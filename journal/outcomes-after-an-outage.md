@@ -17,7 +17,7 @@ clock can still only hold the horizon back.
 `6d97618` subtracts from each id's date the time that the period had already lasted.
 
 **A second mistake.** An independent attack put the leader's clock and the period's only id a year ahead together. The horizon followed them, and locked the group out for a year.
-For a while a period therefore made up at most half of the retention, which only slowed that down. Now [no single clock has a say](fast-clock-expires-outcomes.md), and a lag is made up at once again.
+For a while a period therefore made up at most half of the retention, which only slowed that down. Now [no single clock has a say](bugs/fast-clock-expires-outcomes.md), and a lag is made up at once again.
 
 **A third mistake.** That was weaker than before where *most* clocks and all the ids were wrong across a restart, since no leader has then seen the jump. One period of it locked the group out, and after a quiet spell, a moment of it could.
 Periods no longer have fixed ends. The horizon goes by the earliest estimate of the last 1.6 to 1.9 periods, and makes up no lag of over half a period unless the estimates go back so far. The state in a checkpoint has a new format.

@@ -6,7 +6,7 @@ a crash, and deleted them. Done on all three replicas, that destroyed the shard.
 
 **Decision.** A start deletes a file only on proof, which is a witness that agrees with the log.
 Without it, files are renamed, and they are removed only when the group has made up for them, or
-[a checked copy needs their room](repair-deletes-last-good-copy.md).
+[a checked copy needs their room](bugs/repair-deletes-last-good-copy.md).
 
 **Why it was missed.** The simulator harms one replica of a group at a time, or puts back whole old
 directories. The fuzzer did delete files, but from one replica, and the other two then rebuilt it. Every
@@ -20,7 +20,7 @@ cluster, rightly, gave none.
 | A run that the log does not name is waste. | The table. | Set aside, unless the witness vouches for the log. |
 | A log that reads without a gap is whole. | After a reboot, with only its newest file deleted: the newest runs. | Every frame says how many files the log has. With fewer, the replica counts as having lost data. |
 | The name `damaged-run-0` is free. | What an earlier damage had set aside, if a second came before the repair. | Each occasion has a number. |
-| A replica that is sound has been repaired. | Everything set aside, when an operator vouched for the empty directory that took its place. The third replica then caught up with the empty ones, and deleted its files too. | A vouch for a replica that has lost data is remembered by the whole group, which then [keeps what it had set aside](vouch-stops-later-copies.md). |
+| A replica that is sound has been repaired. | Everything set aside, when an operator vouched for the empty directory that took its place. The third replica then caught up with the empty ones, and deleted its files too. | A vouch for a replica that has lost data is remembered by the whole group, which then [keeps what it had set aside](bugs/vouch-stops-later-copies.md). |
 | A record or an identity that cannot be decoded is damage. | One replica after another, in a rolling upgrade to a build with other encodings. | It has passed its checksum, so it is another build's. The node refuses to start. |
 
 **Options that were argued, not built.**

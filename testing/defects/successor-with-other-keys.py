@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The coordinators are given up for lost, and formed anew with keys of a new authority, which the stores are told to trust too.
 A seat is sold. Then the first coordinators wake. They know only the old authority, so no signature or secret of their
-successors means anything to them. They must halt all the same. journal/lying-store-halts-decisions.md rests on this."""
+successors means anything to them. They must halt all the same. journal/bugs/lying-store-halts-decisions.md rests on this."""
 
 import json
 import re

@@ -1,5 +1,5 @@
 //! Where the five seconds are still missed. Each test demands the promise, and is expected to fail.
-//! The README's known issues describe them.
+//! `docs/known-issues.md` describes them.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! A decision group falls silent, and a shard's leader changes. The successor waits for that group.
 //! A shard that went on without it gave a wrong answer in these histories, so they guard any later attempt:
-//! see `journal/shard-waits-for-unrelated-group.md`.
+//! see `journal/bugs/shard-waits-for-unrelated-group.md`.
 
 use anyhow::{Result, ensure};
 use ledgerline_model::status::Halt;

@@ -1,0 +1,161 @@
+# Bug reports
+
+One page for each bug found since `714682b`. Earlier ones are listed by how they were found: [by simulation](bugs-found-by-simulation.md) or
+[on real processes](bugs-found-by-chaos.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
+[where the documents promised less than was required](weaker-promises.md).
+
+**Open**, worst first, as in [the known issues](../../docs/known-issues.md)
+
+- [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
+- [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
+- [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
+- [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
+- [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
+- [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
+- [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
+- [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
+- [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
+- [resumed-leader-leaves-no-leader](resumed-leader-leaves-no-leader.md): A resumed leader can leave its group without a leader
+- [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
+- [buyers-give-up-after-a-pause](buyers-give-up-after-a-pause.md): Buyers gave up long after a pause at the peak
+- [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
+- [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
+- [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
+- [bursts-clear-slowly](bursts-clear-slowly.md): A burst can take over five seconds to clear
+- [stalled-handshakes-delay-newcomers](stalled-handshakes-delay-newcomers.md): Handshakes that are begun and left delay every new connection
+
+**Fixed: lost commits**
+
+- [two-old-disks-of-five](two-old-disks-of-five.md): Two old disks of five made a group forget commits
+- [old-disks-pass-for-current](old-disks-pass-for-current.md): An old disk that came back with its witness was trusted
+- [resumed-snapshot](resumed-snapshot.md): A machine that was resumed with its memory was trusted
+- [replaced-machine-returns](replaced-machine-returns.md): A replaced machine came back and voted
+- [restored-group-answers-too-soon](restored-group-answers-too-soon.md): A restored decision group answered before the shards had
+- [damaged-last-frame-passes-for-torn](damaged-last-frame-passes-for-torn.md): Damage to the last frame passed for a torn write
+- [short-logs-delete-table](short-logs-delete-table.md): Shortened logs had the last copy of a table deleted
+- [repair-deletes-last-good-copy](repair-deletes-last-good-copy.md): A repair deleted the last good copy
+- [log-is-never-scrubbed](log-is-never-scrubbed.md): The scrub never read the log
+- [scrub-reads-the-cache](scrub-reads-the-cache.md): The scrub read the page cache
+- [swapped-runs-give-old-values](swapped-runs-give-old-values.md): Two table files that changed places gave old values
+- [rekey-never-syncs-keys](rekey-never-syncs-keys.md): New keys could be lost to a power cut, while the cluster file named them
+- [new-directory-is-never-synced](new-directory-is-never-synced.md): A new directory might never be synced into its parent
+- [brief-snapshot-forgets-a-vote](brief-snapshot-forgets-a-vote.md): A shard's leader that went back by a moment forgot a vote
+- [stale-answer-ends-roll-call](stale-answer-ends-roll-call.md): A stale answer ended a restored group's roll call
+- [restored-shard-reuses-a-fence](restored-shard-reuses-a-fence.md): A restored shard took over by its forgotten self's fence
+- [restored-group-reuses-an-attempt](restored-group-reuses-an-attempt.md): A restored decision group took one transaction's vote for another's
+- [laggard-answers-before-its-roll-call](laggard-answers-before-its-roll-call.md): A laggard that led two old disks answered before its roll call
+- [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch could lose commits without a flag
+- [two-histories-share-a-term](two-histories-share-a-term.md): Two histories that began one term at one index were misjudged
+- [resumed-majority-overwrites-a-replica](resumed-majority-overwrites-a-replica.md): A resumed majority overwrote the replica that knew better
+- [restored-group-forgets-a-fence](restored-group-forgets-a-fence.md): A restored decision group took a deposed leader's vote
+- [second-life-wins-an-election](second-life-wins-an-election.md): A resumed leader was elected again on the entries of its second life
+- [damaged-directory-is-adopted](damaged-directory-is-adopted.md): Another cluster's directory was taken if its identity was damaged
+
+**Fixed: wrong answers**
+
+- [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers
+- [securing-forgets-ids](securing-forgets-ids.md): Securing a cluster forgot its ids
+- [admin-calls-a-sale-cancelled](admin-calls-a-sale-cancelled.md): An administrator was told that a paid order was cancelled
+- [shop-refuses-and-charges](shop-refuses-and-charges.md): The example shop refused a buyer and charged them
+- [python-client-rounds-documents](python-client-rounds-documents.md): The Python client changed the numbers in documents
+- [saved-id-returns-wrong-value](saved-id-returns-wrong-value.md): Under a saved id, a run with no effect returned its value
+- [transact-reports-a-sale-twice](transact-reports-a-sale-twice.md): `transact` reported one sale twice
+- [blamed-on-a-stale-read](blamed-on-a-stale-read.md): An operation was blamed though the reads were stale
+- [conflict-before-finish](conflict-before-finish.md): `conflict`, though nothing that was read had changed
+- [false-conflict](false-conflict.md): `conflict` for a page that was the same at every timestamp
+- [fast-clock-at-first-start](fast-clock-at-first-start.md): A fast clock at the first start expired ids early
+- [fast-clock-expires-outcomes](fast-clock-expires-outcomes.md): One wrong clock decided when ids expire
+- [slow-clock-keeps-outcomes](slow-clock-keeps-outcomes.md): A slow clock at the first start kept outcomes for years
+- [slow-clock-refuses-outcomes](slow-clock-refuses-outcomes.md): A slow clock refused good ids
+- [fresh-read-expires](fresh-read-expires.md): A read without a snapshot was told that its snapshot had expired
+- [grpc-calls-large-requests-expired](grpc-calls-large-requests-expired.md): gRPC called a large request expired
+- [status-succeeds-without-a-majority](status-succeeds-without-a-majority.md): `status` exited with 0 though a group had no majority
+- [bootstrap-says-formed-of-nothing](bootstrap-says-formed-of-nothing.md): `bootstrap` printed "Formed" when it had formed nothing
+- [restored-catalog-outwaits-a-group](restored-catalog-outwaits-a-group.md): A restored catalog did not wait for a silent decision group
+- [reasons-wider-than-promised](reasons-wider-than-promised.md): `busy` and `unavailable` were said for causes that the reference did not give
+
+**Fixed: security**
+
+- [stranger-chain-freezes-node](stranger-chain-freezes-node.md): One handshake from a stranger froze a node for 13 seconds
+- [revoked-token-keeps-calls](revoked-token-keeps-calls.md): A revoked token could finish calls that it had begun
+- [revoked-token-makes-another](revoked-token-makes-another.md): A revoked token could make itself a new one
+- [revoked-token-returns](revoked-token-returns.md): A late copy of its creation brought a revoked token back
+- [revoked-token-crowds-uploads](revoked-token-crowds-uploads.md): A revoked token's streams stayed open, and crowded out other callers
+- [revoked-token-commits-late](revoked-token-commits-late.md): A delayed commit outlived its revoked token
+- [open-calls-hold-memory](open-calls-hold-memory.md): One caller's open calls held 2.4 GB that no budget counted
+- [store-node-stalls-coordinators](store-node-stalls-coordinators.md): One store node could stall every coordinator with large messages
+- [revoked-token-cancels-late](revoked-token-cancels-late.md): A delayed `resolve` or revocation outlived its revoked token
+- [connections-hold-buffers](connections-hold-buffers.md): Connections' buffers were charged to no budget
+- [small-frames-keep-large-buffers](small-frames-keep-large-buffers.md): Small HTTP/2 frames held memory that was not charged
+- [store-node-floods-the-log](store-node-floods-the-log.md): A store node could fill every coordinator's log
+- [idle-connections-keep-frame-slots](idle-connections-keep-frame-slots.md): One token's idle connections kept all the slots for frames
+- [idle-strangers-delay-newcomers](idle-strangers-delay-newcomers.md): Strangers that only sat there delayed every new connection
+- [one-token-fills-a-gateway](one-token-fills-a-gateway.md): One token's connections left no place for another's
+
+**Fixed: crashes, and replicas that never recovered**
+
+- [catch-up-aborts-follower](catch-up-aborts-follower.md): A follower that caught up aborted
+- [catch-up-overruns-memory](catch-up-overruns-memory.md): A follower that caught up overran its memory
+- [compaction-inflates-the-table](compaction-inflates-the-table.md): A compaction made the table larger
+- [garbage-fills-a-follower](garbage-fills-a-follower.md): Old rows filled a follower's disk for good
+- [merge-holds-the-deleted-table](merge-holds-the-deleted-table.md): A merge held a deleted table open
+- [vouch-stops-later-copies](vouch-stops-later-copies.md): An old vouch stopped every later copy
+- [restarts-fill-the-sources](restarts-fill-the-sources.md): Restarts under overwrites filled the disks
+- [damage-on-a-full-disk-hangs](damage-on-a-full-disk-hangs.md): Damage on a full disk hung the start
+- [bad-sector-in-log-stops-node](bad-sector-in-log-stops-node.md): A bad sector in the log ended the node at every start
+- [refused-start-spoils-directory](refused-start-spoils-directory.md): A start that was refused changed the directory
+- [unmounted-disk-brands-the-intact](unmounted-disk-brands-the-intact.md): One start on empty directories branded the intact disks as lost
+- [connections-use-up-files](connections-use-up-files.md): Clients' connections used up a node's files
+- [sigterm-leaves-commits-unanswered](sigterm-leaves-commits-unanswered.md): A coordinator that was told to leave left commits unanswered
+- [sighup-kills-a-node](sighup-kills-a-node.md): SIGHUP killed a node
+- [closed-pipe-aborts-a-command](closed-pipe-aborts-a-command.md): A closed pipe aborted a command
+- [impossible-settings-are-accepted](impossible-settings-are-accepted.md): Settings that cannot work were accepted
+- [false-status-panics-status](false-status-panics-status.md): A false status from a store node crashed `status`
+- [old-majority-reuses-a-term](old-majority-reuses-a-term.md): A majority of old disks that used a term again stayed down
+- [newer-disks-count-as-lost](newer-disks-count-as-lost.md): Newer disks that were put back one at a time could all count as lost
+- [own-writes-fill-small-disks](own-writes-fill-small-disks.md): A group's own writes filled small disks
+- [no-room-to-merge](no-room-to-merge.md): A majority with no room to merge stayed full
+- [tables-use-up-files](tables-use-up-files.md): A table that outgrew its share of open files stopped the node
+- [no-holes-no-merge](no-holes-no-merge.md): A nearly full group stayed full on a file system that cannot punch holes
+- [greedy-neighbour](greedy-neighbour.md): A program that takes every byte that is freed
+- [merges-take-all-the-room](merges-take-all-the-room.md): A merge took nearly all of a cramped disk
+- [last-replica-is-hollow](last-replica-is-hollow.md): A group whose last replica was still copying could not go on
+- [owed-receipt-mutes-a-peer](owed-receipt-mutes-a-peer.md): A receipt that was owed left a peer mute
+
+**Fixed: hangs**
+
+- [async-client-dies-of-cancels](async-client-dies-of-cancels.md): Cancelled calls killed the asyncio client
+- [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stopped on a cold cache
+- [cold-commit-starves](cold-commit-starves.md): A large commit starved on a cold cache
+- [cold-replay-never-ends](cold-replay-never-ends.md): A replay never ended on a cold cache
+- [commits-delay-outcomes](commits-delay-outcomes.md): New commits delayed the outcomes of a backlog
+- [cut-off-leader-stays-in-its-roll-call](cut-off-leader-stays-in-its-roll-call.md): A decision leader that was cut off stayed in its roll call
+- [distant-client-starves-backlog](distant-client-starves-backlog.md): A distant client starved its own backlog
+- [distant-followers-keep-a-sick-leader](distant-followers-keep-a-sick-leader.md): Followers that were far apart kept a sick leader
+- [hand-back-in-mid-backlog](hand-back-in-mid-backlog.md): A group was handed back to its preferred leader in the middle of a backlog
+- [huge-page-deposes-leader](huge-page-deposes-leader.md): A shard never finished a takeover whose commits each took seconds to arrive
+- [inquiries-bury-an-overload](inquiries-bury-an-overload.md): Shards' inquiries buried an overloaded cluster
+- [late-generator-buys-nothing](late-generator-buys-nothing.md): A late load generator reported a collapse of its own
+- [many-streams-fill-a-gateway](many-streams-fill-a-gateway.md): Thousands of streams could fill a gateway with `resolve` calls
+- [new-leader-seeks-through-many-layers](new-leader-seeks-through-many-layers.md): A slow new leader that seeks through many layers
+- [no-date-after-a-restart](no-date-after-a-restart.md): Commits without an id got 504 while one clock was wrong and one coordinator away
+- [nobody-relays](nobody-relays.md): Nobody relayed for a coordinator that was cut off from one leader
+- [offers-jam-a-link](offers-jam-a-link.md): A repeated offer of a table jammed a slow link
+- [overload-is-noticed-late](overload-is-noticed-late.md): The first seconds of an overload had long waits
+- [python-client-waits-too-long](python-client-waits-too-long.md): The Python client waited for far over five seconds
+- [python-resolve-loops-on-expired-id](python-resolve-loops-on-expired-id.md): Resolving an expired id never ended
+- [read-outlives-client](read-outlives-client.md): A read went on after its caller had left
+- [reads-take-no-detour](reads-take-no-detour.md): A coordinator that was cut off from one shard's leader could not read that shard
+- [reboot-waits-for-a-copy](reboot-waits-for-a-copy.md): A rebooted replica waited for another's whole copy
+- [resend-waits-out-a-flood](resend-waits-out-a-flood.md): A client that only resent waited out a flood
+- [resent-commits-jam-a-link](resent-commits-jam-a-link.md): Copies of a large commit jammed a slow link
+- [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
+- [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits
+- [slightly-slow-reads-keep-leader](slightly-slow-reads-keep-leader.md): A leader whose every read was a little slow kept its group
+- [slow-reads-swap-leaders](slow-reads-swap-leaders.md): A decision group kept going to a follower that could not read
+- [slow-twelve-split-their-votes](slow-twelve-split-their-votes.md): Twelve coordinators with very slow disks split their votes
+- [stalled-reads-keep-leader](stalled-reads-keep-leader.md): A leader whose reads had stalled kept its group
+- [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups
+- [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions
+- [two-busy-keys-starve](two-busy-keys-starve.md): A transaction that needed two busy keys starved
+- [very-slow-syncs-elect-nobody](very-slow-syncs-elect-nobody.md): Very slow syncs elected nobody, and two followers could split the vote twice

@@ -1,0 +1,40 @@
+# A repair deleted the last good copy
+
+**How it showed.** A shard's disks were 70% full. One replica had been away, with an intact table. Each of the other two had a flipped bit, and one had noticed.
+The first two both deleted their files to make room for a copy from the third. The copy then found the third's flipped bit, and what it hit was gone for good.
+
+**Cause.** One offer was taken as proof that a better table existed. It proved only that its sender believed so.
+
+**Fix** (`crates/replica/src/replacing.rs`). A replica deletes for a copy only when all of these hold.
+
+- A majority of the group, without it, has just said that it keeps a table. For an intact table to go, those must be whole. For files that were set aside, an old
+  table counts too. So of two that need room, the one with the damaged files goes first, and they cannot wait for each other.
+- The group has served since its machines booted. Otherwise the others might all be backups.
+- After that, the source has read all that it offers from the device.
+- The copy will then fit. Otherwise the source is asked to compact, and nothing is deleted.
+
+**Every other path that removes or overwrites a file** was gone through again.
+
+| what goes | why that is safe |
+|---|---|
+| The old table, when a copy is installed | Each new run has been read back from the device. After an accepted loss it is [set aside instead](vouch-stops-later-copies.md). That is new. |
+| What was set aside, after a repair | The replica is whole, its witness agrees, and its group has served. |
+| Runs that the log does not name, at a start | Only if the witness vouches for the log, and no accepted loss is pending. |
+| A merge's inputs | Its output and the checkpoint that names it are synced. |
+| Frames and files of the log | A synced checkpoint needs none of them. A hollow replica drops only entries that a majority has applied. |
+| Parts of an abandoned copy, the archive, the ballast | No start could use them. |
+
+**Tests.** `testing/sim/tests/scripted/replacing.rs`. Four of them lost nearly all of a table on the old code. Four mistakes are planted.
+
+**Cost.** A repair without room for two tables reads the source's table once more. A replica of three that needs such a copy now waits while its other peer is down.
+It counts for a majority meanwhile, until [the log is full](../../docs/guarantees.md#known-shortfalls). There are four new messages.
+
+**Who tried to break it.** An independent check read it and found two faults, both now fixed and tested. The source's check began again with each new offer, so under load
+it might never end. And two old disks in a halted group counted as keepers. Three smaller findings are fixed and tested too. The source checked the files that it had open, so one that had been deleted
+or swapped under it passed: it now reads each by its name. `vouch --name` for a disk that looked only rebooted did not make the others keep what they had set aside. And a replica that returned after an accepted loss kept its table, but not its log. If it had applied entries that
+the new history lacks, it now sets all its files aside. Other entries that it drops go to a file that is kept with those, as a list of term, index and data. No command imports it.
+The test is `forks::a_replica_that_returns_after_an_accepted_loss_keeps_its_log`.
+
+**What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that.
+
+An independent check ran its script once more, unchanged, after the fix, and it passed.
