@@ -7,8 +7,9 @@ use bytes::Bytes;
 use super::{Log, Segment, scan};
 use crate::{Access, Disk, Fault, Job, Lane, PAGE_BYTES};
 
-/// A segment is read this much at a time, since it can have grown to any size.
-const WINDOW_BYTES: u64 = 4 << 20;
+/// A segment is read this much at a time, since it can have grown to any size. Each replica's merge thread
+/// keeps this memory, and the device is given no more at once anyway.
+const WINDOW_BYTES: u64 = 256 << 10;
 
 /// What a start would have made of one segment.
 pub struct Inspection {
@@ -131,11 +132,14 @@ fn read(disk: &dyn Disk, name: u64, frames: Range<u64>, salt: u64) -> io::Result
     let read_bytes = file.size()? / PAGE_BYTES as u64 * PAGE_BYTES as u64;
     let (mut wanted, mut missing) = (frames, None);
     // It begins with any frame that the last read ended in the middle of.
-    let mut window = Vec::new();
-    for offset in (0..read_bytes).step_by(WINDOW_BYTES as usize) {
+    let (mut window, mut offset) = (Vec::new(), 0);
+    while offset < read_bytes {
         let kept = window.len();
-        window.resize(kept + WINDOW_BYTES.min(read_bytes - offset) as usize, 0);
+        // The window doubles within a long frame, so that the frame is scanned only a few times.
+        let more = WINDOW_BYTES.max(kept as u64).min(read_bytes - offset);
+        window.resize(kept + more as usize, 0);
         file.read_from_device(offset, &mut window[kept..])?;
+        offset += more;
         let (pages, mut used) = (Bytes::from(window), 0);
         for (id, _, end) in scan(pages.clone(), salt) {
             if wanted.contains(&id.number) {
@@ -186,6 +190,19 @@ mod tests {
         for name in [0, 1] {
             assert!(!log.handle_inspected(&log.inspect(name).run().unwrap()));
         }
+    }
+
+    #[test]
+    fn inspecting_a_segment_of_small_frames_takes_little_memory() {
+        let spec = SegmentSpec { bytes: 4 << 20, is_filled: true };
+        let disk = Arc::<MemoryDisk>::default();
+        let (mut log, ..) = Log::open(disk.clone(), 7, 1, spec).unwrap();
+        log.handle_segment(Segment::prepare(&*disk, 1, spec).unwrap());
+        let job = log.inspect(1);
+        let used = allocation_counter::measure(|| {
+            assert_eq!(job.run().unwrap().read_bytes, spec.bytes);
+        });
+        assert!(used.bytes_max < 1 << 20, "it took {} bytes", used.bytes_max);
     }
 
     #[test]
