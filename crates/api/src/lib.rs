@@ -11,28 +11,16 @@
 //! A stream's window bounds its calls under overload, and one that ignores it is `batched`.
 //! At every step a request asks its token's `lease` whether it may go on.
 
-mod accept;
-mod answers;
-mod batched;
-mod caller;
+mod auth;
 mod channel;
-mod costly;
-mod frames;
 mod grpc;
-mod guard;
-mod held;
 mod http;
 mod ids;
-mod keyring;
 mod latest;
-mod lease;
+mod limits;
 mod routes;
-mod shares;
-mod stranger;
 #[cfg(test)]
 mod tests;
-mod unread;
-mod uploads;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -43,12 +31,15 @@ use ledgerline_protocol::{Admin, Request, Response};
 use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
-use self::{
-    caller::Caller, caller::Denial, costly::Costly, ids::Ids, keyring::Keyring, latest::Latest,
-    routes::router, uploads::Uploads,
-};
-pub use accept::Port;
+use self::auth::caller::{Caller, Denial};
+use self::auth::keyring::Keyring;
+use self::ids::Ids;
+use self::latest::Latest;
+use self::limits::costly::Costly;
+use self::limits::uploads::Uploads;
+use self::routes::router;
 pub use channel::{Inbox, NodeHandle, channel};
+pub use limits::accept::Port;
 
 /// The HTTP API's JSON, for tools that take it and print it.
 pub mod json {
@@ -79,7 +70,7 @@ pub async fn serve(
     tokio::spawn(async move { ids.follow(me, &node).await });
     let Api { keyring, node, .. } = api.clone();
     tokio::spawn(async move { keyring.follow(&node).await });
-    accept::for_ever(port, tls.map(TlsAcceptor::from), api).await;
+    limits::accept::for_ever(port, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }
 

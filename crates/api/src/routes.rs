@@ -2,12 +2,15 @@
 //!
 //! The router is built from this one list, so no route can exist without a rule. The rule is
 //! checked before the request's body is read. Which stores a request may touch is checked later,
-//! by the [`Caller`](crate::caller::Caller).
+//! by the [`Caller`](crate::auth::caller::Caller).
 
 use axum::middleware::from_fn_with_state;
 use axum::{Router, routing::MethodRouter};
 
-use crate::{Api, caller::Need, grpc, guard, http, uploads::Framing};
+use crate::auth::caller::Need;
+use crate::auth::guard;
+use crate::limits::uploads::Framing;
+use crate::{Api, grpc, http};
 
 pub struct Route {
     pub path: String,

@@ -1,8 +1,8 @@
 //! A coordinator node. It knows nothing of what the stores hold.
 //!
 //! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
-//! - A `decider` is one replica of a decision group. Its log of `outcomes` is the commit point, and
-//!   its `feeds` keep each commit until the shards have logged it. While it leads, its `driver` runs
+//! - Each `decision` group has a replica here. Its log of `outcomes` is the commit point, and
+//!   its `feeds` keep each commit until the shards have logged it. While it leads, its `leader` runs
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
@@ -11,25 +11,10 @@
 //! These parts talk by messages even within a node, so there is one path whoever leads what. They
 //! share the thread by a `budget`, so that a turn is short however much is waiting.
 
-mod budget;
 mod catalog;
-mod confirmation;
-mod dates;
-mod decider;
-mod detours;
-mod directory;
-mod driver;
-mod feeds;
-mod forwarding;
+mod decision;
 mod gateway;
-mod horizon;
-mod occupancy;
-mod outcomes;
-mod questions;
-mod roll_call;
-mod stamper;
-mod timers;
-mod tokens;
+mod shared;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -43,21 +28,24 @@ use ledgerline_protocol::{
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
 
-use self::budget::Budget;
-use self::dates::Dates;
-use self::detours::Detours;
-use self::driver::{Context, Driver};
-use self::questions::Question;
-use self::stamper::{Answer, Purpose, Stamper};
-use self::tokens::Tokens;
-use self::{catalog::Catalog, decider::Decider, directory::Directory, gateway::Gateway};
+use self::catalog::Catalog;
+use self::decision::DecisionReplica;
+use self::decision::leader::{Context, DecisionLeader};
+use self::decision::questions::Question;
+use self::gateway::Gateway;
+use self::shared::budget::{self, Budget};
+use self::shared::dates::Dates;
+use self::shared::detours::Detours;
+use self::shared::directory::Directory;
+use self::shared::stamper::{Answer, Purpose, TimestampClient};
+use self::shared::tokens::Tokens;
 
 const REMINDER_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Coordinator {
     shared: Shared,
     gateway: Gateway,
-    deciders: Vec<Decider>,
+    decision_replicas: Vec<DecisionReplica>,
     catalog: Option<Catalog>,
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
     stamped: VecDeque<(Purpose, Timestamp)>,
@@ -75,7 +63,7 @@ struct Shared {
     dates: Dates,
     detours: Detours,
     directory: Directory,
-    stamper: Stamper,
+    timestamp_client: TimestampClient,
     tokens: Tokens,
     out: Outbox,
 }
@@ -114,10 +102,13 @@ impl Coordinator {
         tuning: Tuning,
         first_number: u64,
     ) -> Self {
-        let (catalog, deciders): (Vec<_>, Vec<_>) =
+        let (catalog, decision_replicas): (Vec<_>, Vec<_>) =
             replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
         Self {
-            deciders: deciders.into_iter().map(|it| Decider::new(it, &topology)).collect(),
+            decision_replicas: decision_replicas
+                .into_iter()
+                .map(|it| DecisionReplica::new(it, &topology))
+                .collect(),
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             gateway: Gateway::new(first_number, &topology, &tuning),
             shared: Shared {
@@ -125,7 +116,7 @@ impl Coordinator {
                 dates: Dates::new(&topology),
                 detours: Detours::new(me),
                 directory: Directory::new(&topology),
-                stamper: Stamper::new(first_number),
+                timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
                 life: first_number,
                 clock: Clock::default(),
@@ -148,7 +139,9 @@ impl Coordinator {
 
     pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
         let catalog = self.catalog.iter_mut().map(|catalog| &mut catalog.replica);
-        catalog.chain(self.deciders.iter_mut().map(|decider| &mut decider.replica))
+        catalog.chain(
+            self.decision_replicas.iter_mut().map(|decision_replica| &mut decision_replica.replica),
+        )
     }
 
     /// A client's request, from the API layer.
@@ -174,9 +167,9 @@ impl Coordinator {
             (Some(Topology::CATALOG), Some(catalog)) => catalog.handle(caller, request, shared),
             (Some(group), _) => {
                 if !self.is_held_up(group)
-                    && let Some((driver, mut cx)) = self.driver_of(group)
+                    && let Some((decision_leader, mut cx)) = self.decision_leader_of(group)
                 {
-                    driver.handle_request(caller, request, timeout, &mut cx)?;
+                    decision_leader.handle_request(caller, request, timeout, &mut cx)?;
                 }
             }
             (None, _) => {}
@@ -189,16 +182,16 @@ impl Coordinator {
     }
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
-        if let Some(decider) = find(&mut self.deciders, group) {
-            decider.handle_leads(leader);
+        if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+            decision_replica.handle_leads(leader);
         }
         if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group);
             if group == Topology::CATALOG {
-                self.shared.stamper.handle_new_leader(self.shared.clock.now);
+                self.shared.timestamp_client.handle_new_leader(self.shared.clock.now);
             }
-            for decider in &mut self.deciders {
-                decider.handle_new_leader(group, &self.shared.topology);
+            for decision_replica in &mut self.decision_replicas {
+                decision_replica.handle_new_leader(group, &self.shared.topology);
             }
         }
     }
@@ -207,47 +200,47 @@ impl Coordinator {
     pub fn handle(&mut self, from: NodeId, shard: Option<GroupId>, message: ToCoordinator) {
         match (message, shard) {
             (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
-                if let Some((driver, mut cx)) = self.driver_of(attempt.group) {
-                    driver.handle_reply(attempt, shard, reply, &mut cx);
+                if let Some((decision_leader, mut cx)) = self.decision_leader_of(attempt.group) {
+                    decision_leader.handle_reply(attempt, shard, reply, &mut cx);
                 }
             }
             (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
             (ToCoordinator::Inquire(inquiry), _)
                 if self.speaks_for(from, inquiry.asker, inquiry.shard) =>
             {
-                if let Some(decider) = find(&mut self.deciders, inquiry.group) {
-                    decider.ask(from, Question::Inquiry(inquiry));
+                if let Some(decision_replica) = find(&mut self.decision_replicas, inquiry.group) {
+                    decision_replica.ask(from, Question::Inquiry(inquiry));
                 }
             }
             (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
-                if let Some(decider) = find(&mut self.deciders, fence.group) {
-                    decider.ask(from, Question::Fence(fence));
+                if let Some(decision_replica) = find(&mut self.decision_replicas, fence.group) {
+                    decision_replica.ask(from, Question::Fence(fence));
                 } else if let (Some(catalog), Topology::CATALOG) = (&mut self.catalog, fence.group)
                 {
                     catalog.handle_fence(from, fence, &mut self.shared);
                 }
             }
             (ToCoordinator::Relay { to, finishes }, None) => {
-                decider::deliver(to, finishes, &mut self.shared);
+                decision::deliver(to, finishes, &mut self.shared);
             }
             (ToCoordinator::Surveyed { group, logged }, Some(shard)) => {
-                if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed(shard, logged, &mut self.shared);
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_surveyed(shard, logged, &mut self.shared);
                 }
             }
             (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {
-                if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed_by_leader(shard, nonce, reached, memory);
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_surveyed_by_leader(shard, nonce, reached, memory);
                 }
             }
             (ToCoordinator::SurveyedAlone { group, nonce, logged, term }, Some(shard)) => {
-                if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_surveyed_alone((shard, from), nonce, logged, term);
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_surveyed_alone((shard, from), nonce, logged, term);
                 }
             }
             (ToCoordinator::WhoServes { group, nonce }, None) => {
-                if let Some(decider) = find(&mut self.deciders, group) {
-                    decider.handle_who_serves(from, nonce);
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_who_serves(from, nonce);
                 }
             }
             (ToCoordinator::Serves { group, nonce, newest, fences }, None) => {
@@ -303,7 +296,7 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::Halted(group, halt), None) => {
-                find(&mut self.deciders, group)
+                find(&mut self.decision_replicas, group)
                     .into_iter()
                     .for_each(|it| it.handle_halted(from, halt));
                 self.catalog.iter_mut().for_each(|catalog| catalog.handle_halted(group));
@@ -324,12 +317,12 @@ impl Coordinator {
         if let Some(catalog) = &mut self.catalog {
             catalog.turn(shared);
         }
-        for decider in &mut self.deciders {
-            decider.turn(shared)?;
+        for decision_replica in &mut self.decision_replicas {
+            decision_replica.turn(shared)?;
         }
         self.gateway.turn(shared);
-        let attempts = self.deciders.iter().map(Decider::attempts).sum();
-        shared.stamper.turn(&shared.topology, attempts, shared.clock.now, &mut shared.out);
+        let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
+        shared.timestamp_client.turn(&shared.topology, attempts, shared.clock.now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind();
         Ok(())
@@ -358,7 +351,7 @@ impl Coordinator {
     /// Whether this node leads that decision group, and may not serve it.
     pub fn is_held_up(&self, group: GroupId) -> bool {
         let now = self.shared.clock.now;
-        self.deciders.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
+        self.decision_replicas.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
     }
 
     /// The date to put in a new id, once it is known. This node's own clock may be wrong.
@@ -367,11 +360,11 @@ impl Coordinator {
     }
 
     pub fn parked(&self) -> usize {
-        self.deciders.iter().map(Decider::parked).sum()
+        self.decision_replicas.iter().map(DecisionReplica::parked).sum()
     }
 
     pub fn vouch(&mut self, group: GroupId) {
-        find(&mut self.deciders, group).into_iter().for_each(Decider::vouch);
+        find(&mut self.decision_replicas, group).into_iter().for_each(DecisionReplica::vouch);
     }
 
     /// An operator's word that the group's disks are not old, so that its leader need not wait for
@@ -379,7 +372,8 @@ impl Coordinator {
     pub fn excuse_silent_groups(&mut self, group: GroupId) -> bool {
         match (group, &mut self.catalog) {
             (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(),
-            _ => find(&mut self.deciders, group).is_some_and(Decider::excuse_silent_shards),
+            _ => find(&mut self.decision_replicas, group)
+                .is_some_and(DecisionReplica::excuse_silent_shards),
         }
     }
 
@@ -390,13 +384,17 @@ impl Coordinator {
     pub fn status(&self) -> (Vec<ReplicaStatus>, Histogram) {
         let catalog = self.catalog.iter().map(Catalog::status);
         let replicas =
-            catalog.chain(self.deciders.iter().map(|it| it.status(self.shared.clock.now)));
+            catalog.chain(self.decision_replicas.iter().map(|it| it.status(self.shared.clock.now)));
         (replicas.collect(), self.gateway.read_times.clone())
     }
 
     pub fn digest(&self, group: GroupId) -> Job<Result<u64, Fault>> {
-        match self.deciders.iter().find(|decider| decider.replica.group() == group) {
-            Some(decider) => decider.digest(),
+        match self
+            .decision_replicas
+            .iter()
+            .find(|decision_replica| decision_replica.replica.group() == group)
+        {
+            Some(decision_replica) => decision_replica.digest(),
             None => {
                 let digest = self.catalog.as_ref().map_or(0, Catalog::digest);
                 Job::new(Lane::Digest, move || Ok(digest))
@@ -414,9 +412,10 @@ impl Coordinator {
     }
 
     fn reminder_for(&self, node: NodeId) -> ToCoordinator {
-        let commits = self.deciders.iter().map(Decider::newest_commit);
-        let issued = commits.fold(self.shared.stamper.issued(), Timestamp::max);
-        let horizon_ms = self.deciders.iter().filter_map(Decider::horizon_ms).max();
+        let commits = self.decision_replicas.iter().map(DecisionReplica::newest_commit);
+        let issued = commits.fold(self.shared.timestamp_client.issued(), Timestamp::max);
+        let horizon_ms =
+            self.decision_replicas.iter().filter_map(DecisionReplica::horizon_ms).max();
         let retention_ms = self.shared.topology.file().retention.outcomes_s.saturating_mul(1_000);
         ToCoordinator::Reminder {
             issued,
@@ -436,8 +435,8 @@ impl Coordinator {
     }
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, answer: Answer) {
-        let Shared { stamper, topology, .. } = &mut self.shared;
-        self.stamped.extend(stamper.handle_answer(topology, from, batch, answer));
+        let Shared { timestamp_client, topology, .. } = &mut self.shared;
+        self.stamped.extend(timestamp_client.handle_answer(topology, from, batch, answer));
     }
 
     fn hand_out_stamps(&mut self) {
@@ -448,8 +447,8 @@ impl Coordinator {
             match purpose {
                 Purpose::Read(read) => self.gateway.handle_stamp(read, timestamp, &mut self.shared),
                 Purpose::Probe(id) => {
-                    if let Some((driver, cx)) = self.driver_of(id.group) {
-                        driver.handle_probed(Topology::CATALOG, id, cx.now);
+                    if let Some((decision_leader, cx)) = self.decision_leader_of(id.group) {
+                        decision_leader.handle_probed(Topology::CATALOG, id, cx.now);
                     }
                 }
             }
@@ -457,11 +456,11 @@ impl Coordinator {
     }
 
     /// `None` unless this node leads that decision group.
-    fn driver_of(&mut self, group: GroupId) -> Option<(&mut Driver, Context<'_>)> {
-        find(&mut self.deciders, group)?.driver(&mut self.shared)
+    fn decision_leader_of(&mut self, group: GroupId) -> Option<(&mut DecisionLeader, Context<'_>)> {
+        find(&mut self.decision_replicas, group)?.decision_leader(&mut self.shared)
     }
 }
 
-fn find(deciders: &mut [Decider], group: GroupId) -> Option<&mut Decider> {
-    deciders.iter_mut().find(|decider| decider.replica.group() == group)
+fn find(decision_replicas: &mut [DecisionReplica], group: GroupId) -> Option<&mut DecisionReplica> {
+    decision_replicas.iter_mut().find(|decision_replica| decision_replica.replica.group() == group)
 }

@@ -355,17 +355,17 @@ fn is_member(topology: &Topology, node: NodeId, group: GroupId) -> bool {
 
 fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &ToShard) -> bool {
     let is_peer = || is_member(topology, from, shard);
-    let is_decider = |group| {
+    let is_decision_group = |group| {
         is_member(topology, from, group)
             && topology.decision_groups().iter().any(|it| it.id == group)
     };
     match message {
-        ToShard::Stage(stage) => is_decider(stage.attempt.group),
-        ToShard::Finish(finish) => is_decider(finish.attempt.group) || is_peer(),
+        ToShard::Prepare(prepare) => is_decision_group(prepare.attempt.group),
+        ToShard::Finish(finish) => is_decision_group(finish.attempt.group) || is_peer(),
         ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
         ToShard::Read(_) | ToShard::Superseded(_) => topology.is_coordinator(from),
-        ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decider(*group),
-        ToShard::Probe(attempt) => is_decider(attempt.group),
+        ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decision_group(*group),
+        ToShard::Probe(attempt) => is_decision_group(attempt.group),
         ToShard::Page(page) => {
             topology.is_coordinator(from) && is_member(topology, from, page.group) || is_peer()
         }

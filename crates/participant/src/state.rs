@@ -1,7 +1,7 @@
 //! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
 use ledgerline_model::{GroupId, Timestamp, Topology};
-use ledgerline_protocol::{Place, work::Work};
+use ledgerline_protocol::{FeedOffset, work::Work};
 use serde::{Deserialize, Serialize};
 
 /// An entry of a shard's log. It holds results, so a follower only copies it into the table.
@@ -24,7 +24,7 @@ pub struct State {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
     /// Indexed by group. Each decision group's feed is there up to this place.
-    places: Vec<Place>,
+    places: Vec<FeedOffset>,
     /// The highest timestamp among them.
     pub newest: Timestamp,
     /// What it took to evaluate them all. The difference between two tables' is what a leader that
@@ -34,18 +34,18 @@ pub struct Progress {
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        let places = vec![Place::default(); topology.coordinator_groups().len()];
+        let places = vec![FeedOffset::default(); topology.coordinator_groups().len()];
         let (newest, horizon) = Default::default();
         Self { progress: Progress { places, newest, work: 0 }, horizon }
     }
 }
 
 impl Progress {
-    pub fn place(&self, group: GroupId) -> Place {
+    pub fn place(&self, group: GroupId) -> FeedOffset {
         self.places[usize::from(group.0)]
     }
 
-    pub fn advance(&mut self, group: GroupId, place: Place, at: Timestamp) {
+    pub fn advance(&mut self, group: GroupId, place: FeedOffset, at: Timestamp) {
         self.places[usize::from(group.0)] = place;
         self.newest = self.newest.max(at);
     }

@@ -13,7 +13,7 @@ use crate::{Draft, Found, Key, Span, Value};
 /// rows and let other requests have the thread.
 pub trait Store: Sync {
     /// Evaluates one leg of one operation.
-    fn stage(&self, step: &Step, txn: TxnId, draft: &mut Draft) -> Result<(), Stop>;
+    fn prepare(&self, step: &Step, txn: TxnId, draft: &mut Draft) -> Result<(), Stop>;
 
     /// Keys, of which one is changed by any commit that changes the query's answer.
     fn span(&self, query: &Query) -> Span;

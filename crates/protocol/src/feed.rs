@@ -13,9 +13,9 @@ use crate::{Leader, Nonce, ToShard};
 
 /// A commit's number in one feed. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place(pub u64);
+pub struct FeedOffset(pub u64);
 
-impl Place {
+impl FeedOffset {
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
@@ -36,7 +36,7 @@ pub struct WritesHash(pub [u8; 8]);
 /// One shard's part of a committed transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
-    pub place: Place,
+    pub place: FeedOffset,
     pub txn: TxnId,
     pub at: Timestamp,
     /// An encoded [`BranchBody`](crate::BranchBody).
@@ -56,7 +56,7 @@ pub struct Fence {
     /// Who gets the page: the leader, or a follower that will pass it on.
     pub asker: NodeId,
     /// The leader has the feed up to here.
-    pub after: Place,
+    pub after: FeedOffset,
     pub size: PageSize,
 }
 
@@ -77,7 +77,7 @@ impl Fence {
         as_of: Term,
         commits: Vec<Commit>,
         next_bytes: usize,
-        end: Place,
+        end: FeedOffset,
     ) -> ToShard {
         let Self { group, leader, nonce, after, size, .. } = *self;
         if leader.term != in_force {
@@ -95,11 +95,11 @@ pub struct Page {
     /// The group's own term, in the last entry that the sender had applied.
     pub as_of: Term,
     /// As in the [`Fence`] that this answers.
-    pub after: Place,
+    pub after: FeedOffset,
     pub size: PageSize,
     pub commits: Vec<Commit>,
     /// About how large the next full page is. Zero unless the sender has commits that did not fit.
     pub next_bytes: usize,
     /// The feed cannot grow beyond this until the new leader votes.
-    pub end: Place,
+    pub end: FeedOffset,
 }

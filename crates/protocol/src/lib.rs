@@ -21,12 +21,12 @@ mod window;
 pub mod work;
 
 pub use digest::ContentDigest;
-pub use feed::{Commit, Fence, Page, PageSize, Place, WritesHash};
+pub use feed::{Commit, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use message::{
-    AttemptId, Decision, Detour, Finish, Inquiry, Leader, Message, Nonce, Outbox, ReadFailure,
-    Readings, Reply, ShardMemory, ShardRead, Stage, Stamps, ToCoordinator, ToShard, Vote,
+    AttemptId, Decision, Detour, Finish, Inquiry, Leader, Message, Nonce, Outbox, Prepare,
+    ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
 pub use request::{

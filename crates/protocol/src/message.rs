@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_model::{GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, Page, Place, Request, RequestId, Response, TxnKey, WritesHash};
+use crate::{FeedOffset, Fence, Page, Request, RequestId, Response, TxnKey, WritesHash};
 
 pub type Outbox = Vec<(NodeId, Message)>;
 
@@ -61,7 +61,7 @@ pub struct AttemptId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToShard {
-    Stage(Stage),
+    Prepare(Prepare),
     Finish(Finish),
     Read(ShardRead),
     /// From the shard's leader to its followers, in case it is the one that cannot reach the
@@ -85,7 +85,7 @@ pub enum ToShard {
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stage {
+pub struct Prepare {
     pub attempt: AttemptId,
     /// The sender's attempts below this sequence number are over.
     pub floor: u64,
@@ -93,7 +93,7 @@ pub struct Stage {
     /// Only this term's leader may act on it, because only it remembers what it has closed.
     pub shard_term: Term,
     /// Where the sender's feed for this shard ends, by which the shard can tell if it has gone back.
-    pub feed_end: Place,
+    pub feed_end: FeedOffset,
     /// The attempt holds nothing that could close a cycle, so the branch may queue for its keys.
     pub may_wait: bool,
     /// If an operation fails, the answer is to be [`Reply::Failed`].
@@ -105,7 +105,7 @@ pub struct Stage {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Finish {
     pub attempt: AttemptId,
-    /// As in [`Stage`].
+    /// As in [`Prepare`].
     pub floor: u64,
     pub decision: Decision,
     /// Asks for a [`Reply::Freed`], to measure how long undo takes.
@@ -116,7 +116,7 @@ pub struct Finish {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
-    Commit { at: Timestamp, place: Place },
+    Commit { at: Timestamp, place: FeedOffset },
     Abort,
 }
 
@@ -135,20 +135,20 @@ pub enum ToCoordinator {
     Fence(Fence),
     Surveyed {
         group: GroupId,
-        logged: Place,
+        logged: FeedOffset,
     },
     /// From a leader that a majority has confirmed since the question came, of all that it has heard.
     SurveyedByLeader {
         group: GroupId,
         nonce: Nonce,
-        reached: Place,
+        reached: FeedOffset,
         memory: ShardMemory,
     },
     /// The same from a replica that has no leader, of all that its own log holds.
     SurveyedAlone {
         group: GroupId,
         nonce: Nonce,
-        logged: Place,
+        logged: FeedOffset,
         /// Of its last entry.
         term: Term,
     },

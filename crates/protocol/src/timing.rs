@@ -2,7 +2,7 @@
 //!
 //! None of them decides an outcome: a wrong value costs time, never a right answer. All are
 //! guessed, and the simulator holds them to the [`PROMISE`] together. Raft's own timeouts are in
-//! `crates/replica/src/election.rs`.
+//! `crates/replica/src/consensus/election.rs`.
 //!
 //! One conflict is known. A request may wait for admission and then for a key for longer than
 //! [`RESEND_AFTER`], so a long queue causes repeats. They are recognised, and cost a message each.

@@ -16,7 +16,7 @@ const WALK_PER_BYTE: Work = 2;
 pub struct Documents;
 
 impl Store for Documents {
-    fn stage(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
+    fn prepare(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
         let Action::Doc(op) = &step.action else { unreachable!("{ROUTED}") };
         let key = Key::new(&op.partition, &op.key);
         require(&op.condition, &key, draft, |found, wanted| stored(&found) == planned(wanted))?;

@@ -10,7 +10,7 @@ use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_after, require, text};
 pub struct Kv;
 
 impl Store for Kv {
-    fn stage(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
+    fn prepare(&self, step: &Step, _: TxnId, draft: &mut Draft) -> Result<(), Stop> {
         let Action::Kv(op) = &step.action else { unreachable!("{ROUTED}") };
         let key = Key::new(&op.partition, &op.key);
         require(&op.condition, &key, draft, |found, wanted| decode(found) == *wanted)?;

@@ -31,7 +31,7 @@ struct Record<'a> {
 }
 
 impl Store for Ledger {
-    fn stage(&self, step: &Step, transaction: TxnId, draft: &mut Draft) -> Result<(), Stop> {
+    fn prepare(&self, step: &Step, transaction: TxnId, draft: &mut Draft) -> Result<(), Stop> {
         let Action::Ledger(op) = &step.action else { unreachable!("{ROUTED}") };
         match op {
             Op::Open { account, overdraft } => {

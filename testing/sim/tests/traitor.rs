@@ -7,8 +7,8 @@ use ledgerline_model::{Group, GroupId, NodeId, Outcome, Term, Timestamp};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Leads, Request, Response, Shard};
 use ledgerline_protocol::{
-    self as protocol, Admin, Decision, Fence, Finish, Inquiry, Leader, Page, Place, RequestId,
-    Stage, ToCoordinator, ToShard, codec,
+    self as protocol, Admin, Decision, FeedOffset, Fence, Finish, Inquiry, Leader, Page, Prepare,
+    RequestId, ToCoordinator, ToShard, codec,
 };
 use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::{Dice, Setup, Sim, ms, us};
@@ -49,7 +49,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                 ToCoordinator::Fence(Fence { asker: traitor, ..*fence }).into(),
                 ToCoordinator::Fence(Fence { shard: GroupId(u16::MAX), ..last }).into(),
                 ToShard::Fence(last).into(),
-                ToShard::Page(Page { end: Place(after.0 + 9), ..empty.clone() }).into(),
+                ToShard::Page(Page { end: FeedOffset(after.0 + 9), ..empty.clone() }).into(),
                 ToShard::Page(empty).into(),
                 ToShard::Superseded(Term(u64::MAX)).into(),
             ]
@@ -58,8 +58,8 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
         Shard(ToShard::RollCall(_, nonce)) => {
             vec![ToShard::RollCall(GroupId(u16::MAX), *nonce).into()]
         }
-        Shard(ToShard::Stage(Stage { attempt, .. })) => vec![
-            finish(*attempt, Decision::Commit { at: Timestamp(1), place: Place(1) }),
+        Shard(ToShard::Prepare(Prepare { attempt, .. })) => vec![
+            finish(*attempt, Decision::Commit { at: Timestamp(1), place: FeedOffset(1) }),
             finish(*attempt, Decision::Abort),
             Leads(attempt.group, Term(u64::MAX)),
             ToCoordinator::Inquire(Inquiry {

@@ -1,10 +1,9 @@
 //! What a coordinator's steps cost as its backlog grows a thousandfold.
 //!
-//! Run it with `cargo bench -p ledgerline-coordinator`. The figures are the CPU time of one node's
+//! Run it with `cargo bench -p ledgerline-steps --bench coordinator`. The figures are the CPU time of one node's
 //! turns, without sockets or the encoding of messages. Each is the least of three runs.
 
-mod rig;
-mod scenes;
+use ledgerline_steps::coordinator::scenes;
 
 /// The largest is about as many transactions as a decision group takes on.
 const BACKLOGS: [usize; 4] = [45, 450, 4_500, 45_000];

@@ -1,10 +1,9 @@
 //! What a shard leader's steps cost as versions, holders, waiters and keys grow a thousandfold.
 //!
-//! Run it with `cargo bench -p ledgerline-participant`. The figures are the CPU time of the leader's
+//! Run it with `cargo bench -p ledgerline-steps --bench participant`. The figures are the CPU time of the leader's
 //! turns, without sockets or the encoding of messages. Each is the least of three runs.
 
-mod rig;
-mod scenes;
+use ledgerline_steps::participant::scenes;
 
 fn main() {
     println!("| µs for each step / longest turn in ms | least N | N | 10 N | 100 N | 1,000 N |");

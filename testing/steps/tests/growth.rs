@@ -1,12 +1,8 @@
 //! The benchmark's scenes, judged by the work that they are charged, which does not depend on the
 //! machine. Each scene also checks its answers.
 
-#[path = "../benches/steps/rig.rs"]
-mod rig;
-#[path = "../benches/steps/scenes.rs"]
-mod scenes;
-
 use ledgerline_protocol::Tuning;
+use ledgerline_steps::participant::scenes;
 
 #[test]
 fn no_step_grows_much_and_no_turn_is_long() {

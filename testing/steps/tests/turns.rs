@@ -1,11 +1,7 @@
-//! The scenes of `benches/steps`, judged by counts instead of by time.
-
-#[path = "../benches/steps/rig.rs"]
-mod rig;
-#[path = "../benches/steps/scenes.rs"]
-mod scenes;
+//! The coordinator benchmark's scenes, judged by counts instead of by time.
 
 use ledgerline_protocol::work::MILLISECOND;
+use ledgerline_steps::coordinator::scenes;
 
 const LARGE: usize = 45_000;
 

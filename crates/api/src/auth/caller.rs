@@ -13,7 +13,8 @@ use ledgerline_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{costly::NoRoom, lease::Lease};
+use crate::auth::lease::Lease;
+use crate::limits::costly::NoRoom;
 
 /// The default is every caller of a cluster without authentication.
 #[derive(Clone, Debug, Default)]
@@ -204,12 +205,6 @@ impl From<Denial> for Response {
             Denial::Unverified => Self::Unavailable(Unavailable::Unverified),
             Denial::Overloaded => Self::Unavailable(Unavailable::Overloaded),
         }
-    }
-}
-
-impl From<Denial> for tonic::Status {
-    fn from(denial: Denial) -> Self {
-        crate::grpc::failure(denial.into())
     }
 }
 

@@ -11,9 +11,13 @@ use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
 
-use crate::caller::{Denial, Need};
+use crate::Api;
+use crate::auth::caller::{Denial, Need};
+use crate::auth::keyring::Bearer;
 use crate::channel::Multiplexed;
-use crate::{Api, http::Problem, keyring::Bearer, unread::Inflow, uploads::Framing};
+use crate::http::Problem;
+use crate::limits::unread::Inflow;
+use crate::limits::uploads::Framing;
 
 /// Enough for a gRPC health check.
 const OPEN_BODY_BYTES: usize = 1_024;

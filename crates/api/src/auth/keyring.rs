@@ -17,8 +17,9 @@ use ledgerline_security::{APP_HEADER, ROOT_APP, Token, app_id};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::caller::{Caller, Denial, Need};
-use crate::{NodeHandle, lease::Lease};
+use crate::NodeHandle;
+use crate::auth::caller::{Caller, Denial, Need};
+use crate::auth::lease::Lease;
 
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";

@@ -37,8 +37,8 @@ pub(crate) use self::multiplexed::{Arrival, Multiplexed};
 use self::queue::{Queue, Waiting};
 use self::warrant::{Phase, Warrant};
 use self::window::Counted;
-use crate::answers::{self, Account, Charge};
-use crate::lease::Lease;
+use crate::auth::lease::Lease;
+use crate::limits::answers::{self, Account, Charge};
 
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
 const GRACE: Duration = Duration::from_millis(250);

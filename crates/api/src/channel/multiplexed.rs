@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::window::{Counted, Kind, STUCK, Window, is_served};
 use super::{NodeHandle, Shed, lock};
-use crate::batched::Excess;
+use crate::limits::batched::Excess;
 
 /// Well below the wait of calls that are held to their windows, and above that of an idle cluster. Guessed.
 const PROMPT: Duration = Duration::from_millis(50);

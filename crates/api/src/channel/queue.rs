@@ -39,14 +39,14 @@ pub struct Waiting {
 pub struct Queue {
     urgent: Vec<Waiting>,
     /// By the id of the sender's mailbox. None is empty.
-    lanes: HashMap<usize, Lane>,
+    lanes: HashMap<usize, SenderQueue>,
     rotation: VecDeque<usize>,
     requests: usize,
     bytes: usize,
 }
 
 #[derive(Default)]
-struct Lane {
+struct SenderQueue {
     waiting: VecDeque<Waiting>,
     bytes: usize,
 }

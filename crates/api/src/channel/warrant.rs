@@ -7,7 +7,7 @@ use ledgerline_protocol::{Admin, Request, Response, Unavailable};
 use tokio::time::Instant;
 
 use super::{Mailbox, Slot};
-use crate::lease::Lease;
+use crate::auth::lease::Lease;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {

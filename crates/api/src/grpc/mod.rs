@@ -16,8 +16,10 @@ use prost::Message;
 use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
-use crate::caller::{self, Caller, Denial, Need};
-use crate::{Api, UNDECIDED, ids, routes::Route, uploads::Framing};
+use crate::auth::caller::{self, Caller, Denial, Need};
+use crate::limits::uploads::Framing;
+use crate::routes::Route;
+use crate::{Api, UNDECIDED, ids};
 
 type Served<T> = Result<tonic::Response<T>, Status>;
 
@@ -166,6 +168,12 @@ fn outcome(id: Vec<u8>, response: Response) -> Served<pb::Outcome> {
         other => return Err(failure(other)),
     };
     Ok(tonic::Response::new(pb::Outcome { id, ..outcome }))
+}
+
+impl From<Denial> for Status {
+    fn from(denial: Denial) -> Self {
+        failure(denial.into())
+    }
 }
 
 pub fn failure(response: Response) -> Status {

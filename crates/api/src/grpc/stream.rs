@@ -3,7 +3,7 @@
 //! A [`Session`] is the stream of replies, and does all its work when HTTP/2 polls it for more:
 //! it reads a batch of calls, submits them together, and returns whatever responses have come.
 //! So there is no task for a call or even for a stream, and a client that stops reading replies
-//! stops being read. Only a call or an answer that is [`costly`](crate::costly) gets a task, so that
+//! stops being read. Only a call or an answer that is [`costly`](crate::limits::costly) gets a task, so that
 //! it holds up neither its own stream nor any other.
 //!
 //! Each batch of replies names the stream's [window](crate::channel::window).
@@ -28,16 +28,19 @@ use tokio::task::JoinSet;
 use tonic::Status;
 
 use super::timeout;
-use crate::caller::{Caller, Denial};
+use crate::auth::caller::{Caller, Denial};
 use crate::channel::window::{Counted, Kind, Window, is_served};
 use crate::channel::{Delivery, Letter, Mailbox, OwnMailbox, Shed};
-use crate::costly::{Costly, is_costly};
-use crate::{Api, UNDECIDED, answers::Charge, batched::Excess, uploads::PREFIX_BYTES};
+use crate::limits::answers::Charge;
+use crate::limits::batched::Excess;
+use crate::limits::costly::{Costly, is_costly};
+use crate::limits::uploads::PREFIX_BYTES;
+use crate::{Api, UNDECIDED};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
 /// So many may be unanswered even when other streams have swamped the node. Few streams can keep them
-/// for long, since [`unread`](crate::unread) bounds those whose replies are not collected.
+/// for long, since [`unread`](crate::limits::unread) bounds those whose replies are not collected.
 const ASSURED_CALLS: usize = 1_024;
 /// Small messages that have arrived together are read, up to so many calls, before any is replied to.
 const FEW_CALLS: usize = 256;

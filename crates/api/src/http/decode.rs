@@ -17,7 +17,8 @@ use serde_path_to_error as tracked;
 use tonic::{Code, Status};
 
 use super::Problem;
-use crate::{Api, caller};
+use crate::Api;
+use crate::auth::caller;
 
 /// An oversized body is read up to this much and thrown away. Closing the connection on a client
 /// that is still writing would lose the response that tells it why.

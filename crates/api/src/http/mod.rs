@@ -20,9 +20,10 @@ use axum::{body::Bytes, http::header::CONTENT_TYPE};
 use ledgerline_model::{Invalid, TxnId};
 use ledgerline_protocol::Response;
 
-use crate::answers;
-use crate::caller::{Caller, Need};
-use crate::{Api, UNDECIDED, ids, routes::Route};
+use crate::auth::caller::{Caller, Need};
+use crate::limits::answers;
+use crate::routes::Route;
+use crate::{Api, UNDECIDED, ids};
 pub use console::Console;
 use decode::{Body, Segment, Timeout};
 pub use problem::Problem;

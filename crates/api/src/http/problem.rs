@@ -7,7 +7,7 @@ use ledgerline_protocol::{Response, Unavailable};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::costly::NoRoom;
+use crate::limits::costly::NoRoom;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 

@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::{decode, openapi::schemas};
-use crate::caller;
+use crate::auth::caller;
 
 const OPS: (&str, usize) = ("ops", limits::OPS);
 const READS: (&str, usize) = ("reads", limits::READS);

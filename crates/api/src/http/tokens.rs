@@ -11,8 +11,10 @@ use utoipa::ToSchema;
 
 use super::decode::{self, Body, Segment};
 use super::operate::{Done, done};
-use crate::keyring::{APP_PREFIX, REGISTRY_PREFIX, SETTLING, former_apps, grants};
-use crate::{Api, caller::Caller, http::Problem};
+use crate::Api;
+use crate::auth::caller::Caller;
+use crate::auth::keyring::{APP_PREFIX, REGISTRY_PREFIX, SETTLING, former_apps, grants};
+use crate::http::Problem;
 
 /// A token's id is the start of its hash.
 const ID_DIGITS: usize = 16;

@@ -1,11 +1,11 @@
 //! Clients' connections, and the bounds on them.
 //!
-//! A connection is a [stranger](crate::stranger) until a request on it has shown an application's or
+//! A connection is a [stranger](crate::limits::stranger) until a request on it has shown an application's or
 //! an operator's token. Strangers have few places and little time, and the oldest gives way to a
 //! newcomer. So a flood costs bounded memory, and displaces no caller. A newcomer waits for its turn among some
 //! thousand a second, but not for those that have sat in the system's queue without beginning a handshake.
 //!
-//! Callers never take the strangers' places: when theirs are full, they are [shared out](crate::shares), and a token's
+//! Callers never take the strangers' places: when theirs are full, they are [shared out](crate::limits::shares), and a token's
 //! connections beyond its share are served as strangers. So an application that leaks connections shuts out nobody else.
 
 use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Duration};
@@ -24,14 +24,17 @@ use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
-use crate::answers::{Account, Collection};
-use crate::batched::Batched;
+use crate::auth::caller::Need;
+use crate::auth::keyring::Bearer;
 use crate::channel::{Arrival, Multiplexed};
-use crate::frames::SLOTS;
-use crate::shares::Shares;
-use crate::stranger::{Sipped, Standing};
-use crate::unread::{Received, UNREAD_BYTES};
-use crate::{Api, caller::Need, held::holding, keyring::Bearer, router};
+use crate::limits::answers::{Account, Collection};
+use crate::limits::batched::Batched;
+use crate::limits::frames::SLOTS;
+use crate::limits::held::holding;
+use crate::limits::shares::Shares;
+use crate::limits::stranger::{Sipped, Standing};
+use crate::limits::unread::{Received, UNREAD_BYTES};
+use crate::{Api, router};
 
 const CONNECTIONS: usize = 16_384;
 const STRANGERS: usize = 512;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 
-use crate::held::holding;
+use crate::limits::held::holding;
 
 /// Reads are refused while a node holds this much. Large ones are refused from half of it, so that
 /// they never crowd out the small. It is room for some thirty of one shard's largest answers.

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::{Semaphore, watch};
 
-use crate::frames::TOKEN_SLOTS;
+use crate::limits::frames::TOKEN_SLOTS;
 
 /// A token's hash. The root token has none, nor has anybody on a cluster without tokens.
 type Token = Option<Arc<str>>;
@@ -34,7 +34,7 @@ pub struct Place {
     token: Token,
     number: u64,
     tenure: watch::Receiver<()>,
-    /// What is left of the [slots](crate::frames) that its token may have.
+    /// What is left of the [slots](crate::limits::frames) that its token may have.
     pub slots: Arc<Semaphore>,
 }
 

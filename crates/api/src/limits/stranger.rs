@@ -17,8 +17,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
-use crate::frames::{Frames, LOAN, Slots, are_ample};
-use crate::{batched::Excess, lease::Lease, shares::Place, unread::Inflow};
+use crate::auth::lease::Lease;
+use crate::limits::batched::Excess;
+use crate::limits::frames::{Frames, LOAN, Slots, are_ample};
+use crate::limits::shares::Place;
+use crate::limits::unread::Inflow;
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;
@@ -233,7 +236,8 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
-    use crate::{frames::SLOTS, shares::Shares};
+    use crate::limits::frames::SLOTS;
+    use crate::limits::shares::Shares;
 
     fn welcome(standing: &Standing) {
         standing.welcome(Shares::new(1).take(None).unwrap(), Lease::default());

@@ -5,7 +5,7 @@
 //! with a stream that has fallen behind is charged for all that has arrived on it since.
 //!
 //! The window counts only the data, but each frame that waits keeps the whole buffer that it was read
-//! into. So [frames](crate::frames) are counted too.
+//! into. So [frames](crate::limits::frames) are counted too.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};

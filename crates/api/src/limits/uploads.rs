@@ -19,7 +19,7 @@ use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
 use crate::NodeHandle;
-use crate::unread::{Inflow, Reader};
+use crate::limits::unread::{Inflow, Reader};
 
 const UNFINISHED_BYTES: usize = 128 << 20;
 /// So much of a message is free, since the count of open calls bounds it. An ordinary call is thus

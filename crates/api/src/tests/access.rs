@@ -16,7 +16,11 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::{TOPOLOGY, trust::api};
-use crate::{Api, caller::Denial, grpc::stream, held::holding, keyring::Bearer, router, routes};
+use crate::auth::caller::Denial;
+use crate::auth::keyring::Bearer;
+use crate::grpc::stream;
+use crate::limits::held::holding;
+use crate::{Api, router, routes};
 
 /// The kinds of token, each with a letter: an application's `r`ead and `w`rite, `s`craping with the
 /// cluster file's token and `S` with one made later, `m`onitor, `a`dmin, `R`oot, one with no

@@ -23,9 +23,10 @@ use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
 use super::{TOPOLOGY, everything, framed};
-use crate::caller::Caller;
+use crate::auth::caller::Caller;
+use crate::channel;
 use crate::channel::{Arrival, Multiplexed};
-use crate::{Api, Inbox, NodeHandle, channel, router};
+use crate::{Api, Inbox, NodeHandle, router};
 
 const TICK: Duration = Duration::from_millis(10);
 /// The calls that the cluster serves in a tick.

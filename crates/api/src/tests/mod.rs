@@ -21,8 +21,12 @@ use prost::Message;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
+use crate::auth::caller::{Caller, Denial};
+use crate::channel;
 use crate::channel::{Letter, Mailbox, NodeHandle};
-use crate::{Api, caller::Caller, caller::Denial, channel, grpc::stream, http::requests, router};
+use crate::grpc::stream;
+use crate::http::requests;
+use crate::{Api, router};
 
 static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let members = |group: &str| Vec::from([0, 1, 2].map(|seat| format!("{group}{seat}")));

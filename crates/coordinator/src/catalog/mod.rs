@@ -6,6 +6,8 @@
 //! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
 //! shard's followers.
 
+pub mod roll_call;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, sync::Arc};
 
@@ -15,14 +17,14 @@ use ledgerline_model::{
     GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, partition_hash,
 };
 use ledgerline_protocol::{
-    Fence, Nonce, Place, REMOVALS, Registry, Request, Response, Stamps, ToCoordinator, Unavailable,
-    codec, removals,
+    FeedOffset, Fence, Nonce, REMOVALS, Registry, Request, Response, Stamps, ToCoordinator,
+    Unavailable, codec, removals,
 };
 use ledgerline_replica::{Event, Replica, Round};
 use ledgerline_storage::table::{Retention, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::confirmation::{self, Confirmation};
+use crate::catalog::roll_call::Confirmation;
 use crate::{Caller, Shared};
 
 const REGISTRY_ENTRIES: usize = 2_048;
@@ -183,7 +185,7 @@ impl Catalog {
         };
         let is_logged = self.state.fences.iter().zip(fences).all(|(logged, fence)| logged >= fence);
         if !is_logged && reign.proposed.is_none() {
-            confirmation::raise(Arc::make_mut(&mut reign.fences), fences);
+            roll_call::raise(Arc::make_mut(&mut reign.fences), fences);
             reign.recalled = fences.to_vec();
         }
         self.hear_of(newest);
@@ -258,7 +260,7 @@ impl Catalog {
         for fence in &fences {
             self.state.fences[usize::from(fence.shard.0)] = fence.leader.term;
         }
-        confirmation::raise(&mut self.state.fences, &recalled);
+        roll_call::raise(&mut self.state.fences, &recalled);
         if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
             callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
             fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
@@ -268,7 +270,8 @@ impl Catalog {
     fn answer_fence(&self, fence: Fence, shared: &mut Shared) {
         let in_force = self.state.fences[usize::from(fence.shard.0)];
         let as_of = self.replica.applied_term();
-        shared.send(fence.asker, fence.answer(in_force, as_of, Vec::new(), 0, Place::default()));
+        shared
+            .send(fence.asker, fence.answer(in_force, as_of, Vec::new(), 0, FeedOffset::default()));
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {

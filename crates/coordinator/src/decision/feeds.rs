@@ -1,18 +1,18 @@
 //! The commits that a decision group keeps for each shard, until that shard has logged them.
 //!
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
-//! however long that takes. So the leader commits only what there is [`Room`] for.
+//! however long that takes. So the leader commits only what there is [`FeedBudget`] for.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
-    Branch, Commit, Fence, Nonce, PageSize, Place, ToShard, WritesHash, work,
+    Branch, Commit, FeedOffset, Fence, Nonce, PageSize, ToShard, WritesHash, work,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::budget::cost;
+use crate::shared::budget::cost;
 
 /// At least what a commit takes besides its body.
 const COMMIT_BYTES: usize = 96;
@@ -29,13 +29,13 @@ pub struct Feed {
     pub fence: Term,
     /// Of the takeover that set the fence. `None` if a roll call did, and that takeover may yet come.
     pub fenced_by: Option<Nonce>,
-    pub end: Place,
+    pub end: FeedOffset,
     commits: VecDeque<Kept>,
     bytes: usize,
     /// Where each of `commits` is, by its attempt's term and sequence number. Under a backlog, attempts
     /// commit far out of that order.
     #[serde(skip)]
-    index: BTreeMap<(Term, u64), Place>,
+    index: BTreeMap<(Term, u64), FeedOffset>,
 }
 
 /// A commit, and the attempt that became it, by which a shard would ask about it.
@@ -50,7 +50,7 @@ pub struct Kept {
 ///
 /// Half of the room is for whoever comes first, and the other half is divided among the shards. So
 /// a shard that is away cannot leave the others with none.
-pub struct Room {
+pub struct FeedBudget {
     half: usize,
     share: usize,
     /// Indexed by group.
@@ -58,7 +58,7 @@ pub struct Room {
     total: usize,
 }
 
-impl Room {
+impl FeedBudget {
     pub fn new(feeds: &Feeds, most_bytes: usize, shards: usize) -> Self {
         let taken = Vec::from_iter(feeds.0.iter().map(|feed| feed.bytes));
         let (half, total) = (most_bytes / 2, taken.iter().sum());
@@ -165,7 +165,7 @@ impl Feed {
     }
 
     /// Returns how much room that makes.
-    pub fn drop_through(&mut self, logged: Place) -> usize {
+    pub fn drop_through(&mut self, logged: FeedOffset) -> usize {
         let before = self.bytes;
         while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
             self.bytes -= size(&kept.commit.body);
@@ -187,7 +187,7 @@ impl Feed {
     }
 
     /// The place of the oldest commit that is kept.
-    pub fn start(&self) -> Option<Place> {
+    pub fn start(&self) -> Option<FeedOffset> {
         self.commits.front().map(|kept| kept.commit.place)
     }
 
@@ -236,7 +236,7 @@ mod tests {
         restored.rebuild_indexes();
         for feed in feeds.0.iter_mut().chain(&mut restored.0) {
             for logged in 0..=attempts.len() as u64 {
-                feed.drop_through(Place(logged));
+                feed.drop_through(FeedOffset(logged));
                 for (place, (term, sequence)) in (1..).zip(attempts) {
                     let found = feed.find(Term(term), sequence).map(|it| it.place.0);
                     assert_eq!(found, (place > logged).then_some(place));

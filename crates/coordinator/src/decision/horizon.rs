@@ -1,4 +1,4 @@
-//! The date before which ids have expired. It follows the [`dates`](crate::dates) that a majority of
+//! The date before which ids have expired. It follows the [`dates`](crate::shared::dates) that a majority of
 //! the coordinators agree on, so no minority of clocks has any say.
 //!
 //! Even a majority is not simply trusted. The horizon advances no faster than time passes, so clocks

@@ -1,5 +1,12 @@
 //! One replica of a decision group: it applies the log, answers what any replica can, and keeps a
-//! `driver` while it leads.
+//! `leader` while it leads.
+
+pub mod feeds;
+pub mod horizon;
+pub mod leader;
+pub mod outcomes;
+pub mod questions;
+pub mod roll_call;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -7,17 +14,17 @@ use bytes::Bytes;
 use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Every, Fence, Finish, Inquiry, Leader, Message, Moment, Nonce, Place, ShardMemory,
+    Every, FeedOffset, Fence, Finish, Inquiry, Leader, Message, Moment, Nonce, ShardMemory,
     ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::{Callers, Event, Replica};
 use ledgerline_storage::{Fault, Job};
 
 use crate::Shared;
-use crate::driver::{Context, Driver};
-use crate::outcomes::{Applied, State};
-use crate::questions::{Question, Questions};
-use crate::roll_call::{RollCall, Trust};
+use crate::decision::leader::{Context, DecisionLeader};
+use crate::decision::outcomes::{Applied, State};
+use crate::decision::questions::{Question, Questions};
+use crate::decision::roll_call::{RollCall, Trust};
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
 /// requests of its own to forward, would never find out.
@@ -26,13 +33,13 @@ const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 /// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
 const BELIEVED_TERMS: u64 = 4_096;
 
-pub struct Decider {
+pub struct DecisionReplica {
     pub replica: Replica,
     state: State,
     /// The state at the checkpoint that has begun, but for the commits in its feeds.
     outline: Option<State>,
     /// Only on the leader, and only for one term.
-    driver: Option<Driver>,
+    decision_leader: Option<DecisionLeader>,
     /// Likewise, unless an operator has vouched.
     roll_call: Option<RollCall>,
     trust: Trust,
@@ -54,7 +61,7 @@ pub struct Decider {
     stats: DecisionStats,
 }
 
-impl Decider {
+impl DecisionReplica {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
         Self {
             trust: Trust::Unknown,
@@ -66,7 +73,7 @@ impl Decider {
             replica,
             state: State::new(topology),
             outline: None,
-            driver: None,
+            decision_leader: None,
             last_tick: None,
             questions: Questions::default(),
             callers: Callers::default(),
@@ -75,13 +82,13 @@ impl Decider {
         }
     }
 
-    pub fn driver<'a>(
+    pub fn decision_leader<'a>(
         &'a mut self,
         shared: &'a mut Shared,
-    ) -> Option<(&'a mut Driver, Context<'a>)> {
-        let Self { replica, state, driver, stats, .. } = self;
-        let driver = driver.as_mut().filter(|_| replica.is_serving())?;
-        Some((driver, Context { now: shared.clock.now, replica, state, stats, shared }))
+    ) -> Option<(&'a mut DecisionLeader, Context<'a>)> {
+        let Self { replica, state, decision_leader, stats, .. } = self;
+        let decision_leader = decision_leader.as_mut().filter(|_| replica.is_serving())?;
+        Some((decision_leader, Context { now: shared.clock.now, replica, state, stats, shared }))
     }
 
     /// Whether it leads, but must answer nobody.
@@ -121,9 +128,9 @@ impl Decider {
         }
     }
 
-    pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, shared: &mut Shared) {
-        if let Some((driver, cx)) = self.driver(shared) {
-            driver.handle_surveyed(shard, logged, &cx);
+    pub fn handle_surveyed(&mut self, shard: GroupId, logged: FeedOffset, shared: &mut Shared) {
+        if let Some((decision_leader, cx)) = self.decision_leader(shared) {
+            decision_leader.handle_surveyed(shard, logged, &cx);
         }
     }
 
@@ -131,7 +138,7 @@ impl Decider {
         &mut self,
         shard: GroupId,
         nonce: Nonce,
-        reached: Place,
+        reached: FeedOffset,
         memory: ShardMemory,
     ) {
         let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) else {
@@ -159,7 +166,7 @@ impl Decider {
         &mut self,
         (shard, from): (GroupId, NodeId),
         nonce: Nonce,
-        logged: Place,
+        logged: FeedOffset,
         term: Term,
     ) {
         if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce)
@@ -170,8 +177,10 @@ impl Decider {
     }
 
     fn recall_fence(&mut self, shard: GroupId, term: Term) {
-        if let (Some(driver), Some(roll_call)) = (&mut self.driver, &mut self.roll_call) {
-            driver.recall_fence(shard, term);
+        if let (Some(decision_leader), Some(roll_call)) =
+            (&mut self.decision_leader, &mut self.roll_call)
+        {
+            decision_leader.recall_fence(shard, term);
             roll_call.await_fence(shard, term, &self.state.feeds);
         }
     }
@@ -186,8 +195,8 @@ impl Decider {
         while self.is_serving(shared.clock.now)
             && let Some((to, _, nonce)) = self.callers.pop_confirmed(&self.replica)
         {
-            shared.stamper.ask_afresh();
-            let newest = self.state.newest.max(shared.stamper.issued()).max(self.issued);
+            shared.timestamp_client.ask_afresh();
+            let newest = self.state.newest.max(shared.timestamp_client.issued()).max(self.issued);
             let groups = shared.topology.groups().iter();
             let fences = groups.map(|it| self.state.feeds.of(it.id).fence).collect();
             shared.send(
@@ -199,9 +208,9 @@ impl Decider {
 
     /// Some other group has a new leader.
     pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
-        if let Some(driver) = &mut self.driver {
-            driver.reopen_window(group, topology);
-            driver.handle_new_leader(group, topology);
+        if let Some(decision_leader) = &mut self.decision_leader {
+            decision_leader.reopen_window(group, topology);
+            decision_leader.handle_new_leader(group, topology);
         }
     }
 
@@ -224,8 +233,8 @@ impl Decider {
 
     fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry, shared: &mut Shared) {
         let asker = inquiry.asker;
-        if let Some((driver, cx)) = self.driver(shared) {
-            let finishes = driver.answer_inquiry(&inquiry, &cx);
+        if let Some((decision_leader, cx)) = self.decision_leader(shared) {
+            let finishes = decision_leader.answer_inquiry(&inquiry, &cx);
             if from == asker {
                 deliver(asker, finishes, shared);
             } else if !finishes.is_empty() {
@@ -241,8 +250,8 @@ impl Decider {
     fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
         if self.state.feeds.of(fence.shard).can_answer(fence.leader.term) {
             self.send_page(fence, shared);
-        } else if let Some((driver, _)) = self.driver(shared) {
-            driver.fence(fence);
+        } else if let Some((decision_leader, _)) = self.decision_leader(shared) {
+            decision_leader.fence(fence);
         } else if let Some(leader) = self.replica.leader().filter(|_| from == fence.asker) {
             shared.send(leader, ToCoordinator::Fence(fence));
         }
@@ -257,11 +266,11 @@ impl Decider {
         self.follow_log(shared);
         self.answer_questions(shared);
         let is_held_up = self.is_held_up(shared.clock.now);
-        if let Some((driver, mut cx)) = self.driver(shared) {
+        if let Some((decision_leader, mut cx)) = self.decision_leader(shared) {
             if !is_held_up {
-                driver.resume_cold_requests(&mut cx)?;
+                decision_leader.resume_cold_requests(&mut cx)?;
             }
-            driver.turn(&mut cx)?;
+            decision_leader.turn(&mut cx)?;
         }
         self.follow_log(shared);
         self.complete_checkpoint();
@@ -283,11 +292,11 @@ impl Decider {
 
     /// How many attempts are in progress here.
     pub fn attempts(&self) -> usize {
-        self.driver.as_ref().map_or(0, Driver::attempts)
+        self.decision_leader.as_ref().map_or(0, DecisionLeader::attempts)
     }
 
     pub fn parked(&self) -> usize {
-        self.driver.as_ref().map_or(0, Driver::parked)
+        self.decision_leader.as_ref().map_or(0, DecisionLeader::parked)
     }
 
     /// `None` unless it leads, since a replica that has just started may have applied little.
@@ -300,8 +309,9 @@ impl Decider {
     }
 
     pub fn status(&self, now: Moment) -> ReplicaStatus {
-        let in_flight = self.driver.as_ref().map_or(0, Driver::in_flight) as u64;
-        let throttled = self.driver.as_ref().map_or_else(Vec::new, Driver::throttled);
+        let in_flight = self.decision_leader.as_ref().map_or(0, DecisionLeader::in_flight) as u64;
+        let throttled =
+            self.decision_leader.as_ref().map_or_else(Vec::new, DecisionLeader::throttled);
         let kept = self.state.feeds.commits() as u64;
         let halt = self.roll_call.as_ref().and_then(RollCall::halt);
         let awaited = self.roll_call.as_ref().map_or_else(Vec::new, |it| it.awaited(now));
@@ -330,7 +340,7 @@ impl Decider {
         }
     }
 
-    /// Of each seat. It changes when that replica restarts, or finds that it has lost data.
+    /// Of each member. It changes when that replica restarts, or finds that it has lost data.
     fn lives(&self) -> Vec<(u32, u16)> {
         self.replica.seen().iter().map(|it| (it.generation, it.life)).collect()
     }
@@ -367,7 +377,7 @@ impl Decider {
                 Event::Apply(term, entry) => self.apply(term, &entry, shared),
                 Event::Lead(term) => self.lead(term, shared),
                 Event::Yield => {
-                    (self.driver, self.callers) = Default::default();
+                    (self.decision_leader, self.callers) = Default::default();
                     self.roll_call.take_if(|_| !matches!(self.trust, Trust::Vouched));
                 }
                 Event::CheckpointDue => {
@@ -385,12 +395,14 @@ impl Decider {
             if let Applied::Ticked = applied {
                 self.last_tick = Some(shared.clock.now);
             }
-            let Some((driver, mut cx)) = self.driver(shared) else { continue };
+            let Some((decision_leader, mut cx)) = self.decision_leader(shared) else { continue };
             match applied {
-                Applied::Decided(txn, decided) => driver.handle_decided(txn, decided, &mut cx),
+                Applied::Decided(txn, decided) => {
+                    decision_leader.handle_decided(txn, decided, &mut cx)
+                }
                 Applied::Fenced(fence) => self.ask(fence.asker, Question::Fence(fence)),
-                Applied::Dropped(shard, bytes) => driver.room.give_back(shard, bytes),
-                Applied::Probed(id) => driver.handle_probed(id.group, id, cx.now),
+                Applied::Dropped(shard, bytes) => decision_leader.room.give_back(shard, bytes),
+                Applied::Probed(id) => decision_leader.handle_probed(id.group, id, cx.now),
                 Applied::Recalled | Applied::Ticked => {}
             }
         }
@@ -398,7 +410,8 @@ impl Decider {
 
     fn lead(&mut self, term: Term, shared: &mut Shared) {
         let last_tick = self.last_tick.unwrap_or(shared.clock.now);
-        self.driver = Some(Driver::new(self.replica.group(), term, &self.state, last_tick, shared));
+        self.decision_leader =
+            Some(DecisionLeader::new(self.replica.group(), term, &self.state, last_tick, shared));
         // A peer could have made commits without this replica, and then have gone back to an old disk.
         if matches!(self.trust, Trust::InUse) && self.lives != self.lives() {
             self.trust = Trust::Unknown;

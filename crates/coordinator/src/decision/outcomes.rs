@@ -9,7 +9,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use bytes::Bytes;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
-    AttemptId, ContentDigest, Fence, Place, TxnKey, WritesHash, codec, probe, work,
+    AttemptId, ContentDigest, FeedOffset, Fence, TxnKey, WritesHash, codec, probe, work,
 };
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Miss, Table};
@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::budget::cost;
-use crate::feeds::Feeds;
-use crate::horizon::{Horizon, Tick};
+use crate::decision::feeds::Feeds;
+use crate::decision::horizon::{Horizon, Tick};
+use crate::shared::budget::cost;
 
 /// An administrator may have named the wrong application, so its `resolve` also cancels the id under this
 /// one, which is nobody's. From then on a commit of that id is cancelled, whoever sends it. No lookup shows it.
@@ -40,7 +40,7 @@ pub enum Record<'a> {
     /// No later record rests on the word of the shard's earlier leaders.
     Fence(Fence),
     /// The shard's own log has its feed up to here.
-    Logged(GroupId, Place),
+    Logged(GroupId, FeedOffset),
     /// Moves the horizon. Ids dated before it can no longer get an outcome, or be asked about.
     Expire(Tick),
     /// Changes nothing. It shows the leader that its log is moving.

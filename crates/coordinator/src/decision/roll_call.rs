@@ -26,10 +26,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Term, Topology, status::Halt};
-use ledgerline_protocol::{Every, Moment, Nonce, Place, ToCoordinator, ToShard};
+use ledgerline_protocol::{Every, FeedOffset, Moment, Nonce, ToCoordinator, ToShard};
 use ledgerline_replica::{Replica, Round};
 
-use crate::{Shared, feeds::Feeds};
+use crate::Shared;
+use crate::decision::feeds::Feeds;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -54,7 +55,7 @@ pub struct RollCall {
     asking: Every,
     /// The shards whose leaders have not answered, and what their replicas have said.
     silent: BTreeMap<GroupId, Tally>,
-    by_replica: BTreeMap<NodeId, Place>,
+    by_replica: BTreeMap<NodeId, FeedOffset>,
     finding: Option<Finding>,
     /// The shards' terms that it has heard of, and that are not yet fences in the log.
     unfenced: BTreeMap<GroupId, Term>,
@@ -76,7 +77,7 @@ enum Finding {
     /// followers have applied more than it has. So it waits for this round, and for this entry.
     Suspicion {
         shard: GroupId,
-        logged: Place,
+        logged: FeedOffset,
         round: Round,
         index: u64,
     },
@@ -165,7 +166,7 @@ impl RollCall {
     pub fn note(
         &mut self,
         shard: GroupId,
-        logged: Place,
+        logged: FeedOffset,
         feeds: &Feeds,
         replica: &mut Replica,
     ) -> bool {
@@ -179,7 +180,7 @@ impl RollCall {
     }
 
     /// Likewise.
-    pub fn note_replica(&mut self, node: NodeId, logged: Place) -> bool {
+    pub fn note_replica(&mut self, node: NodeId, logged: FeedOffset) -> bool {
         self.by_replica.insert(node, logged).is_none()
     }
 

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledgerline_protocol::timing::PROBE_AFTER;
 use ledgerline_protocol::{Moment, Tuning};
 
-use crate::budget::cost;
+use crate::shared::budget::cost;
 
 /// As many requests may be on their way as the leader can take on in this many turns. By default that
 /// is 5,000, which carries a decision group's share of the peak over a round trip of 120 ms. Guessed.

@@ -6,6 +6,9 @@
 //! What the calls hold, reads' answers included, is bounded by an [`Occupancy`]. What is on its way
 //! to each decision leader is bounded by a [`Forwarding`].
 
+pub mod forwarding;
+pub mod occupancy;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{mem, time::Duration};
 
@@ -18,10 +21,13 @@ use ledgerline_protocol::{
     work,
 };
 
-use crate::forwarding::{Forwarding, Kind};
-use crate::occupancy::{self, Occupancy};
-use crate::timers::{Timers, Walk};
-use crate::{Shared, budget::cost, dates, stamper::Purpose};
+use crate::Shared;
+use crate::gateway::forwarding::{Forwarding, Kind};
+use crate::gateway::occupancy::Occupancy;
+use crate::shared::budget::cost;
+use crate::shared::dates;
+use crate::shared::stamper::Purpose;
+use crate::shared::timers::{Timers, Walk};
 
 /// At most this many calls go again in each period. After an outage there may be a hundred times as
 /// many, and a new leader that got them all at once could only turn most of them away.
@@ -515,12 +521,12 @@ impl Call {
                 let (lookup, timeout) = (Request::Lookup(plan.key), self.deadline - now);
                 shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
-            Work::Stamp(_) => shared.stamper.request(Purpose::Read(number), now),
+            Work::Stamp(_) => shared.timestamp_client.request(Purpose::Read(number), now),
             &Work::Read { ref awaited, fresh, ref gathered, .. } => {
                 let (snapshot, patience) = (gathered.snapshot(), self.deadline - now);
                 for part in awaited {
                     let (fence, queries) =
-                        (shared.stamper.fence_of(part.shard), part.queries.clone());
+                        (shared.timestamp_client.fence_of(part.shard), part.queries.clone());
                     let (origin, now) = (None, fresh);
                     let read =
                         ShardRead { number, origin, snapshot, now, fence, queries, patience };

@@ -8,7 +8,7 @@ use ledgerline_protocol::Tuning;
 use ledgerline_protocol::work::{self, Allowance, Work};
 
 /// What a coordinator's steps are charged, in nanoseconds. They are estimates: the steps of a commit
-/// with one branch add up to about 7 µs, and `benches/steps` measures 3 to 5 without its messages' encoding.
+/// with one branch add up to about 7 µs, and `testing/steps` measures 3 to 5 without its messages' encoding.
 pub mod cost {
     use super::Work;
 

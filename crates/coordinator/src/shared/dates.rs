@@ -174,7 +174,7 @@ mod tests {
 
     /// The first of three coordinators, which has just started under a slow clock.
     fn started() -> Dates {
-        let members = |group: &str| Vec::from([0, 1, 2].map(|seat| format!("{group}{seat}")));
+        let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
         let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
         let store =
             StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };

@@ -42,7 +42,7 @@ pub struct Bounds {
     pub above: Timestamp,
 }
 
-pub struct Stamper {
+pub struct TimestampClient {
     waiting: VecDeque<(Moment, Purpose)>,
     /// Some commit needs the next batch.
     is_ordered: bool,
@@ -78,16 +78,16 @@ pub struct Answer {
 }
 
 impl Batch {
-    /// The seat's answer, unless another shows that it is from a disk or a memory that has gone back.
-    fn credible(&self, seat: usize) -> Option<&Answer> {
-        let answer = self.answers[seat].as_ref()?;
-        let own = answer.seen.get(seat)?;
-        let mut others = self.answers.iter().flatten().filter_map(|it| it.seen.get(seat));
+    /// The member's answer, unless another shows that it is from a disk or a memory that has gone back.
+    fn credible(&self, member: usize) -> Option<&Answer> {
+        let answer = self.answers[member].as_ref()?;
+        let own = answer.seen.get(member)?;
+        let mut others = self.answers.iter().flatten().filter_map(|it| it.seen.get(member));
         (!others.any(|seen| seen.exposes(own))).then_some(answer)
     }
 }
 
-impl Stamper {
+impl TimestampClient {
     pub fn new(first_batch: u64) -> Self {
         let (waiting, issued, fences, unasked) = Default::default();
         Self {
@@ -187,12 +187,12 @@ impl Stamper {
         answer: Answer,
     ) -> Vec<(Purpose, Timestamp)> {
         let members = topology.group(Topology::CATALOG).members;
-        let seat = members.iter().position(|&node| node == from);
+        let member = members.iter().position(|&node| node == from);
         let at = self.batches.iter().position(|batch| batch.number == number);
-        let (Some(seat), Some(at)) = (seat, at) else { return Vec::new() };
+        let (Some(member), Some(at)) = (member, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
-        let term = batch.answers[seat].insert(answer).term;
-        let credible = || (0..members.len()).filter_map(|seat| batch.credible(seat));
+        let term = batch.answers[member].insert(answer).term;
+        let credible = || (0..members.len()).filter_map(|member| batch.credible(member));
         let agreeing = || credible().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
         let is_confirmed = agreeing().count() >= members.majority();

@@ -10,10 +10,10 @@ use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{codec, probe};
 
 use crate::Key;
-use crate::effect::{Effect, Kind, Reservation};
-use crate::key::FewKeys;
-use crate::locks::{Changer, Claim, Lane, Locks, Observers, Obstacle, Owner, Ticket};
-use crate::version::{Counter, Value};
+use crate::branch::effect::{Effect, Kind, Reservation};
+use crate::locks::{Changer, Claim, LockMode, Locks, Observers, Obstacle, Owner, Ticket};
+use crate::mvcc::key::FewKeys;
+use crate::mvcc::version::{Counter, Value};
 
 /// The estimated cost of passing over one touched key.
 const TOUCH_WORK: Work = 10;
@@ -63,10 +63,12 @@ impl Touch {
         self.effects().filter_map(|kind| kind.claim())
     }
 
-    fn lane(&self) -> Lane {
+    fn mode(&self) -> LockMode {
         match self.change {
-            Change::Add(reservation, _) if !self.is_checked => Lane::of_addition(reservation.delta),
-            _ => Lane::Exclusive,
+            Change::Add(reservation, _) if !self.is_checked => {
+                LockMode::of_addition(reservation.delta)
+            }
+            _ => LockMode::Exclusive,
         }
     }
 
@@ -134,14 +136,14 @@ impl Changes {
         };
         if let Some((key, touch)) = self.touched.iter().find(is_reserved) {
             probe!("a free key is left for an earlier waiter");
-            return Err(Obstacle { key: key.clone(), lane: touch.lane() });
+            return Err(Obstacle { key: key.clone(), mode: touch.mode() });
         }
         // A scan's answer may depend on few keys, but its claim shuts out writers of all the later ones.
         let mut new_ranges = self.ranges.iter().filter(|(_, is_claimed)| !**is_claimed);
         if let Some(key) =
             new_ranges.find_map(|(start, _)| locks.queues.first_reserved(start, self.owner.ticket))
         {
-            return Err(Obstacle { key: key.clone(), lane: Lane::Confirm });
+            return Err(Obstacle { key: key.clone(), mode: LockMode::Confirm });
         }
         for (key, touch) in self.touched.iter_mut().filter(|(_, touch)| !touch.is_claimed) {
             let counter = if let Change::Add(_, it) = touch.change { it } else { <_>::default() };
@@ -176,7 +178,7 @@ impl Changes {
         self.appends.clear();
         for (key, _) in std::mem::take(&mut self.touched).iter().filter(|(_, it)| it.is_checked) {
             if locks.changer(key).is_some() {
-                return Err(Obstacle { key: key.clone(), lane: Lane::Exclusive });
+                return Err(Obstacle { key: key.clone(), mode: LockMode::Exclusive });
             }
             self.check(key);
         }

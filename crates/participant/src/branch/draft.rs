@@ -7,11 +7,11 @@
 use ledgerline_model::{Limits, Reason, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 
-use crate::changes::{Change, Changes};
-use crate::effect::Reservation;
-use crate::locks::{Changer, Lane, Locks, Obstacle};
-use crate::version::{self, Counter, Value};
-use crate::view::{BYTE_WORK, Tally, View};
+use crate::branch::changes::{Change, Changes};
+use crate::branch::effect::Reservation;
+use crate::locks::{Changer, LockMode, Locks, Obstacle};
+use crate::mvcc::version::{self, Counter, Value};
+use crate::mvcc::view::{BYTE_WORK, Tally, View};
 use crate::{Key, Stop};
 
 /// What a store type evaluates an operation with.
@@ -53,7 +53,7 @@ impl Draft<'_> {
             Change::None => None,
         };
         if self.locks.changer(key).is_some() {
-            return Err(self.block(key, Lane::Exclusive));
+            return Err(self.block(key, LockMode::Exclusive));
         }
         let found = self.view.newest(key, |version| version.into_owned().found())?.flatten();
         if let Some(found) = &found {
@@ -73,7 +73,7 @@ impl Draft<'_> {
     pub fn write(&mut self, key: &Key, value: Option<Value>) -> Result<(), Stop> {
         self.changes.reopen(key, self.locks);
         if self.locks.changer(key).is_some() || self.locks.is_checked(key, self.changes.owner()) {
-            return Err(self.block(key, Lane::Exclusive));
+            return Err(self.block(key, LockMode::Exclusive));
         }
         work::charge(BYTE_WORK * value.as_ref().map_or(0, Value::bytes) as Work);
         self.changes.set(key, Change::Write(value.map(Value::into_owned)));
@@ -100,9 +100,9 @@ impl Draft<'_> {
             Change::None => Reservation::NONE,
         };
         let delta = earlier.delta + i128::from(delta);
-        let lane = Lane::of_addition(delta);
+        let mode = LockMode::of_addition(delta);
         let escrow = match self.locks.changer(key) {
-            Some(Changer::Writer(_)) => return Err(self.block(key, lane)),
+            Some(Changer::Writer(_)) => return Err(self.block(key, mode)),
             Some(Changer::Adders(escrow)) => Some(escrow),
             None => None,
         };
@@ -126,7 +126,7 @@ impl Draft<'_> {
         let disturbs_others = self.locks.is_checked(key, self.changes.owner())
             || escrow.is_some_and(|escrow| !escrow.has_room_for(delta));
         if lowest < least || highest > most || disturbs_others {
-            return Err(self.block(key, lane));
+            return Err(self.block(key, mode));
         }
         let (least, most) = (least.max(earlier.least), most.min(earlier.most));
         self.changes.set(key, Change::Add(Reservation { delta, least, most }, counter));
@@ -149,9 +149,9 @@ impl Draft<'_> {
         Ok(Some(Current { value: value.borrowed(), version: None }))
     }
 
-    fn block(&mut self, key: &Key, lane: Lane) -> Stop {
+    fn block(&mut self, key: &Key, mode: LockMode) -> Stop {
         self.changes.set(key, Change::Unknown);
-        self.obstacle.get_or_insert_with(|| Obstacle { key: key.clone(), lane });
+        self.obstacle.get_or_insert_with(|| Obstacle { key: key.clone(), mode });
         Stop::Blocked
     }
 }

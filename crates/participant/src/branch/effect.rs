@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Key;
 use crate::locks::{Claim, Locks, Observers, Owner, Ticket};
-use crate::totals::RecentTotals;
-use crate::version::{Value, Version};
+use crate::mvcc::totals::RecentTotals;
+use crate::mvcc::version::{Value, Version};
 
 /// The estimated cost of turning an effect into a version, apart from what the table charges.
 const VERSION_WORK: Work = 100;

@@ -7,11 +7,11 @@ use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{BranchBody, probe};
 use ledgerline_storage::{Fault, Miss};
 
-use crate::changes::Changes;
-use crate::confirmation::{Confirmation, Finding};
-use crate::effect::{Grounds, Intent};
+use crate::branch::changes::Changes;
+use crate::branch::effect::{Grounds, Intent};
+use crate::branch::read_check::{Confirmation, Finding};
 use crate::locks::{Locks, Obstacle, Owner};
-use crate::view::{Tally, View};
+use crate::mvcc::view::{Tally, View};
 use crate::{Draft, Stop};
 
 /// The estimated cost of an operation, apart from its lookups, its locks and its bytes.
@@ -52,7 +52,7 @@ pub struct Evaluation {
     /// What the operations have cost, and so what a replay would.
     steps_work: Work,
     most_effects_bytes: usize,
-    /// As in [`Stage`](ledgerline_protocol::Stage).
+    /// As in [`Prepare`](ledgerline_protocol::Prepare).
     holds_failure: bool,
 }
 
@@ -189,7 +189,7 @@ impl Evaluation {
         let mut draft = Draft { view, locks, changes, tally, obstacle };
         while let Some(step) = body.steps.get(self.steps_done) {
             work::charge(STEP_WORK);
-            match view.setup.store.stage(step, self.txn, &mut draft) {
+            match view.setup.store.prepare(step, self.txn, &mut draft) {
                 Ok(()) | Err(Stop::Blocked) => {}
                 Err(Stop::Missed(miss)) => self.miss.join(miss),
                 Err(stop) => return Err(stop),

@@ -8,10 +8,10 @@
 use ledgerline_model::{Query, Reason, Timestamp};
 use ledgerline_protocol::probe;
 
-use crate::changes::Changes;
-use crate::locks::{Changer, Lane, Locks, Obstacle};
-use crate::query::Comparison;
-use crate::view::{Tally, View};
+use crate::branch::changes::Changes;
+use crate::locks::{Changer, LockMode, Locks, Obstacle};
+use crate::mvcc::view::{Tally, View};
+use crate::read::query::Comparison;
 use crate::{Key, Span, Stop, Store};
 
 pub struct Confirmation {
@@ -97,7 +97,7 @@ impl Confirmation {
             if self.depends_on(&again.unsettled)
                 && let Some(key) = again.unsettled.take()
             {
-                return Ok(Finding::Blocked(Obstacle { key, lane: Lane::Confirm }));
+                return Ok(Finding::Blocked(Obstacle { key, mode: LockMode::Confirm }));
             }
             probe!("a read's keys come free while it is being confirmed");
             *self = Self { is_repeat: true, ..again };

@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use ledgerline_model::{GroupId, Timestamp};
-use ledgerline_protocol::{Moment, Place, codec, work::Work};
+use ledgerline_protocol::{FeedOffset, Moment, codec, work::Work};
 
 use super::{Context, Keys};
-use crate::effect::Intent;
+use crate::branch::effect::Intent;
 use crate::state::{Entry, Progress};
 
 /// A batch is closed when it is this old, or this large. The log compresses it within one turn.
@@ -43,7 +43,7 @@ impl Batches {
     pub fn commit(
         &mut self,
         intent: &Intent,
-        (group, place): (GroupId, Place),
+        (group, place): (GroupId, FeedOffset),
         at: Timestamp,
         keys: &mut Keys,
         cx: &mut Context,
@@ -67,7 +67,7 @@ impl Batches {
     }
 
     /// Has the table's place in a feed be this one, as it is already unless commits are lost.
-    pub fn pass_over(&mut self, group: GroupId, to: Place, cx: &mut Context) {
+    pub fn pass_over(&mut self, group: GroupId, to: FeedOffset, cx: &mut Context) {
         let from = self.progress.place(group);
         if from != to {
             let group_name = &cx.setup.topology.group(group).name;
@@ -78,7 +78,7 @@ impl Batches {
     }
 
     /// The table has the feed up to here, and the next entry will say so.
-    fn advance(&mut self, group: GroupId, place: Place, at: Timestamp, now: Moment) {
+    fn advance(&mut self, group: GroupId, place: FeedOffset, at: Timestamp, now: Moment) {
         self.open_since.get_or_insert(now);
         self.progress.advance(group, place, at);
     }

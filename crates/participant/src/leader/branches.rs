@@ -1,13 +1,13 @@
 //! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
 use ledgerline_model::{GroupId, NodeId, TxnId};
-use ledgerline_protocol::{AttemptId, BranchBody, Moment, Place};
+use ledgerline_protocol::{AttemptId, BranchBody, FeedOffset, Moment};
 use ledgerline_storage::Pins;
 
 use super::fairness::{Flow, Share};
-use super::room::Weight;
+use super::replay_limit::Weight;
 use crate::Key;
-use crate::evaluation::Evaluation;
+use crate::branch::evaluation::Evaluation;
 use crate::locks::{Obstacle, Ticket};
 use crate::sorted_queue::{ByAttempt, SortedQueue};
 
@@ -16,8 +16,8 @@ pub struct Branch {
     pub attempt: AttemptId,
     pub coordinator: NodeId,
     pub txn: TxnId,
-    /// As in [`Stage`](ledgerline_protocol::Stage).
-    pub feed_end: Place,
+    /// As in [`Prepare`](ledgerline_protocol::Prepare).
+    pub feed_end: FeedOffset,
     pub may_wait: bool,
     pub holds_failure: bool,
     pub body: BranchBody,

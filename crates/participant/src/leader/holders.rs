@@ -9,10 +9,10 @@ use std::hint::black_box;
 use ledgerline_model::{GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
-use ledgerline_protocol::{AttemptId, Decision, Moment, Place, probe};
+use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Moment, probe};
 use smallvec::SmallVec;
 
-use crate::effect::Intent;
+use crate::branch::effect::Intent;
 use crate::sorted_queue::ByAttempt;
 
 /// Guessed: about as many cache misses as a core can have under way.
@@ -35,7 +35,7 @@ pub struct Holders {
     work: BTreeMap<GroupId, Work>,
     decided: VecDeque<(AttemptId, Decision)>,
     /// Commits that have overtaken others of their feed.
-    early: BTreeMap<GroupId, BTreeMap<(Place, AttemptId), Timestamp>>,
+    early: BTreeMap<GroupId, BTreeMap<(FeedOffset, AttemptId), Timestamp>>,
 }
 
 impl Holders {
@@ -92,19 +92,19 @@ impl Holders {
 
     /// Keeps a commit until it is [next in its feed](Self::release_early). Returns whether it is the only
     /// one of its group that is kept.
-    pub fn keep_early(&mut self, attempt: AttemptId, at: Timestamp, place: Place) -> bool {
+    pub fn keep_early(&mut self, attempt: AttemptId, at: Timestamp, place: FeedOffset) -> bool {
         probe!("a commit overtakes an earlier one of its feed");
         let early = self.early.entry(attempt.group).or_default();
         early.insert((place, attempt), at);
         early.len() == 1
     }
 
-    pub fn last_early(&self, group: GroupId) -> Option<Place> {
+    pub fn last_early(&self, group: GroupId) -> Option<FeedOffset> {
         self.early.get(&group)?.last_key_value().map(|((place, _), _)| *place)
     }
 
     /// The table can take the group's commit at `next`. If that came early, it is decided next.
-    pub fn release_early(&mut self, group: GroupId, next: Place) {
+    pub fn release_early(&mut self, group: GroupId, next: FeedOffset) {
         let first = self.early.get_mut(&group).and_then(BTreeMap::first_entry);
         if let Some(first) = first.filter(|first| first.key().0 <= next) {
             let ((place, attempt), at) = first.remove_entry();
@@ -166,10 +166,10 @@ pub mod tests {
 
     #[test]
     fn an_early_commit_returns_when_its_feed_reaches_it() {
-        let (mut holders, at, place) = (holders(2), Timestamp(9), Place(3));
+        let (mut holders, at, place) = (holders(2), Timestamp(9), FeedOffset(3));
         assert!(holders.keep_early(attempt(0), at, place));
-        assert!(!holders.keep_early(attempt(1), at, Place(4)));
-        holders.release_early(GROUP, Place(2));
+        assert!(!holders.keep_early(attempt(1), at, FeedOffset(4)));
+        holders.release_early(GROUP, FeedOffset(2));
         assert_eq!(holders.next_decision(), None);
         holders.release_early(GROUP, place);
         assert_eq!(holders.next_decision(), Some((attempt(0), Decision::Commit { at, place })));

@@ -13,10 +13,10 @@ mod holders;
 mod inquiry;
 mod long_branches;
 mod observe;
+mod prepare;
 mod reads;
-mod room;
+mod replay_limit;
 mod session;
-mod stage;
 mod takeover;
 mod waiting;
 
@@ -26,8 +26,8 @@ use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
-    AttemptId, BranchBody, Every, Inquiry, Moment, Nonce, Outbox, Page, Place, Reply, ShardMemory,
-    ToCoordinator, ToShard,
+    AttemptId, BranchBody, Every, FeedOffset, Inquiry, Moment, Nonce, Outbox, Page, Reply,
+    ShardMemory, ToCoordinator, ToShard,
 };
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
@@ -36,10 +36,13 @@ use self::fairness::{Flow, Memory, RunQueue};
 use self::session::AttemptState;
 use self::takeover::Takeover;
 pub use self::{inquiry::help_ask, takeover::ask_for_page};
-use crate::evaluation::{Evaluation, Verdict};
+use crate::Setup;
+use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Ticket};
+use crate::mvcc::totals::RecentTotals;
+use crate::mvcc::view::View;
 use crate::read::{Progress, SnapshotRead};
-use crate::{Setup, state::State, totals::RecentTotals, view::View};
+use crate::state::State;
 
 /// The longest that a branch waits after a long one has given up its key. Not tuned.
 const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
@@ -144,7 +147,7 @@ impl Leader {
         cx: &mut Context,
     ) -> Result<(), Fault> {
         match message {
-            ToShard::Stage(stage) => self.handle_stage(from, stage, cx)?,
+            ToShard::Prepare(prepare) => self.handle_prepare(from, prepare, cx)?,
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx),
             ToShard::Read(read) => self.handle_read(from, read, cx)?,
             ToShard::Page(page) => self.handle_page(from, page, cx),
@@ -161,13 +164,13 @@ impl Leader {
     }
 
     /// The furthest commit of the group's feed that it has heard of, logged or not.
-    pub fn reached(&self, group: GroupId) -> Place {
+    pub fn reached(&self, group: GroupId) -> FeedOffset {
         let read = match &self.phase {
             Phase::TakingOver(takeover) => takeover.last_read(group),
             Phase::Serving { .. } => None,
         };
         let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
-        waiting.fold(self.batches.progress.place(group), Place::max)
+        waiting.fold(self.batches.progress.place(group), FeedOffset::max)
     }
 
     pub fn memory_of(&self, group: GroupId) -> ShardMemory {

@@ -8,7 +8,8 @@ use ledgerline_protocol::Moment;
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 
 use super::{Leader, Phase};
-use crate::{effect::Kind, key};
+use crate::branch::effect::Kind;
+use crate::mvcc::key;
 
 const KEYS_SHOWN: usize = 16;
 

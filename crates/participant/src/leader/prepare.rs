@@ -2,34 +2,35 @@
 
 use ledgerline_model::{NodeId, Reason};
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{BranchBody, Message, Moment, Reply, Stage, codec, probe};
+use ledgerline_protocol::{BranchBody, Message, Moment, Prepare, Reply, codec, probe};
 use ledgerline_storage::{Fault, Pins};
 
 use super::branches::{self, Branch};
 use super::fairness::{Flow, Share};
-use super::room::{self, Weight};
+use super::replay_limit::{self, Weight};
 use super::session::{AttemptState, Trust};
 use super::{Context, Leader, reply};
-use crate::evaluation::{Evaluation, Verdict};
+use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::{Owner, Ticket};
-use crate::view::BYTE_WORK;
+use crate::mvcc::view::BYTE_WORK;
 
 /// The estimated cost of taking a branch in, and of moving it from one state to the next.
 const BRANCH_WORK: Work = 500;
 
 impl Leader {
-    pub(super) fn handle_stage(
+    pub(super) fn handle_prepare(
         &mut self,
         from: NodeId,
-        stage: Stage,
+        prepare: Prepare,
         cx: &mut Context,
     ) -> Result<(), Fault> {
         work::charge(BRANCH_WORK);
         cx.stats.messages += 1;
-        if !self.is_new(from, &stage, cx) {
+        if !self.is_new(from, &prepare, cx) {
             return Ok(());
         }
-        let Stage { attempt, txn, feed_end, may_wait, holds_failure, body: encoded, .. } = stage;
+        let Prepare { attempt, txn, feed_end, may_wait, holds_failure, body: encoded, .. } =
+            prepare;
         work::charge(BYTE_WORK * encoded.len() as Work);
         let Ok(body) = codec::decode::<BranchBody>(&encoded) else { return Ok(()) };
         let partition = branches::first_partition(&body);
@@ -65,17 +66,17 @@ impl Leader {
     }
 
     /// Deals with a request that is late or repeated, and returns false for it.
-    fn is_new(&mut self, from: NodeId, stage: &Stage, cx: &mut Context) -> bool {
-        let attempt = stage.attempt;
-        if stage.shard_term != self.term {
-            probe!("a stage request is for another term of the shard");
+    fn is_new(&mut self, from: NodeId, prepare: &Prepare, cx: &mut Context) -> bool {
+        let attempt = prepare.attempt;
+        if prepare.shard_term != self.term {
+            probe!("a prepare request is for another term of the shard");
             cx.out.push((from, Message::Leads(cx.replica.group(), self.term)));
             return false;
         }
-        match self.track(attempt, stage.floor) {
-            AttemptState::Over => probe!("a stage request comes after its attempt is over"),
+        match self.track(attempt, prepare.floor) {
+            AttemptState::Over => probe!("a prepare request comes after its attempt is over"),
             AttemptState::Closed => {
-                probe!("a stage request comes after its finish or refusal");
+                probe!("a prepare request comes after its finish or refusal");
                 reply(cx.out, from, attempt, Reply::Blocked);
             }
             AttemptState::Open => match self.holders.get(attempt) {
@@ -148,7 +149,7 @@ impl Leader {
         // Only its first slice can show that a branch is heavy, and then it needs more room.
         if is_heavy && branch.weight == Weight::Light {
             branch.weight = Weight::Heavy;
-            if let Some(light) = branch.obstacle.take_if(|it| room::is_room(it)) {
+            if let Some(light) = branch.obstacle.take_if(|it| replay_limit::is_room(it)) {
                 self.keys.locks.queues.leave(&light, branch.ticket);
             }
             if let Some(room) = self.lack_of_room(branch, cx) {

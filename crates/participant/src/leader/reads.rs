@@ -11,8 +11,9 @@ use ledgerline_storage::{Fault, Pins};
 
 use super::fairness::{Flow, Share};
 use super::{Context, Leader};
+use crate::locks::Ticket;
+use crate::mvcc::view::BYTE_WORK;
 use crate::read::{Progress, SnapshotRead};
-use crate::{locks::Ticket, view::BYTE_WORK};
 
 /// A read that has waited this long for the thread is shed. Its partition has more reads than
 /// it can serve, and a longer queue would only make all of them late.

@@ -11,7 +11,7 @@ use ledgerline_protocol::work::Work;
 use super::branches::Branch;
 use super::{Context, Leader};
 use crate::Key;
-use crate::locks::{Lane, Obstacle, Urgency};
+use crate::locks::{LockMode, Obstacle, Urgency};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Weight {
@@ -40,7 +40,7 @@ impl Leader {
         let key = || room_key(group, branch.weight);
         let is_reserved = queues.waiters() > 0 && queues.is_reserved(&key(), branch.ticket);
         let must_wait = is_reserved || !self.has_room(group, branch.weight, cx);
-        must_wait.then(|| Obstacle { key: key(), lane: Lane::Exclusive })
+        must_wait.then(|| Obstacle { key: key(), mode: LockMode::Exclusive })
     }
 
     pub(super) fn wake_for_room(&mut self, cx: &Context) {

@@ -1,14 +1,14 @@
-//! Keeps a stage request that is late or repeated from being taken for a new one.
+//! Keeps a prepare request that is late or repeated from being taken for a new one.
 //!
 //! It could arrive after its abort and hold keys for nobody, or after its commit and add twice.
 //! The leader remembers which attempts it has closed, but only down to the *floor* that comes with
-//! every message, below which all are over. This memory need not be replicated, because a stage
+//! every message, below which all are over. This memory need not be replicated, because a prepare
 //! request is valid in only one term of the shard.
 
 use std::collections::BTreeMap;
 
 use ledgerline_model::{GroupId, Term};
-use ledgerline_protocol::{AttemptId, Place};
+use ledgerline_protocol::{AttemptId, FeedOffset};
 
 use crate::sorted_queue::SortedQueue;
 
@@ -22,7 +22,7 @@ struct Session {
     floor: u64,
     closed: SortedQueue<u64, ()>,
     /// Of its commits that have been taken here.
-    furthest: Place,
+    furthest: FeedOffset,
     /// Its feed has been seen to go as far as this shard's log.
     is_checked: bool,
     /// The takeover read its feed, perhaps after it had sent requests that are still on their way.
@@ -91,8 +91,8 @@ impl Sessions {
         }
     }
 
-    /// `feed_end` came with the attempt's stage request. `logged` is this shard's place in that feed.
-    pub fn trust(&mut self, attempt: AttemptId, feed_end: Place, logged: Place) -> Trust {
+    /// `feed_end` came with the attempt's prepare request. `logged` is this shard's place in that feed.
+    pub fn trust(&mut self, attempt: AttemptId, feed_end: FeedOffset, logged: FeedOffset) -> Trust {
         let Some(session) = self.session_of(attempt) else { return Trust::Stale };
         session.is_checked |= feed_end >= logged;
         if session.is_checked {
@@ -107,7 +107,7 @@ impl Sessions {
     /// How far into its feed the table is, once it has this commit. That is just the commit's place,
     /// unless the group has lost the end of its log and is giving out places for the second time.
     /// Then they are taken as they come, until the feed and the table agree again.
-    pub fn reach(&mut self, attempt: AttemptId, place: Place) -> Place {
+    pub fn reach(&mut self, attempt: AttemptId, place: FeedOffset) -> FeedOffset {
         let Some(session) = self.session_of(attempt) else { return place };
         session.furthest = session.furthest.max(place);
         session.furthest

@@ -26,17 +26,19 @@ use ledgerline_model::{GroupId, Limits, NodeId, status::Halt};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
-    self as protocol, BranchBody, Commit, Every, Fence, Moment, Nonce, Outbox, Page, PageSize,
-    Place, ToCoordinator, ToShard, codec, probe,
+    self as protocol, BranchBody, Commit, Every, FeedOffset, Fence, Moment, Nonce, Outbox, Page,
+    PageSize, ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::Fetches;
 use ledgerline_storage::{Fault, Pins};
 
 use super::batch::Batches;
 use super::{Context, Keys};
-use crate::evaluation::{Evaluation, Verdict};
+use crate::Setup;
+use crate::branch::evaluation::{Evaluation, Verdict};
+use crate::locks::Owner;
+use crate::mvcc::view::BYTE_WORK;
 use crate::state::{Progress, State};
-use crate::{Setup, locks::Owner, view::BYTE_WORK};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A page may take this long for each byte before another replica is asked for it. That is 8 Mbit/s.
@@ -79,18 +81,18 @@ struct Replay {
 struct Feed {
     commits: VecDeque<Commit>,
     /// How far it has been read.
-    after: Place,
+    after: FeedOffset,
     is_complete: bool,
     asked: Option<Asked>,
     /// Its commits up to here have been rehearsed.
-    rehearsed: Place,
+    rehearsed: FeedOffset,
 }
 
 /// The last request for a full page.
 #[derive(Clone, Copy)]
 struct Asked {
     whom: NodeId,
-    after: Place,
+    after: FeedOffset,
     when: Moment,
     /// Until then, silence may mean only that the page is filling the link.
     due: Moment,
@@ -122,8 +124,8 @@ impl Feed {
     }
 
     /// The place before its commits.
-    fn start(&self) -> Place {
-        Place(self.after.0.saturating_sub(self.commits.len() as u64))
+    fn start(&self) -> FeedOffset {
+        FeedOffset(self.after.0.saturating_sub(self.commits.len() as u64))
     }
 
     fn fence(&self, group: GroupId, nonce: Nonce, size: PageSize, cx: &Context) -> Fence {
@@ -144,7 +146,7 @@ impl Takeover {
                     after,
                     is_complete: false,
                     asked: None,
-                    rehearsed: Place::default(),
+                    rehearsed: FeedOffset::default(),
                 },
             )
         };
@@ -174,7 +176,7 @@ impl Takeover {
     }
 
     /// The last of the group's commits that it has yet to run again.
-    pub fn last_read(&self, group: GroupId) -> Option<Place> {
+    pub fn last_read(&self, group: GroupId) -> Option<FeedOffset> {
         self.feeds.get(&group)?.commits.back().map(|commit| commit.place)
     }
 

@@ -9,8 +9,8 @@ use ledgerline_storage::{Fault, Miss};
 use super::branches::Branch;
 use super::fairness::Flow;
 use super::session::AttemptState;
-use super::{Context, Leader, reply, room};
-use crate::locks::{Lane, Obstacle};
+use super::{Context, Leader, replay_limit, reply};
+use crate::locks::{LockMode, Obstacle};
 
 /// One key's queue may grow to this many times the places that are still free in all queues.
 const QUEUE_SHARE: usize = 4;
@@ -69,20 +69,22 @@ impl Leader {
                 branch.missed_keys.push(key.clone());
             }
         }
-        let keeps_places = branch.missed_keys.contains(&obstacle.key) && !room::is_room(&obstacle);
+        let keeps_places =
+            branch.missed_keys.contains(&obstacle.key) && !replay_limit::is_room(&obstacle);
         let queues = &mut locks.queues;
         let is_same_key = |place: &Obstacle| place.key == obstacle.key;
-        if obstacle.lane == Lane::Confirm
+        if obstacle.mode == LockMode::Confirm
             && (!branch.missed_keys.is_empty() || branch.obstacle.as_ref().is_some_and(is_same_key))
         {
             // The key has changed hands and the read may still hold, so being overtaken need not
             // end in a conflict. It could starve.
-            obstacle.lane = Lane::Exclusive;
+            obstacle.mode = LockMode::Exclusive;
         }
         cx.stats.queued += u64::from(branch.obstacle.is_none());
         let mut has_place = false;
         for place in branch.obstacle.take().into_iter().chain(mem::take(&mut branch.kept_places)) {
-            let is_kept = keeps_places && place.lane != Lane::Confirm && !room::is_room(&place);
+            let is_kept =
+                keeps_places && place.mode != LockMode::Confirm && !replay_limit::is_room(&place);
             if place == obstacle {
                 queues.stay(&place, branch.ticket);
                 has_place = true;
@@ -106,7 +108,7 @@ impl Leader {
             probe!("a shard's wait queue is full");
             return self.refuse_as_busy(branch, cx);
         }
-        if !room::is_room(&obstacle) && !branch.is_reported {
+        if !replay_limit::is_room(&obstacle) && !branch.is_reported {
             branch.is_reported = true;
             reply(cx.out, branch.coordinator, branch.attempt, Reply::Queued);
         }
@@ -198,7 +200,7 @@ impl Leader {
 
     /// A key's queue waits while its first waiter is evaluated, unless that only confirms a read.
     fn let_others_pass(&mut self, branch: &Branch) {
-        if let Some(obstacle) = branch.obstacle.as_ref().filter(|it| it.lane == Lane::Confirm) {
+        if let Some(obstacle) = branch.obstacle.as_ref().filter(|it| it.mode == LockMode::Confirm) {
             self.keys.locks.queues.stay(obstacle, branch.ticket);
         }
     }

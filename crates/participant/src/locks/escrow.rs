@@ -8,9 +8,9 @@ use ledgerline_model::Timestamp;
 use ledgerline_protocol::probe;
 
 use super::Owner;
-use crate::effect::Reservation;
+use crate::branch::effect::Reservation;
+use crate::mvcc::version::Counter;
 use crate::small_map::SmallMap;
-use crate::version::Counter;
 
 pub struct Escrow {
     /// The counter after every addition that has committed.

@@ -12,11 +12,11 @@ use std::collections::BTreeSet;
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::work::{self, Work};
 
-pub use self::queues::{Lane, Obstacle, Urgency, WaitQueues};
+pub use self::queues::{LockMode, Obstacle, Urgency, WaitQueues};
 pub use self::{escrow::Escrow, observers::Observers};
-use crate::effect::Reservation;
-use crate::key::{Key, KeyMap, Span, partition_prefix};
-use crate::version::Counter;
+use crate::branch::effect::Reservation;
+use crate::mvcc::key::{Key, KeyMap, Span, partition_prefix};
+use crate::mvcc::version::Counter;
 
 /// The estimated cost of taking or releasing a lock, and of looking at one on the way to another.
 const LOCK_WORK: Work = 150;
@@ -240,7 +240,7 @@ mod tests {
         locks.claim(owner(1), &first, Claim::CheckFrom, Counter::default());
         locks.claim(owner(2), &second, Claim::CheckFrom, Counter::default());
         for (ticket, name) in [(3, "f"), (4, "s")] {
-            let obstacle = Obstacle { key: Key::new("block", name), lane: Lane::Exclusive };
+            let obstacle = Obstacle { key: Key::new("block", name), mode: LockMode::Exclusive };
             locks.queues.join(&obstacle, ticket);
         }
         locks.release(owner(1), &first, Claim::CheckFrom);
@@ -253,7 +253,7 @@ mod tests {
     fn a_withdrawn_claim_wakes_its_waiters_only_later() {
         let (mut locks, key) = (Locks::default(), Key::new("block", "a"));
         locks.claim(owner(1), &key, Claim::Write, Counter::default());
-        locks.queues.join(&Obstacle { key: key.clone(), lane: Lane::Exclusive }, 2);
+        locks.queues.join(&Obstacle { key: key.clone(), mode: LockMode::Exclusive }, 2);
         locks.withdraw(owner(1), &key, Claim::Write);
         assert_eq!(locks.queues.next_to_try(), None);
         locks.queues.wake_deferred();

@@ -3,7 +3,7 @@
 //! A waiting branch holds nothing, and is in the queue of one key: the first that it found in its
 //! way. One that has to return to a key keeps its other places. A key that is free belongs to its waiters before any newcomer.
 //!
-//! A queue has a *lane* for each kind of access. The lane of the oldest waiter goes first, and takes
+//! A queue has a *lane* for each [`LockMode`]. The lane of the oldest waiter goes first, and takes
 //! along everyone who is in that lane at the time, as in a phase-fair reader-writer lock. That
 //! matters when a counter has run out. A buyer cannot be told "sold out" while a refund is
 //! undecided, so in strict order of arrival each refund would stop the queue for two commits: one
@@ -16,13 +16,13 @@ use std::ops::Bound;
 use ledgerline_protocol::{probe, work};
 
 use super::Ticket;
-use crate::key::{Key, partition_prefix};
+use crate::mvcc::key::{Key, partition_prefix};
 
 /// The estimated cost of looking at one queue.
 const QUEUE_WORK: work::Work = 50;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Lane {
+pub enum LockMode {
     /// To write the key, or to check a condition on it.
     #[default]
     Exclusive,
@@ -34,19 +34,20 @@ pub enum Lane {
     Confirm,
 }
 
-impl Lane {
+impl LockMode {
     pub fn of_addition(delta: i128) -> Self {
         if delta < 0 { Self::Decrease } else { Self::Increase }
     }
 }
 
-const LANES_WITH_PRIORITY: [Lane; 3] = [Lane::Exclusive, Lane::Decrease, Lane::Increase];
+const MODES_WITH_PRIORITY: [LockMode; 3] =
+    [LockMode::Exclusive, LockMode::Decrease, LockMode::Increase];
 
 /// Where a branch has to wait.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Obstacle {
     pub key: Key,
-    pub lane: Lane,
+    pub mode: LockMode,
 }
 
 /// When a key's waiters should try again.
@@ -71,31 +72,31 @@ pub struct WaitQueues {
 
 #[derive(Default)]
 struct Queue {
-    lanes: [BTreeSet<Ticket>; 4],
+    modes: [BTreeSet<Ticket>; 4],
     /// The lane whose turn it is, and the last waiter that this turn includes.
-    open: Option<(Lane, Ticket)>,
-    /// The first waiter in [`Lane::Confirm`] has tried since the key last changed hands.
+    open: Option<(LockMode, Ticket)>,
+    /// The first waiter in [`LockMode::Confirm`] has tried since the key last changed hands.
     is_confirm_blocked: bool,
     is_awake: bool,
 }
 
 impl Queue {
-    fn lane(&self, lane: Lane) -> &BTreeSet<Ticket> {
-        &self.lanes[lane as usize]
+    fn mode(&self, mode: LockMode) -> &BTreeSet<Ticket> {
+        &self.modes[mode as usize]
     }
 
     fn len(&self) -> usize {
-        self.lanes.iter().map(BTreeSet::len).sum()
+        self.modes.iter().map(BTreeSet::len).sum()
     }
 
-    fn oldest(&self) -> Option<(Ticket, Lane)> {
-        let heads = LANES_WITH_PRIORITY.map(|lane| Some((*self.lane(lane).first()?, lane)));
+    fn oldest(&self) -> Option<(Ticket, LockMode)> {
+        let heads = MODES_WITH_PRIORITY.map(|mode| Some((*self.mode(mode).first()?, mode)));
         heads.into_iter().flatten().min_by_key(|(ticket, _)| *ticket)
     }
 
     fn first_in_open_lane(&self) -> Option<Ticket> {
-        let (lane, last) = self.open?;
-        self.lane(lane).first().copied().filter(|&first| first <= last)
+        let (mode, last) = self.open?;
+        self.mode(mode).first().copied().filter(|&first| first <= last)
     }
 
     fn is_ahead_of(&self, ticket: Ticket) -> bool {
@@ -104,13 +105,13 @@ impl Queue {
     }
 
     fn first_to_confirm(&self) -> Option<Ticket> {
-        self.lane(Lane::Confirm).first().copied().filter(|_| !self.is_confirm_blocked)
+        self.mode(LockMode::Confirm).first().copied().filter(|_| !self.is_confirm_blocked)
     }
 
     fn next_to_try(&mut self) -> Option<Ticket> {
         self.first_to_confirm().or_else(|| self.first_in_open_lane()).or_else(|| {
-            let (oldest, lane) = self.oldest()?;
-            self.open = self.lane(lane).last().map(|&last| (lane, last));
+            let (oldest, mode) = self.oldest()?;
+            self.open = self.mode(mode).last().map(|&last| (mode, last));
             Some(oldest)
         })
     }
@@ -127,18 +128,18 @@ impl WaitQueues {
 
     pub fn join(&mut self, obstacle: &Obstacle, ticket: Ticket) {
         let queue = self.queues.entry(obstacle.key.clone()).or_default();
-        queue.lanes[obstacle.lane as usize].insert(ticket);
+        queue.modes[obstacle.mode as usize].insert(ticket);
         // An old branch that comes from another key must not prolong the turn, or a few that keep
         // changing keys could keep it open for ever.
-        if let Some((_, last)) = queue.open.as_mut().filter(|(lane, _)| *lane == obstacle.lane) {
+        if let Some((_, last)) = queue.open.as_mut().filter(|(mode, _)| *mode == obstacle.mode) {
             *last = ticket.saturating_sub(1).min(*last);
         }
         self.waiters += 1;
     }
 
-    pub fn leave(&mut self, Obstacle { key, lane }: &Obstacle, ticket: Ticket) {
+    pub fn leave(&mut self, Obstacle { key, mode }: &Obstacle, ticket: Ticket) {
         let queue = self.queues.get_mut(key).expect("it joined");
-        assert!(queue.lanes[*lane as usize].remove(&ticket));
+        assert!(queue.modes[*mode as usize].remove(&ticket));
         self.waiters -= 1;
         if queue.len() == 0 {
             self.queues.remove(key);
@@ -179,13 +180,13 @@ impl WaitQueues {
     }
 
     /// The waiter has tried and cannot leave yet. That ends its lane's turn.
-    pub fn stay(&mut self, Obstacle { key, lane }: &Obstacle, ticket: Ticket) {
+    pub fn stay(&mut self, Obstacle { key, mode }: &Obstacle, ticket: Ticket) {
         let queue = self.queues.get_mut(key).expect("it joined");
-        if *lane == Lane::Confirm {
+        if *mode == LockMode::Confirm {
             queue.is_confirm_blocked = true;
         } else {
             queue.open = None;
-            if queue.oldest() == Some((ticket, *lane)) {
+            if queue.oldest() == Some((ticket, *mode)) {
                 return;
             }
             probe!("a lane gives way to an older waiter in another");
@@ -219,21 +220,21 @@ impl WaitQueues {
 
 #[cfg(test)]
 mod tests {
-    use super::Lane::*;
+    use super::LockMode::*;
     use super::*;
 
-    fn obstacle(lane: Lane) -> Obstacle {
-        Obstacle { key: Key::new("gala", "places"), lane }
+    fn obstacle(mode: LockMode) -> Obstacle {
+        Obstacle { key: Key::new("gala", "places"), mode }
     }
 
     /// Queues a waiter in each of the lanes, with tickets from 0, and wakes the key. Returns those
     /// who are then let through, given that the `blocked` cannot move.
-    fn order_of_leaving(lanes: &[Lane], blocked: &[Ticket]) -> Vec<Ticket> {
+    fn order_of_leaving(modes: &[LockMode], blocked: &[Ticket]) -> Vec<Ticket> {
         let (mut queues, mut left) = (WaitQueues::default(), Vec::new());
-        (0..).zip(lanes).for_each(|(ticket, &lane)| queues.join(&obstacle(lane), ticket));
+        (0..).zip(modes).for_each(|(ticket, &mode)| queues.join(&obstacle(mode), ticket));
         queues.wake(&obstacle(Exclusive).key, Urgency::Now);
         while let Some(ticket) = queues.next_to_try() {
-            let obstacle = obstacle(lanes[ticket as usize]);
+            let obstacle = obstacle(modes[ticket as usize]);
             if blocked.contains(&ticket) || queues.is_reserved(&obstacle.key, ticket) {
                 queues.stay(&obstacle, ticket);
             } else {
@@ -246,8 +247,8 @@ mod tests {
 
     #[test]
     fn the_oldest_waiter_takes_its_whole_lane_along() {
-        let lanes = [Increase, Decrease, Increase, Exclusive, Decrease, Increase];
-        assert_eq!(order_of_leaving(&lanes, &[]), [0, 2, 5, 1, 4, 3]);
+        let modes = [Increase, Decrease, Increase, Exclusive, Decrease, Increase];
+        assert_eq!(order_of_leaving(&modes, &[]), [0, 2, 5, 1, 4, 3]);
     }
 
     #[test]
@@ -264,8 +265,8 @@ mod tests {
     #[test]
     fn a_turn_does_not_include_those_who_join_during_it() {
         let mut queues = WaitQueues::default();
-        for (ticket, lane) in [(0, Decrease), (1, Increase)] {
-            queues.join(&obstacle(lane), ticket);
+        for (ticket, mode) in [(0, Decrease), (1, Increase)] {
+            queues.join(&obstacle(mode), ticket);
         }
         queues.wake(&obstacle(Decrease).key, Urgency::Now);
         assert_eq!(queues.next_to_try(), Some(0));

@@ -15,8 +15,8 @@ use ledgerline_model::Timestamp;
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Allowance, Work};
 
-use crate::key::Key;
-use crate::version::{self, Counter, Found, Value};
+use crate::mvcc::key::Key;
+use crate::mvcc::version::{self, Counter, Found, Value};
 
 /// Together these keep the cache under about 100 MB, and a hot counter or two under 5 MB. At 40,000
 /// additions a second, the sorted totals reach back over a second, which covers a buyer's thinking.
@@ -144,7 +144,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::version::tests::{arrivals, sum_up_to};
+    use crate::mvcc::version::tests::{arrivals, sum_up_to};
 
     fn look_up(totals: &mut RecentTotals, key: &Key, at: Timestamp) -> Option<Found<'static>> {
         loop {

@@ -15,7 +15,7 @@
 //! ```
 //!
 //! The search is logarithmic in the number of versions. The walk is about as long as the number of
-//! additions that were undecided together, and [`totals`](crate::totals) spares a busy counter that.
+//! additions that were undecided together, and [`totals`](crate::mvcc::totals) spares a busy counter that.
 
 use std::{borrow::Cow, ops::ControlFlow, sync::Arc};
 

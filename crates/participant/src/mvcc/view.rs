@@ -6,9 +6,10 @@ use ledgerline_model::limits;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_storage::{Fault, Table};
 
-use crate::totals::{Lookup, RecentTotals};
-use crate::version::{AsOf, Counter, Found, Value, Version};
-use crate::{Key, Setup, Stop, key};
+use crate::mvcc::key;
+use crate::mvcc::totals::{Lookup, RecentTotals};
+use crate::mvcc::version::{AsOf, Counter, Found, Value, Version};
+use crate::{Key, Setup, Stop};
 
 /// The estimated cost of decoding a version, and of copying a byte of it out and encoding it again.
 const VERSION_WORK: Work = 40;

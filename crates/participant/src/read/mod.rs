@@ -6,14 +6,16 @@
 //! are all there. This leader may have been deposed, but unless the read brings a later fence, whatever
 //! a successor votes for will commit above `now`.
 
+pub mod query;
+
 use ledgerline_model::{Limits, Query, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{ReadFailure, Readings, codec, probe};
 use ledgerline_storage::{Fault, Miss};
 
 use crate::locks::{Locks, Ticket};
-use crate::query::Comparison;
-use crate::view::{Tally, View};
+use crate::mvcc::view::{Tally, View};
+use crate::read::query::Comparison;
 use crate::{Key, Selection, Stop};
 
 /// A read that misses the cache looks so far ahead. Guessed: so many misses take about a slice.

@@ -11,9 +11,10 @@ use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_storage::table::{Bookmark, Cursor};
 
-use crate::version::{AsOf, Found, Version, total_of};
-use crate::view::{self, Tally, View};
-use crate::{Key, PageSelection, Selection, Stop, Store, key};
+use crate::mvcc::key;
+use crate::mvcc::version::{AsOf, Found, Version, total_of};
+use crate::mvcc::view::{self, Tally, View};
+use crate::{Key, PageSelection, Selection, Stop, Store};
 
 /// The estimated cost of setting up a query, and of a row apart from its bytes.
 const QUERY_WORK: Work = 200;

@@ -13,7 +13,10 @@ use ledgerline_protocol::probe;
 use ledgerline_storage::{Archive, Excerpt, Fault};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, Seat, entries::weight, message::Message, pacing::Large};
+use crate::catch_up::pacing::Large;
+use crate::consensus::entries::weight;
+use crate::message::Message;
+use crate::{Finished, Member, Position, Replica};
 
 /// A batch is this share of what memory holds for a peer, which makes 4 MiB by default (guessed).
 const BATCHES_IN_MEMORY: usize = 16;
@@ -28,10 +31,10 @@ pub struct Batch {
 
 pub struct Archiving {
     pub archive: Archive,
-    /// By seat: the index of the latest synced checkpoint that has been heard of. Followers say little
+    /// By member: the index of the latest synced checkpoint that has been heard of. Followers say little
     /// to each other, so every message passes all of these on.
     checkpointed: [u64; Membership::MOST],
-    /// By seat. Repeated requests must not pile up behind a slow disk.
+    /// By member. Repeated requests must not pile up behind a slow disk.
     is_reading: [bool; Membership::MOST],
 }
 
@@ -44,8 +47,8 @@ impl Archiving {
         self.checkpointed
     }
 
-    pub fn note_checkpoint(&mut self, seat: Seat, index: u64) {
-        self.checkpointed[seat.0] = index.max(self.checkpointed[seat.0]);
+    pub fn note_checkpoint(&mut self, member: Member, index: u64) {
+        self.checkpointed[member.0] = index.max(self.checkpointed[member.0]);
     }
 }
 
@@ -74,7 +77,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_fetch_log(&mut self, to: Seat, index: u64, offset: u64, most: usize) {
+    pub(crate) fn handle_fetch_log(&mut self, to: Member, index: u64, offset: u64, most: usize) {
         if self.archiving.is_reading[to.0]
             || self.has_just_answered(to, Large::LogChunk { index, offset })
         {
@@ -96,7 +99,7 @@ impl Replica {
 
     pub(crate) fn handle_archive_read(
         &mut self,
-        to: Seat,
+        to: Member,
         index: u64,
         offset: u64,
         excerpt: Option<Excerpt>,
@@ -110,7 +113,7 @@ impl Replica {
     }
 
     /// The index of the peer's checkpoint, if this replica has every entry that follows it.
-    fn kept_for(&self, peer: Seat) -> Option<u64> {
+    fn kept_for(&self, peer: Member) -> Option<u64> {
         let in_memory = self.raft.store().base().index + 1;
         let archived = self.archiving.archive.indexes().filter(|it| it.end >= in_memory);
         let first = archived.map_or(in_memory, |it| it.start.min(in_memory));

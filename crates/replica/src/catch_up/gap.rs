@@ -12,17 +12,20 @@ use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Archive, Table};
 
-use crate::transfer::{ABANDON_TICKS, REPEAT_TICKS, SILENCE_TICKS};
-use crate::{Position, Replica, Seat, archiving::Batch, message::Message, pacing::Pace};
+use crate::catch_up::archiving::Batch;
+use crate::catch_up::pacing::Pace;
+use crate::catch_up::transfer::{ABANDON_TICKS, REPEAT_TICKS, SILENCE_TICKS};
+use crate::message::Message;
+use crate::{Member, Position, Replica};
 
 #[derive(Default)]
 pub struct Gap {
     /// Fetched, and yet to be applied. The next batch is asked for when none is left.
     entries: VecDeque<(Position, Bytes)>,
     /// Who is sending the next batch, or sent the last.
-    source: Option<Seat>,
+    source: Option<Member>,
     file: Vec<u8>,
-    /// By seat: it lacks the entries, or has sent some that cannot be used.
+    /// By member: it lacks the entries, or has sent some that cannot be used.
     is_of_no_use: [bool; Membership::MOST],
     /// Since the next chunk was first asked for, if it has been.
     idle_ticks: Option<u32>,
@@ -45,7 +48,7 @@ impl Gap {
     }
 
     /// Returns false if the chunk was not the one awaited.
-    fn add_chunk(&mut self, from: Seat, offset: u64, bytes: &[u8]) -> bool {
+    fn add_chunk(&mut self, from: Member, offset: u64, bytes: &[u8]) -> bool {
         let is_awaited = self.entries.is_empty()
             && !self.is_of_no_use[from.0]
             && offset == self.file.len() as u64
@@ -72,7 +75,7 @@ impl Gap {
         !self.entries.is_empty()
     }
 
-    fn rule_out(&mut self, peer: Seat) {
+    fn rule_out(&mut self, peer: Member) {
         self.is_of_no_use[peer.0] = true;
         if self.source == Some(peer) {
             self.ask_anyone();
@@ -89,7 +92,7 @@ impl Gap {
 impl Replica {
     pub(crate) fn handle_log_chunk(
         &mut self,
-        from: Seat,
+        from: Member,
         index: u64,
         offset: u64,
         batch_bytes: u64,
@@ -108,7 +111,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_not_kept(&mut self, from: Seat, index: u64) {
+    pub(crate) fn handle_not_kept(&mut self, from: Member, index: u64) {
         if let Some(gap) = self.gap.as_mut().filter(|_| index == self.applied.index + 1) {
             gap.rule_out(from);
         }
@@ -151,7 +154,7 @@ impl Replica {
         let Some(Gap { source, file, is_of_no_use, pace, .. }) = &mut self.gap else { return };
         let (index, offset) = (self.applied.index + 1, file.len() as u64);
         let fetch = Message::FetchLog { index, offset, most: pace.ask(self.ticks) };
-        let is_asked = |peer: &Seat| source.is_none_or(|it| it == *peer) && !is_of_no_use[peer.0];
+        let is_asked = |peer: &Member| source.is_none_or(|it| it == *peer) && !is_of_no_use[peer.0];
         for peer in Vec::from_iter(peers.filter(is_asked)) {
             self.send(peer, fetch.clone());
         }
@@ -196,9 +199,9 @@ mod tests {
     fn the_chunks_of_two_peers_are_never_mixed() {
         let mut gap = Gap::default();
         let chunks = [(1, 0), (2, 0), (2, 2), (1, 4), (1, 2)];
-        let taken = chunks.map(|(seat, offset)| gap.add_chunk(Seat(seat), offset, b"ab"));
+        let taken = chunks.map(|(member, offset)| gap.add_chunk(Member(member), offset, b"ab"));
         assert_eq!(taken, [true, false, false, false, true]);
-        gap.rule_out(Seat(1));
-        assert_eq!([1, 2].map(|seat| gap.add_chunk(Seat(seat), 0, b"ab")), [false, true]);
+        gap.rule_out(Member(1));
+        assert_eq!([1, 2].map(|member| gap.add_chunk(Member(member), 0, b"ab")), [false, true]);
     }
 }

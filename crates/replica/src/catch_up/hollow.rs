@@ -20,7 +20,10 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, Seat, entries, gap::Gap, persist::Record, reached_by};
+use crate::catch_up::gap::Gap;
+use crate::consensus::entries;
+use crate::durable::persist::Record;
+use crate::{Finished, Member, Position, Replica, reached_by};
 
 /// What every message says of its sender's table.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,14 +31,14 @@ pub struct Holding {
     /// Its own disk can rebuild the table up to here.
     pub applied_index: u64,
     secured_index: u64,
-    /// See [`Archiving`](crate::archiving::Archiving).
-    #[serde(with = "crate::by_seat")]
+    /// See [`Archiving`](crate::catch_up::archiving::Archiving).
+    #[serde(with = "crate::consensus::by_member")]
     checkpointed: [u64; Membership::MOST],
-    /// See [`SetAside`](crate::set_aside::SetAside).
+    /// See [`Quarantine`](crate::rollback::quarantine::Quarantine).
     last_loss: u64,
     /// However old. See `replacing`.
     has_table: bool,
-    /// See [`Room`](crate::room::Room).
+    /// See [`DiskSpace`](crate::space::DiskSpace).
     is_short_of_disk: bool,
     is_refusing: bool,
 }
@@ -74,7 +77,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_holding(&mut self, from: Seat, theirs: Holding) {
+    pub(crate) fn note_holding(&mut self, from: Member, theirs: Holding) {
         self.set_aside.hear_of_loss(theirs.last_loss);
         self.replacing.note_peer(from, theirs.has_table);
         self.end_upload_if_held(from, theirs.applied_index);
@@ -93,7 +96,7 @@ impl Replica {
 
     /// Has a follower skip although the log still reaches it. It must be behind the secured position, and
     /// some member must have the room to make a smaller table for it.
-    pub(crate) fn have_skip(&mut self, peer: Seat) {
+    pub(crate) fn have_skip(&mut self, peer: Member) {
         if !self.is_serving() || self.are_all_short() {
             return;
         }
@@ -134,7 +137,7 @@ impl Replica {
         if self.is_hollow() {
             probe!("a hollow replica skips again");
         } else {
-            let leader = Seat::from_raft(self.raft.raft.leader_id);
+            let leader = Member::from_raft(self.raft.raft.leader_id);
             self.transfers.source = leader.unwrap_or(self.transfers.source);
             self.gap = Gap::after(&self.table);
         }
@@ -151,7 +154,7 @@ impl Replica {
     pub(crate) fn has_the_last_table(&self) -> bool {
         let base = self.raft.store().base().index;
         let is_of_no_use =
-            |peer: Seat| self.links[peer.0].applied_index.is_some_and(|it| it < base);
+            |peer: Member| self.links[peer.0].applied_index.is_some_and(|it| it < base);
         self.is_copying()
             && self.checkpoints.latest.manifest.position.index > 0
             && self.peers().all(is_of_no_use)
@@ -169,7 +172,7 @@ impl Replica {
         self.raft.raft.vote = self.me.raft_id();
         self.raft.raft.msgs.clear();
         assert!(self.raft.raft.restore(entries::snapshot_at(end, self.links.len())));
-        self.terms.replace_after(self.applied.index, end);
+        self.history.replace_after(self.applied.index, end);
         self.take_ready();
         self.applied = end;
     }

@@ -13,10 +13,10 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{self, Entry};
 use serde::{Deserialize, Serialize};
 
-use crate::forks::Print;
+use crate::catch_up::pacing::{Large, Pace};
 use crate::message::{Message, RaftMessage};
-use crate::pacing::{Large, Pace};
-use crate::{Position, Replica, Seat};
+use crate::rollback::forks::EntryId;
+use crate::{Member, Position, Replica};
 
 /// A piece is at most this many chunks, and an entry of up to one piece is sent whole. Three such entries are
 /// under way at most, and take 250 ms at 100 Mbit/s (calculated).
@@ -28,7 +28,7 @@ const RETRY_TICKS: u64 = 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announcement {
     pub append: RaftMessage,
-    pub entry: Print,
+    pub entry: EntryId,
     bytes: usize,
 }
 
@@ -54,22 +54,22 @@ impl Assembly {
 impl Replica {
     /// What to send for one of Raft's messages.
     pub(crate) fn wrap(&self, mut message: eraftpb::Message) -> Option<Message> {
-        let print = self.print_for(&message);
+        let entry_id = self.entry_id_for(&message);
         match message.entries.as_slice() {
             [it] if it.data.len() > self.piece_bytes() => {
-                let (entry, bytes) = (self.raft.store().print(it.index), it.data.len());
+                let (entry, bytes) = (self.raft.store().entry_id(it.index), it.data.len());
                 let entry = entry
                     .filter(|own| own.position.term == it.term)
-                    .unwrap_or_else(|| Print::of(it));
+                    .unwrap_or_else(|| EntryId::of(it));
                 message.entries.clear();
-                let append = RaftMessage::from_raft(message, print)?;
+                let append = RaftMessage::from_raft(message, entry_id)?;
                 Some(Message::Announce(Announcement { append, entry, bytes }))
             }
-            _ => RaftMessage::from_raft(message, print).map(Message::Raft),
+            _ => RaftMessage::from_raft(message, entry_id).map(Message::Raft),
         }
     }
 
-    pub(crate) fn handle_announcement(&mut self, from: Seat, announcement: Announcement) {
+    pub(crate) fn handle_announcement(&mut self, from: Member, announcement: Announcement) {
         let mut append = announcement.append.clone().into_raft(from, self.me, self.links.len());
         let entry = announcement.entry.position;
         if self.raft.raft.raft_log.match_term(entry.index, entry.term) {
@@ -92,7 +92,7 @@ impl Replica {
         self.ask_for_piece(from);
     }
 
-    pub(crate) fn send_piece(&mut self, to: Seat, entry: Position, offset: usize, most: usize) {
+    pub(crate) fn send_piece(&mut self, to: Member, entry: Position, offset: usize, most: usize) {
         let answer = Large::Piece { entry, offset };
         if self.has_just_answered(to, answer) {
             return;
@@ -106,7 +106,7 @@ impl Replica {
 
     pub(crate) fn handle_piece(
         &mut self,
-        from: Seat,
+        from: Member,
         entry: Position,
         offset: usize,
         bytes: Bytes,
@@ -124,7 +124,7 @@ impl Replica {
         let (Position { term, index }, data) = (entry, whole.data.into());
         append.entries.push(Entry { term, index, data, ..Entry::default() });
         // A leader that has gone back may have sent pieces of another entry.
-        if Print::of(&append.entries[0]) == whole.announcement.entry {
+        if EntryId::of(&append.entries[0]) == whole.announcement.entry {
             self.step(from, append);
         }
     }
@@ -133,7 +133,7 @@ impl Replica {
         PIECE_CHUNKS * self.tuning.chunk_bytes
     }
 
-    fn ask_for_piece(&mut self, leader: Seat) {
+    fn ask_for_piece(&mut self, leader: Member) {
         let assembly = self.links[leader.0].assembly.as_mut().expect("it has begun");
         assembly.asked_tick = self.ticks;
         let (entry, offset) = (assembly.announcement.entry.position, assembly.data.len());

@@ -8,7 +8,7 @@ use std::mem;
 
 use raft::eraftpb;
 
-use crate::{Position, Replica, Seat, message::Message};
+use crate::{Member, Position, Replica, message::Message};
 
 /// This takes 52 ms at 10 Mbit/s.
 pub const FIRST_PIECE_BYTES: usize = 64 << 10;
@@ -97,7 +97,7 @@ impl Answers {
 impl Replica {
     /// Whether a request needs no answer, because it crossed the last. Followers say little to each other, so
     /// this sends something small instead. If the peer hears that and asks again, it is answered.
-    pub(crate) fn has_just_answered(&mut self, to: Seat, answer: Large) -> bool {
+    pub(crate) fn has_just_answered(&mut self, to: Member, answer: Large) -> bool {
         let is_on_its_way = self.links[to.0].answers.is_on_its_way(answer);
         if is_on_its_way {
             self.send(to, Message::Hello);
@@ -109,7 +109,7 @@ impl Replica {
     pub(crate) fn is_repeated_too_soon(&mut self, message: &eraftpb::Message) -> bool {
         let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
         let is_large = bytes > FIRST_PIECE_BYTES.min(self.tuning.chunk_bytes) / 2;
-        let Some(to) = Seat::from_raft(message.to).filter(|_| is_large) else { return false };
+        let Some(to) = Member::from_raft(message.to).filter(|_| is_large) else { return false };
         let append = Large::Append { term: message.term, after_index: message.index };
         let answers = &mut self.links[to.0].answers;
         let is_on_its_way = answers.is_on_its_way(append);
@@ -119,7 +119,7 @@ impl Replica {
         is_on_its_way
     }
 
-    pub(crate) fn send_answer(&mut self, to: Seat, answer: Large, message: Message) {
+    pub(crate) fn send_answer(&mut self, to: Member, answer: Large, message: Message) {
         self.links[to.0].answers.note_sent(answer, self.ticks);
         self.send(to, message);
     }

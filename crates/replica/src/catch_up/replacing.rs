@@ -19,8 +19,9 @@ use ledgerline_storage::table::{Run, RunInfo, Verification};
 use ledgerline_storage::{Disk, Fault, Job, Lane};
 use serde::{Deserialize, Serialize};
 
-use crate::transfer::SILENCE_TICKS;
-use crate::{Finished, Replica, Seat, message::Message};
+use crate::catch_up::transfer::SILENCE_TICKS;
+use crate::message::Message;
+use crate::{Finished, Member, Replica};
 
 /// One job of a check reads this many chunks, so that the lane is soon free for other peers.
 const CHECKED_CHUNKS: usize = 32;
@@ -34,7 +35,7 @@ pub struct Replacing {
     /// The tick at which it was made.
     planned_at: u64,
     is_announced: bool,
-    /// By seat.
+    /// By member.
     has_table: [bool; Membership::MOST],
     checkers: [Checker; Membership::MOST],
 }
@@ -45,7 +46,7 @@ enum Plan {
     Fetch,
     AwaitKeepers,
     AwaitCheck {
-        source: Seat,
+        source: Member,
         request: CheckRequest,
     },
     /// Until the disk grows, or the source's table shrinks.
@@ -63,7 +64,7 @@ pub struct CheckRequest {
 /// A source's reading of the runs that it offers. It outlives an offer, because under load there may be a
 /// new one more often than the table can be read.
 pub struct Check {
-    peer: Seat,
+    peer: Member,
     request: CheckRequest,
     /// The names of those that have been found intact.
     good: BTreeSet<u64>,
@@ -82,7 +83,7 @@ enum Checker {
 }
 
 impl Replacing {
-    pub fn note_peer(&mut self, peer: Seat, has_table: bool) {
+    pub fn note_peer(&mut self, peer: Member, has_table: bool) {
         self.has_table[peer.0] = has_table;
     }
 
@@ -165,7 +166,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_check(&mut self, from: Seat, request: CheckRequest) {
+    pub(crate) fn handle_check(&mut self, from: Member, request: CheckRequest) {
         if self.transfers.upload(from).is_none_or(|it| it.position().index < request.index) {
             self.handle_want(from, request.index);
         }
@@ -217,7 +218,7 @@ impl Replica {
         self.spawn(read, Finished::Checked);
     }
 
-    pub(crate) fn handle_checking(&mut self, source: Seat, request: CheckRequest, is_done: bool) {
+    pub(crate) fn handle_checking(&mut self, source: Member, request: CheckRequest, is_done: bool) {
         if self.plan_for_copy() != (Plan::AwaitCheck { source, request }) {
             return;
         }
@@ -275,7 +276,7 @@ impl Replica {
         if set_aside.or(table).is_none() {
             return Plan::Fetch;
         }
-        let keeps = |peer: &Seat| {
+        let keeps = |peer: &Member| {
             let link = &self.links[peer.0];
             let has_old_table = set_aside.is_some() && self.replacing.has_table[peer.0];
             // Until the group has served, they may all be from a backup.

@@ -17,10 +17,11 @@ use ledgerline_storage::table::{Run, RunInfo};
 use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane, directory};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{Checkpoint, Manifest};
-use crate::large_state::{LargeState, StateInfo};
-use crate::pacing::{FIRST_PIECE_BYTES, Large, Pace};
-use crate::{Finished, Position, Replica, Seat, message::Message};
+use crate::catch_up::large_state::{LargeState, StateInfo};
+use crate::catch_up::pacing::{FIRST_PIECE_BYTES, Large, Pace};
+use crate::durable::checkpoint::{Checkpoint, Manifest};
+use crate::message::Message;
+use crate::{Finished, Member, Position, Replica};
 
 /// Ticks without progress after which a request is repeated.
 pub const REPEAT_TICKS: u32 = 8;
@@ -36,7 +37,7 @@ pub struct Transfers {
     uploads: [Option<Upload>; Membership::MOST],
     /// How many in a row a peer has had no room for.
     too_large_offers: u64,
-    pub source: Seat,
+    pub source: Member,
     offer: Option<Manifest>,
     /// The offer's, if it came without. It is fetched last, since a newer offer would have another.
     state: Option<LargeState>,
@@ -53,7 +54,7 @@ pub struct Transfers {
 /// What the log records of a copy that is under way.
 #[derive(Serialize, Deserialize)]
 pub struct Progress {
-    pub source: Seat,
+    pub source: Member,
     pub runs: Vec<RunInfo>,
 }
 
@@ -83,7 +84,7 @@ pub struct Partial {
 }
 
 impl Transfers {
-    pub fn new(source: Seat, copied: Vec<Arc<Run>>) -> Self {
+    pub fn new(source: Member, copied: Vec<Arc<Run>>) -> Self {
         let (uploads, copy) = Default::default();
         Self {
             uploads,
@@ -119,7 +120,7 @@ impl Transfers {
         mem::take(&mut self.uploads)
     }
 
-    pub fn upload(&mut self, to: Seat) -> Option<&mut Upload> {
+    pub fn upload(&mut self, to: Member) -> Option<&mut Upload> {
         self.uploads[to.0].as_mut()
     }
 
@@ -141,7 +142,7 @@ impl Replica {
         self.is_hollow() && self.gap.is_none()
     }
 
-    pub(crate) fn end_upload_if_held(&mut self, peer: Seat, applied_index: u64) {
+    pub(crate) fn end_upload_if_held(&mut self, peer: Member, applied_index: u64) {
         let is_held = |it: &mut Upload| it.checkpoint.manifest.position.index <= applied_index;
         if let Some(upload) = self.transfers.uploads[peer.0].take_if(is_held) {
             self.table.drop_later(upload);
@@ -149,7 +150,7 @@ impl Replica {
     }
 
     /// The source of a copy that is too large compacts its table, at longer and longer intervals.
-    pub(crate) fn handle_decline(&mut self, from: Seat, is_too_large: bool) {
+    pub(crate) fn handle_decline(&mut self, from: Member, is_too_large: bool) {
         let Some(upload) = self.transfers.uploads[from.0].take() else { return };
         self.table.drop_later(upload);
         self.transfers.too_large_offers += u64::from(is_too_large);
@@ -158,7 +159,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_want(&mut self, to: Seat, index: u64) {
+    pub(crate) fn handle_want(&mut self, to: Member, index: u64) {
         let suffices = |checkpoint: &Checkpoint| checkpoint.manifest.position.index >= index;
         let upload = &mut self.transfers.uploads[to.0];
         if !upload.as_ref().is_some_and(|upload| suffices(&upload.checkpoint)) {
@@ -177,7 +178,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_fetch(&mut self, to: Seat, hash: u64, offset: u64, most: usize) {
+    pub(crate) fn handle_fetch(&mut self, to: Member, hash: u64, offset: u64, most: usize) {
         let is_repeated = self.has_just_answered(to, Large::Chunk { run: hash, offset });
         let Some(upload) = &mut self.transfers.uploads[to.0] else { return };
         (upload.idle_ticks, self.transfers.too_large_offers) = (0, 0);
@@ -201,7 +202,7 @@ impl Replica {
         });
     }
 
-    pub(crate) fn handle_chunk_read(&mut self, to: Seat, run: u64, offset: u64, bytes: Bytes) {
+    pub(crate) fn handle_chunk_read(&mut self, to: Member, run: u64, offset: u64, bytes: Bytes) {
         if let Some(upload) = &mut self.transfers.uploads[to.0] {
             upload.is_reading = false;
             self.send_answer(
@@ -214,7 +215,7 @@ impl Replica {
 
     /// The peer's copy did not match its hash. If the original does not either, this stops
     /// the replica; otherwise the peer simply tries again.
-    pub(crate) fn handle_bad_copy(&mut self, from: Seat, hash: u64) {
+    pub(crate) fn handle_bad_copy(&mut self, from: Member, hash: u64) {
         if let Some(run) = self.transfers.uploads[from.0].as_ref().and_then(|it| it.run(hash)) {
             probe!("a copy of a run is bad");
             self.spawn(Job::new(Lane::Copy, move || run.verify_raw()), |()| Finished::Chore);
@@ -223,7 +224,7 @@ impl Replica {
 
     pub(crate) fn handle_offer(
         &mut self,
-        from: Seat,
+        from: Member,
         manifest: Manifest,
         state: Option<StateInfo>,
     ) {

@@ -1,4 +1,4 @@
-//! Encodes an array with a place for each seat of the largest group, without the unused places at its end.
+//! Encodes an array with a place for each member of the largest group, without the unused places at its end.
 //! Every message carries several, and most groups have three members.
 
 use ledgerline_model::Membership;
@@ -28,13 +28,13 @@ impl<'a, T: Deserialize<'a>> Visitor<'a> for Places<T> {
     type Value = [T; Membership::MOST];
 
     fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("at most one value for each seat")
+        f.write_str("at most one value for each member")
     }
 
     fn visit_seq<A: SeqAccess<'a>>(mut self, mut values: A) -> Result<Self::Value, A::Error> {
         let mut places = self.0.iter_mut();
         while let Some(value) = values.next_element()? {
-            *places.next().ok_or_else(|| A::Error::custom("too many seats"))? = value;
+            *places.next().ok_or_else(|| A::Error::custom("too many members"))? = value;
         }
         Ok(self.0)
     }
@@ -47,15 +47,15 @@ mod tests {
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    struct Seats(#[serde(with = "super")] [u64; Membership::MOST]);
+    struct Members(#[serde(with = "super")] [u64; Membership::MOST]);
 
     #[test]
-    fn unused_seats_take_no_room_and_too_many_are_refused() {
+    fn unused_members_take_no_room_and_too_many_are_refused() {
         for used in [0, 3, Membership::MOST] {
-            let seats = Seats(std::array::from_fn(|at| if at < used { at as u64 } else { 0 }));
-            let bytes = codec::encode(&seats);
-            assert_eq!((bytes.len(), codec::decode(&bytes)), (1 + used, Ok(seats)));
+            let members = Members(std::array::from_fn(|at| if at < used { at as u64 } else { 0 }));
+            let bytes = codec::encode(&members);
+            assert_eq!((bytes.len(), codec::decode(&bytes)), (1 + used, Ok(members)));
         }
-        assert!(codec::decode::<Seats>(&codec::encode(&vec![1; Membership::MOST + 1])).is_err());
+        assert!(codec::decode::<Members>(&codec::encode(&vec![1; Membership::MOST + 1])).is_err());
     }
 }

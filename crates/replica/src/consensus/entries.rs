@@ -7,7 +7,8 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::{Position, forks::Print};
+use crate::Position;
+use crate::rollback::forks::EntryId;
 
 #[derive(Default)]
 pub struct Entries {
@@ -21,7 +22,7 @@ pub struct Entries {
     /// Each with the frame of the write-ahead log that it was written in.
     held: VecDeque<(Entry, u64)>,
     /// Of the last entries, up to the end. The base has one too if it was once held.
-    prints: VecDeque<Print>,
+    entry_ids: VecDeque<EntryId>,
     bytes: usize,
 }
 
@@ -76,11 +77,11 @@ impl Entries {
         assert!((self.base.index + 1..=self.end().index + 1).contains(&entry.index));
         for (replaced, _) in self.held.drain((entry.index - self.base.index - 1) as usize..) {
             self.bytes -= weight(&replaced);
-            self.prints.pop_back();
+            self.entry_ids.pop_back();
             probe!("an entry is replaced by a later leader");
         }
         self.bytes += weight(&entry);
-        self.prints.push_back(Print::of(&entry));
+        self.entry_ids.push_back(EntryId::of(&entry));
         self.held.push_back((entry, frame));
     }
 
@@ -88,9 +89,9 @@ impl Entries {
         self.get(index).map(|(entry, _)| entry)
     }
 
-    pub fn print(&self, index: u64) -> Option<Print> {
-        let first = self.prints.front()?.position.index;
-        self.prints.get(index.checked_sub(first)? as usize).copied()
+    pub fn entry_id(&self, index: u64) -> Option<EntryId> {
+        let first = self.entry_ids.front()?.position.index;
+        self.entry_ids.get(index.checked_sub(first)? as usize).copied()
     }
 
     pub fn position_of(&self, index: u64) -> Position {
@@ -126,7 +127,7 @@ impl Entries {
             let (entry, _) = self.held.pop_front().expect("it is within the log");
             self.bytes -= weight(&entry);
             self.base = Position { term: entry.term, index: entry.index };
-            self.prints.pop_front_if(|it| it.position.index < entry.index);
+            self.entry_ids.pop_front_if(|it| it.position.index < entry.index);
         }
     }
 

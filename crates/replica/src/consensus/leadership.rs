@@ -10,11 +10,13 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::content::{Author, Tag};
-use crate::election::{
+use crate::consensus::election::{
     ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
-use crate::{Event, Replica, Seat, TICK, WINDOW, message::Message, reached_by, rejoin::Standing};
+use crate::message::Message;
+use crate::rollback::content::{Author, Tag};
+use crate::rollback::rejoin::Standing;
+use crate::{Event, Member, Replica, TICK, WINDOW, reached_by};
 
 /// A leader that hears from no majority for this long steps down, and a handover is given this long.
 /// Followers do not wait for it, so nothing is gained by making it as short as their own timer.
@@ -118,7 +120,7 @@ pub enum Fitness {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Round(u64);
 
-pub fn raft_config(me: Seat, applied: u64) -> raft::Config {
+pub fn raft_config(me: Member, applied: u64) -> raft::Config {
     raft::Config {
         id: me.raft_id(),
         applied,
@@ -173,10 +175,10 @@ impl Replica {
 
     /// A hint, which may be wrong. Unless a majority has it too, nothing comes of it.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
-        let Some(seat) = self.seat_of(peer).filter(|&seat| seat != self.me) else { return };
-        self.links[seat.0].fitness = Fitness::Unfit;
+        let Some(member) = self.member_of(peer).filter(|&member| member != self.me) else { return };
+        self.links[member.0].fitness = Fitness::Unfit;
         if self.leader() == Some(peer) {
-            self.lose_leader(seat);
+            self.lose_leader(member);
         }
     }
 
@@ -190,8 +192,8 @@ impl Replica {
 
     /// Somebody outside the group knows that it has had this term. Raft does the same on hearing so.
     pub fn hear_of_term(&mut self, Term(term): Term) {
-        if let Standing::Suspect { canvass, .. } = &mut self.standing {
-            canvass.hear_of_term(term);
+        if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
+            rejoin_round.hear_of_term(term);
         } else if term > self.raft.raft.term {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
         }
@@ -212,7 +214,7 @@ impl Replica {
 
     /// Has one of the [`heirs`](Self::heirs) stand for election.
     pub fn transfer_leadership(&mut self, heir: NodeId) {
-        let heir = self.seat_of(heir).expect("an heir is a member");
+        let heir = self.member_of(heir).expect("an heir is a member");
         self.raft.transfer_leader(heir.raft_id());
         // Raft gives the order only once the heir has acknowledged the last entry, and a sick leader may
         // never hear that in time. This one follows the entries, and counts only if they have arrived.
@@ -256,11 +258,11 @@ impl Replica {
 
     /// As that member last said, unless it has fallen silent.
     pub fn fitness_of(&self, peer: NodeId) -> Fitness {
-        self.seat_of(peer).map_or(Fitness::Unfit, |seat| self.links[seat.0].fitness)
+        self.member_of(peer).map_or(Fitness::Unfit, |member| self.links[member.0].fitness)
     }
 
     /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
-    fn keeps_up(&self, peer: Seat) -> bool {
+    fn keeps_up(&self, peer: Member) -> bool {
         let progress = self.progress(peer);
         progress.state == raft::ProgressState::Replicate
             && progress.recent_active
@@ -285,7 +287,7 @@ impl Replica {
 
     /// Gives Raft a message. A late one from the leader is obeyed and answered, but does not keep that
     /// leader in office.
-    pub(crate) fn step(&mut self, from: Seat, message: eraftpb::Message) {
+    pub(crate) fn step(&mut self, from: Member, message: eraftpb::Message) {
         if !self.standing.admits(&message) || self.has_no_room_for(&message) {
             return;
         }
@@ -341,8 +343,8 @@ impl Replica {
     }
 
     /// Two that stand at once grant each other's pre-votes, and then split the vote. So the one with the
-    /// shorter log, or else the later seat, makes no use of the other's grant.
-    fn note_rival(&mut self, from: Seat, request: &eraftpb::Message) {
+    /// shorter log, or else the later member, makes no use of the other's grant.
+    fn note_rival(&mut self, from: Member, request: &eraftpb::Message) {
         let raft = &self.raft.raft;
         let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me.0));
         if request.term == raft.term + 1
@@ -355,7 +357,7 @@ impl Replica {
     /// A candidate asks for votes only after its sync. If that is slow, all would stand meanwhile, and vote
     /// for themselves. So each waits for a sync of its own, which unlike an estimate ends when the disks
     /// recover. It does so once in a term, since the candidate may be one that can never win.
-    fn let_go_first(&mut self, from: Seat, request: &eraftpb::Message) {
+    fn let_go_first(&mut self, from: Member, request: &eraftpb::Message) {
         let raft = &self.raft.raft;
         let is_first = match raft.state {
             StateRole::Follower => raft.raft_log.is_up_to_date(request.index, request.log_term),
@@ -380,7 +382,7 @@ impl Replica {
     }
 
     /// Whether its request has crossed this replica's. Far apart, any during the round trip has.
-    fn is_rival(&self, peer: Seat) -> bool {
+    fn is_rival(&self, peer: Member) -> bool {
         let (link, stood) = (&self.links[peer.0], self.leadership.stood);
         link.outbid_at.is_some_and(|at| {
             (stood..stood + CROSSING_TICKS).contains(&at) || self.ticks - at < link.lateness
@@ -390,7 +392,7 @@ impl Replica {
     /// Raft drops a vote that comes after its candidate has begun the next pre-vote. If the voters' syncs
     /// outlast the longest election, then so does every vote, and where voters are distant or
     /// disks slow it may outlast the first. It is still good, since the term is the same.
-    fn reopen_election(&mut self, from: Seat, vote: &eraftpb::Message) {
+    fn reopen_election(&mut self, from: Member, vote: &eraftpb::Message) {
         let is_slow = self.links[from.0].is_distant || self.recent_write() >= SLOW_SYNC;
         let (raft, Leadership { timer, vote_request, won_term, .. }) =
             (&mut self.raft.raft, &self.leadership);
@@ -480,7 +482,7 @@ impl Replica {
         if raft.vote == raft::INVALID_ID {
             timer.note_abstention(raft.term);
         }
-        if let Some(leader) = Seat::from_raft(raft.leader_id) {
+        if let Some(leader) = Member::from_raft(raft.leader_id) {
             if timer.tick_with_leader(raft.term, raft.election_elapsed) {
                 self.lose_leader(leader);
             }
@@ -509,7 +511,7 @@ impl Replica {
     /// that renews links (see `hearsay`), and followers say so little to each other that it is often an
     /// election which brings it. The requests and votes that are dropped then would fail a handover.
     fn ask_again_for_votes(&mut self) {
-        let (voters, raft) = (self.peers().map(Seat::raft_id), &mut self.raft.raft);
+        let (voters, raft) = (self.peers().map(Member::raft_id), &mut self.raft.raft);
         let request = self.leadership.vote_request.as_ref();
         let Some(request) =
             request.filter(|it| raft.state == StateRole::Candidate && it.term == raft.term)
@@ -524,7 +526,7 @@ impl Replica {
     }
 
     /// Raft lets a follower vote for another as soon as it knows of no leader.
-    fn lose_leader(&mut self, leader: Seat) {
+    fn lose_leader(&mut self, leader: Member) {
         self.raft.raft.leader_id = raft::INVALID_ID;
         let rank = self.me.0 - usize::from(leader.0 < self.me.0);
         self.leadership.timer.lose_leader(self.raft.raft.term, rank);
@@ -569,12 +571,12 @@ impl Replica {
         }
     }
 
-    pub(crate) fn answer_confirm(&mut self, to: Seat, round: Round) {
+    pub(crate) fn answer_confirm(&mut self, to: Member, round: Round) {
         self.send(to, Message::Confirmed { round, term: self.raft.raft.term });
     }
 
     /// Once a majority has answered, it had not moved past this term, so no later leader had been elected.
-    pub(crate) fn handle_confirmed(&mut self, from: Seat, round: Round, term: u64) {
+    pub(crate) fn handle_confirmed(&mut self, from: Member, round: Round, term: u64) {
         if self.is_raft_leader() && term == self.raft.raft.term {
             self.links[from.0].confirmed = self.links[from.0].confirmed.max(round);
             let followers = self.peers().map(|peer| self.links[peer.0].confirmed);

@@ -9,9 +9,13 @@
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
-use crate::forks::Print;
-use crate::{Envelope, Replica, Round, Seat, terms::Reach};
-use crate::{large_entry::Assembly, leadership::Fitness, message::Message, pacing::Answers};
+use crate::catch_up::large_entry::Assembly;
+use crate::catch_up::pacing::Answers;
+use crate::consensus::leadership::Fitness;
+use crate::message::Message;
+use crate::rollback::forks::EntryId;
+use crate::rollback::history::Reach;
+use crate::{Envelope, Member, Replica, Round};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -46,7 +50,7 @@ pub struct Link {
     /// Of the history that the peer last said it has.
     pub reach: Reach,
     /// Where its log ended when it last spoke.
-    pub last: Option<Print>,
+    pub last: Option<EntryId>,
 }
 
 impl Link {
@@ -95,12 +99,12 @@ impl Replica {
         self.introduce();
     }
 
-    pub(crate) fn send(&mut self, to: Seat, message: Message) {
+    pub(crate) fn send(&mut self, to: Member, message: Message) {
         let envelope = self.envelope(to, message);
         self.output.messages.push((self.group.members[to.0], envelope));
     }
 
-    pub(crate) fn envelope(&self, to: Seat, message: Message) -> Envelope {
+    pub(crate) fn envelope(&self, to: Member, message: Message) -> Envelope {
         let link = &self.links[to.0];
         let (fitness, holding) = (self.fitness(), self.holding());
         let rejoins = self.hearsay.rejoins();
@@ -115,17 +119,17 @@ impl Replica {
             fitness,
             holding,
             marks: self.marks,
-            last: self.raft.store().print(self.raft.store().end().index),
-            terms: self.terms.excerpt(link.reach),
+            last: self.raft.store().entry_id(self.raft.store().end().index),
+            history: self.history.excerpt(link.reach),
             is_in_use: self.is_in_use,
             is_excused: self.is_excused,
             message,
         }
     }
 
-    pub(crate) fn unwrap_envelope(&mut self, from: Seat, envelope: Envelope) -> Option<Message> {
-        self.links[from.0].reach = envelope.terms.reach();
-        let is_astray = self.compare_histories(&envelope.terms, &envelope.marks)
+    pub(crate) fn unwrap_envelope(&mut self, from: Member, envelope: Envelope) -> Option<Message> {
+        self.links[from.0].reach = envelope.history.reach();
+        let is_astray = self.compare_histories(&envelope.history, &envelope.marks)
             || envelope.last.is_some_and(|it| self.has_forked(from, it, &envelope.marks));
         if envelope.to.incarnation == self.links[from.0].mine.incarnation && !is_astray {
             if envelope.echo > self.ticks {
@@ -186,7 +190,7 @@ impl Replica {
 
     /// A `Hello` says that the peer has dropped a message. If that was the leader's probe, Raft would
     /// send nothing more until the next heartbeat.
-    pub(crate) fn probe_again(&mut self, peer: Seat) {
+    pub(crate) fn probe_again(&mut self, peer: Member) {
         if self.is_raft_leader() && self.progress(peer).state == raft::ProgressState::Probe {
             let raft = &mut self.raft.raft;
             raft.mut_prs().get_mut(peer.raft_id()).expect("membership is fixed").resume();
@@ -196,7 +200,7 @@ impl Replica {
 
     /// The peer has restarted, or may have. It may no longer have what it said it had, or remember
     /// its vote, so only what it says from now on counts.
-    fn renew_link(&mut self, peer: Seat) {
+    fn renew_link(&mut self, peer: Member) {
         let link = &mut self.links[peer.0];
         link.mine.epoch += 1;
         link.applied_index = None;

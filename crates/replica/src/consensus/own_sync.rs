@@ -12,7 +12,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Position, Replica, Round, Seat, message::Message};
+use crate::{Member, Position, Replica, Round, message::Message};
 
 /// What a leader has synced and does not count yet, oldest first: how far, and the round that came next.
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Replica {
         }
     }
 
-    fn holders_of(&self, index: u64) -> impl Iterator<Item = Seat> {
+    fn holders_of(&self, index: u64) -> impl Iterator<Item = Member> {
         self.peers().filter(move |&peer| self.progress(peer).matched >= index)
     }
 }

@@ -13,7 +13,10 @@ use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Fault, Job, Lane, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Position, Replica, persist::Record, samples::Samples, terms::Span};
+use crate::durable::persist::Record;
+use crate::rollback::history::Span;
+use crate::rollback::samples::Samples;
+use crate::{Finished, Position, Replica};
 
 /// Checkpoints that have fallen behind stay urgent for as long as they come this close together.
 const URGENT_GAP: Duration = Duration::from_secs(2);
@@ -65,7 +68,7 @@ pub struct Checkpoints {
     insists: bool,
 }
 
-/// A merge of the whole table, which a disk that is nearly full asks for: see `room`.
+/// A merge of the whole table, which a disk that is nearly full asks for: see `space`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Compaction {
     Unwanted,
@@ -363,10 +366,10 @@ impl Replica {
             self.table.set_obsolete_aside()
         });
         self.applied = manifest.position;
-        self.terms.adopt(&manifest.outline);
-        self.terms.samples.adopt(&manifest.samples);
+        self.history.adopt(&manifest.outline);
+        self.history.samples.adopt(&manifest.samples);
         if self.is_in_use {
-            self.terms.note_in_use();
+            self.history.note_in_use();
         }
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
@@ -400,8 +403,8 @@ impl Replica {
         let (runs, layers): (Vec<_>, _) =
             (self.table.runs().cloned().collect(), self.table.layers().collect());
         let (infos, outline) =
-            (runs.iter().map(|run| run.info), self.terms.through(position.index));
-        let samples = Box::new(self.terms.samples.through(position.index));
+            (runs.iter().map(|run| run.info), self.history.through(position.index));
+        let samples = Box::new(self.history.samples.through(position.index));
         let manifest =
             Manifest { position, runs: infos.collect(), layers, state, outline, samples };
         let latest = Checkpoint { manifest: manifest.clone(), runs };

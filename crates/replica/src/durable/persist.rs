@@ -11,13 +11,13 @@ use ledgerline_storage::{Disk, Fault, Job, Lane, Log, Provenance, SegmentSpec, T
 use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::Manifest;
-use crate::marks::Marks;
-use crate::scrub::{self, Scrub};
-use crate::set_aside::SetAside;
-use crate::terms::Terms;
-use crate::transfer::Progress;
-use crate::{Entries, Envelope, Finished, Position, Replica, Seat};
+use crate::catch_up::transfer::Progress;
+use crate::durable::checkpoint::Manifest;
+use crate::durable::scrub::{self, Scrub};
+use crate::rollback::history::History;
+use crate::rollback::marks::Marks;
+use crate::rollback::quarantine::Quarantine;
+use crate::{Entries, Envelope, Finished, Member, Position, Replica};
 
 /// A log that has been quiet for this long gets one more frame, if that has something to say. It makes
 /// the marks durable. And damage to the last entries then shows as damage, and not as a torn write.
@@ -33,7 +33,7 @@ pub enum Record {
     /// frames from `first_frame` on. If `base` is beyond the manifest, the replica is hollow.
     Checkpoint { manifest: Manifest, base: Position, first_frame: u64, copied: Option<Progress> },
     /// Ends every frame.
-    Vows(Box<Vows>),
+    DurableState(Box<DurableState>),
     /// An entry once more, so that its earlier frame can be released. It leaves the later entries alone.
     Moved(Position, Bytes),
     /// The last checkpoint again, with these in the place of its own.
@@ -41,20 +41,20 @@ pub enum Record {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Vows {
+pub struct DurableState {
     term: u64,
     vote: u64,
     /// Only a hint, to apply sooner after a restart.
     replicated_index: u64,
     lost: bool,
     is_exposed: bool,
-    /// See [`SetAside`].
+    /// See [`Quarantine`].
     last_loss: u64,
     /// How many files the log had. If a start finds fewer, somebody has deleted one.
     segments: usize,
     scrubbed: scrub::Progress,
     marks: Marks,
-    terms: Terms,
+    history: History,
     is_in_use: bool,
     /// The next frame overwrites the broken one.
     has_broken_end: bool,
@@ -144,7 +144,7 @@ impl Replica {
         }
         self.extend_outline();
         if ready.must_sync() {
-            self.log_vows();
+            self.log_durable_state();
         }
         let replicated = ready.committed_entries().last().map(|entry| entry.index);
 
@@ -178,12 +178,12 @@ impl Replica {
     }
 
     /// Has the term, vote and standing written with the next frame.
-    pub(crate) fn log_vows(&mut self) {
+    pub(crate) fn log_durable_state(&mut self) {
         self.persistence.needed_frame = self.log.open_frame();
     }
 
     pub(crate) fn log_generations(&mut self) {
-        self.log_vows();
+        self.log_durable_state();
         self.persistence.generations_frame = self.persistence.needed_frame;
     }
 
@@ -208,7 +208,7 @@ impl Replica {
             return;
         }
         let raft = &self.raft.raft;
-        self.log.append(&Record::Vows(Box::new(Vows {
+        self.log.append(&Record::DurableState(Box::new(DurableState {
             term: raft.term,
             vote: raft.vote,
             replicated_index: self.applied.index,
@@ -218,7 +218,7 @@ impl Replica {
             segments: self.log.segment_count(),
             scrubbed: self.scrub.progress(),
             marks: self.marks,
-            terms: self.terms.excerpt(self.terms.reach()),
+            history: self.history.excerpt(self.history.reach()),
             is_in_use: self.is_in_use,
             has_broken_end: self.has_broken_end,
         })));
@@ -312,7 +312,7 @@ impl Replica {
     }
 
     pub(crate) fn logged_marks(&self) -> Vec<u64> {
-        (0..self.links.len()).map(|it| self.persistence.synced_marks.index_of(Seat(it))).collect()
+        (0..self.links.len()).map(|it| self.persistence.synced_marks.index_of(Member(it))).collect()
     }
 
     fn release_waiting(&mut self) {
@@ -333,7 +333,7 @@ impl Replica {
     }
 
     fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Envelope)> {
-        let to = Seat::from_raft(message.to)?;
+        let to = Member::from_raft(message.to)?;
         let message = self.wrap(message)?;
         Some((self.group.members[to.0], self.envelope(to, message)))
     }
@@ -345,16 +345,16 @@ pub struct Recovered {
     pub entries: Entries,
     pub checkpoint: Manifest,
     /// Of a copy that was interrupted.
-    pub source: Option<Seat>,
+    pub source: Option<Member>,
     pub copied: Vec<Arc<Run>>,
     pub provenance: Provenance,
     pub lost: bool,
     pub is_exposed: bool,
     pub marks: Marks,
-    pub terms: Terms,
+    pub history: History,
     pub is_in_use: bool,
     pub has_broken_end: bool,
-    pub set_aside: SetAside,
+    pub set_aside: Quarantine,
     pub scrub: Scrub,
     /// Nothing on the disk says that it was ever part of a working group.
     pub unused: bool,
@@ -394,7 +394,7 @@ fn replay(
     // The frame has passed its checksum. To take this for damage would be to discard a good disk.
     let unreadable = |_| Fault::Foreign("its log was written by an incompatible build".into());
 
-    let mut vows = Vows { lost: true, ..Vows::default() };
+    let mut durable_state = DurableState { lost: true, ..DurableState::default() };
     let (mut checkpoint, mut start, mut needed_from) =
         (Manifest::default(), Position::default(), 1);
     let mut progress = None;
@@ -416,7 +416,7 @@ fn replay(
                         (manifest, base, first_frame, copied);
                 }
                 Record::Cut { base, first_frame } => (start, needed_from) = (base, first_frame),
-                Record::Vows(latest) => vows = *latest,
+                Record::DurableState(latest) => durable_state = *latest,
             }
         }
     }
@@ -433,27 +433,27 @@ fn replay(
         }
         entries.put(Entry { term, index, data, ..Entry::default() }, frame);
     }
-    (entries.recovered.term, entries.recovered.vote) = (vows.term, vows.vote);
+    (entries.recovered.term, entries.recovered.vote) = (durable_state.term, durable_state.vote);
     entries.recovered.commit =
-        vows.replicated_index.max(start.index).max(checkpoint.position.index);
+        durable_state.replicated_index.max(start.index).max(checkpoint.position.index);
 
-    vows.terms.adopt(&checkpoint.outline);
-    vows.terms.samples.adopt(&checkpoint.samples);
+    durable_state.history.adopt(&checkpoint.outline);
+    durable_state.history.samples.adopt(&checkpoint.samples);
 
     let mut table = Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?;
     let source = progress.as_ref().map(|it| it.source);
     let copied = progress.map_or_else(Vec::new, |it| table.open_copies(&it.runs));
-    if provenance == Provenance::Unknown && log.segment_count() < vows.segments {
+    if provenance == Provenance::Unknown && log.segment_count() < durable_state.segments {
         provenance = Provenance::Behind;
     }
     let is_current = provenance == Provenance::Current;
-    let is_settled = SetAside::find(&**disk, vows.last_loss)?.is_settled();
+    let is_settled = Quarantine::find(&**disk, durable_state.last_loss)?.is_settled();
     clear_strays(&**disk, &table, &copied, is_current && is_settled)?;
-    let has_broken_end = !is_current && (vows.has_broken_end || log.has_broken_end());
+    let has_broken_end = !is_current && (durable_state.has_broken_end || log.has_broken_end());
 
-    let set_aside = SetAside::find(&**disk, vows.last_loss)?;
-    let (lost, unused) = (vows.lost, vows.term == 0 && set_aside.is_empty());
-    let scrub = Scrub::resume(vows.scrubbed, directory::identity(&**disk)?);
+    let set_aside = Quarantine::find(&**disk, durable_state.last_loss)?;
+    let (lost, unused) = (durable_state.lost, durable_state.term == 0 && set_aside.is_empty());
+    let scrub = Scrub::resume(durable_state.scrubbed, directory::identity(&**disk)?);
     Ok(Recovered {
         log,
         table,
@@ -463,10 +463,10 @@ fn replay(
         copied,
         provenance,
         lost,
-        is_exposed: vows.is_exposed && provenance != Provenance::Behind,
-        marks: vows.marks,
-        terms: vows.terms,
-        is_in_use: is_current && vows.is_in_use,
+        is_exposed: durable_state.is_exposed && provenance != Provenance::Behind,
+        marks: durable_state.marks,
+        history: durable_state.history,
+        is_in_use: is_current && durable_state.is_in_use,
         has_broken_end,
         set_aside,
         scrub,

@@ -163,7 +163,7 @@ impl Replica {
         }
         if self.scrub.unrecorded_bytes > NOTEWORTHY_CHUNKS * chunk_bytes {
             self.scrub.unrecorded_bytes = 0;
-            self.log_vows();
+            self.log_durable_state();
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use ledgerline_protocol::codec;
 use ledgerline_storage::checksum;
 use serde::{Deserialize, Serialize};
 
-use crate::Seat;
+use crate::Member;
 
 /// Tells one leader of a term from another. Raft allows only one, but a majority of old disks elects a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,17 +17,17 @@ pub struct Tag([u8; Tag::BYTES]);
 
 impl Tag {
     const BYTES: usize = 4;
-    const SEAT_BITS: u32 = Membership::MOST.next_power_of_two().ilog2();
+    const MEMBER_BITS: u32 = Membership::MOST.next_power_of_two().ilog2();
 
     /// A disk that is restored starts a new incarnation, which is random. A snapshot of memory keeps its
     /// incarnation, but hardly wins its election in the same millisecond each time that it is resumed.
-    pub fn new(leader: Seat, incarnation: u64, unix_ms: u64) -> Self {
+    pub fn new(leader: Member, incarnation: u64, unix_ms: u64) -> Self {
         let random = checksum(&codec::encode(&(incarnation, unix_ms)));
-        Self((random << Self::SEAT_BITS | leader.0 as u32).to_le_bytes())
+        Self((random << Self::MEMBER_BITS | leader.0 as u32).to_le_bytes())
     }
 
-    pub fn leader(self) -> Seat {
-        Seat(usize::from(self.0[0]) % (1 << Self::SEAT_BITS))
+    pub fn leader(self) -> Member {
+        Member(usize::from(self.0[0]) % (1 << Self::MEMBER_BITS))
     }
 
     pub fn of(data: &[u8]) -> Option<Self> {

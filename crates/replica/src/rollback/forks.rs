@@ -7,7 +7,7 @@
 //! gives up its log and is rebuilt.
 //!
 //! A majority of old disks forks the log in another way: it begins a later term too early, or elects
-//! another leader for a term that the first history has. [`Terms`] lets it see that when a replica or a mark from that history turns up.
+//! another leader for a term that the first history has. [`History`] lets it see that when a replica or a mark from that history turns up.
 //! If it has served nobody, it gives up its log. Otherwise both stop, and an operator must choose.
 //! Whoever then has the other history gives up its log, and the files are kept.
 
@@ -18,20 +18,20 @@ use ledgerline_storage::{Fault, Job, Lane, checksum, directory};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::content::{self, Tag};
-use crate::marks::Marks;
 use crate::message::Message;
-use crate::terms::{Fork, Terms};
-use crate::{Finished, Position, Replica, Seat};
+use crate::rollback::content::{self, Tag};
+use crate::rollback::history::{Fork, History};
+use crate::rollback::marks::Marks;
+use crate::{Finished, Member, Position, Replica};
 
 /// Names an entry beyond doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Print {
+pub struct EntryId {
     pub position: Position,
     pub checksum: u32,
 }
 
-impl Print {
+impl EntryId {
     pub fn of(entry: &eraftpb::Entry) -> Self {
         let position = Position { term: entry.term, index: entry.index };
         Self { position, checksum: checksum(&entry.data) }
@@ -40,8 +40,8 @@ impl Print {
 
 impl Replica {
     /// The entry that the message builds on, or says to be replicated.
-    pub(crate) fn print_for(&self, message: &eraftpb::Message) -> Option<Print> {
-        self.raft.store().print(match message.msg_type {
+    pub(crate) fn entry_id_for(&self, message: &eraftpb::Message) -> Option<EntryId> {
+        self.raft.store().entry_id(match message.msg_type {
             MessageType::MsgAppend => message.index,
             MessageType::MsgSnapshot => message.get_snapshot().get_metadata().index,
             _ if message.commit_term > 0 => message.commit,
@@ -52,10 +52,10 @@ impl Replica {
     /// Whether Raft must not see the message, because it would take two entries for one.
     pub(crate) fn is_from_a_fork(
         &mut self,
-        from: Seat,
+        from: Member,
         message: &Message,
         marks: &Marks,
-        last: Option<Print>,
+        last: Option<EntryId>,
     ) -> bool {
         let (raft, announced) = match message {
             Message::Raft(raft) => (raft, None),
@@ -63,7 +63,7 @@ impl Replica {
             _ => return false,
         };
         // Each would take the other's log for as good as its own, and one of them is false.
-        if self.terms.is_forked
+        if self.history.is_forked
             || raft.is_about_votes() && last.is_some_and(|it| self.differs_from(it))
         {
             return true;
@@ -72,10 +72,10 @@ impl Replica {
         if brings_entries && self.has_gone_back(from, raft.term(), marks) {
             return true;
         }
-        let prints = raft.prints_through(self.last_index()).chain(announced);
+        let entry_ids = raft.entry_ids_through(self.last_index()).chain(announced);
         let is_other =
-            |it: &Print| self.differs_from(*it) || self.has_replicated_another(it.position);
-        let Some(other) = { prints }.find(is_other) else { return false };
+            |it: &EntryId| self.differs_from(*it) || self.has_replicated_another(it.position);
+        let Some(other) = { entry_ids }.find(is_other) else { return false };
         // Within one term there is no telling which of the two is right.
         let is_later_leader = raft.term() > other.position.term;
         let is_overruled =
@@ -88,7 +88,7 @@ impl Replica {
     }
 
     /// Another replica's log ends in this entry. A leader has every entry of its own term.
-    pub(crate) fn note_last_entry(&mut self, last: Print) {
+    pub(crate) fn note_last_entry(&mut self, last: EntryId) {
         let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.raft.term;
         if self.has_an_entry_of_a_second_life() {
             // The other may have been replicated before this leader went back. Its own may make the
@@ -110,7 +110,7 @@ impl Replica {
                 return false;
             };
             // The two lives agree on what that peer knows to be replicated, and may part right after it.
-            let has_none = |end: &Print| end.position.index <= link.reach.end() || *end == other;
+            let has_none = |end: &EntryId| end.position.index <= link.reach.end() || *end == other;
             let without = links().filter_map(|it| it.last).filter(has_none).count();
             self.has_written(other.position.index)
                 && self.links.len() - without < self.group.members.majority()
@@ -121,7 +121,7 @@ impl Replica {
     /// peer's may have been acknowledged, which the peers can tell from each other's logs. So it must not stand.
     pub(crate) fn may_have_a_second_life(&self) -> bool {
         let ends = || self.peers().filter_map(|peer| self.links[peer.0].last);
-        let is_own = |end: &Print| self.raft.store().print(end.position.index) == Some(*end);
+        let is_own = |end: &EntryId| self.raft.store().entry_id(end.position.index) == Some(*end);
         ends().any(|other| {
             let index = other.position.index;
             self.has_a_false_entry_at(other)
@@ -142,47 +142,48 @@ impl Replica {
         self.outlined_index = self.raft.raft.raft_log.committed;
         for index in first..=self.outlined_index {
             let entry = self.raft.store().entry(index).expect("it is within the log");
-            let print = self.raft.store().print(index).expect("it is within the log");
-            self.add_to_outline(print, &entry.data.clone());
+            let entry_id = self.raft.store().entry_id(index).expect("it is within the log");
+            self.add_to_outline(entry_id, &entry.data.clone());
         }
         if let Some(last) = self.raft.store().entry(self.last_index()) {
-            self.terms.note_leader(last.term, Tag::of(&last.data));
+            self.history.note_leader(last.term, Tag::of(&last.data));
         }
     }
 
-    pub(crate) fn add_to_outline(&mut self, Print { position, checksum }: Print, data: &[u8]) {
+    pub(crate) fn add_to_outline(&mut self, EntryId { position, checksum }: EntryId, data: &[u8]) {
         // Raft goes by position, so it takes an entry that follows another than this replica has applied.
-        let own = self.terms.samples.at(position.index - 1);
+        let own = self.history.samples.at(position.index - 1);
         if own.zip(content::previous(data)).is_some_and(|(own, named)| own != named) {
             self.discard_log();
         }
         let tag = Tag::of(data);
-        self.terms.note(position, tag, self.is_in_use);
+        self.history.note(position, tag, self.is_in_use);
         if tag.is_some() {
-            self.terms.samples.note(position.index, checksum);
+            self.history.samples.note(position.index, checksum);
         }
         if position.term == self.raft.raft.term && self.leader().is_some() {
-            self.terms.era = self.marks.era();
+            self.history.era = self.marks.era();
         }
     }
 
     pub(crate) fn thin_samples(&mut self) {
-        let marks = Vec::from_iter((0..self.links.len()).map(|seat| {
-            let Print { position: Position { index, .. }, checksum } = self.marks.of(Seat(seat));
-            let logged = self.raft.store().print(index).map(|it| it.checksum);
-            (index, logged.or_else(|| self.terms.samples.at(index)) == Some(checksum))
+        let marks = Vec::from_iter((0..self.links.len()).map(|member| {
+            let EntryId { position: Position { index, .. }, checksum } =
+                self.marks.of(Member(member));
+            let logged = self.raft.store().entry_id(index).map(|it| it.checksum);
+            (index, logged.or_else(|| self.history.samples.at(index)) == Some(checksum))
         }));
-        self.terms.thin_samples(&marks);
+        self.history.thin_samples(&marks);
     }
 
     /// Whether the sender has another history, so that nothing which it says counts in this one.
-    pub(crate) fn compare_histories(&mut self, theirs: &Terms, their_marks: &Marks) -> bool {
+    pub(crate) fn compare_histories(&mut self, theirs: &History, their_marks: &Marks) -> bool {
         let (log, replicated) = (self.raft.store(), self.outlined_index);
-        let logged = |index| Some(log.print(index).filter(|_| index <= replicated)?.checksum);
-        self.terms.samples.compare(&theirs.samples, logged);
-        let Some(fork) = self.terms.fork_with(theirs) else { return false };
+        let logged = |index| Some(log.entry_id(index).filter(|_| index <= replicated)?.checksum);
+        self.history.samples.compare(&theirs.samples, logged);
+        let Some(fork) = self.history.fork_with(theirs) else { return false };
         let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
-        match (self.terms.era.cmp(&theirs.era), fork) {
+        match (self.history.era.cmp(&theirs.era), fork) {
             (Ordering::Less, _) => self.discard_log(),
             (Ordering::Greater, _) => {}
             // An operator has spoken, and these two have yet to find out for which history.
@@ -196,7 +197,7 @@ impl Replica {
 
     /// This replica began that term without entries that had been replicated.
     pub(crate) fn handle_fork(&mut self, term: u64) {
-        if !self.terms.has_served_in(term) {
+        if !self.history.has_served_in(term) {
             // Nobody has been told anything from it, so the first history can simply go on.
             self.discard_log();
         } else {
@@ -205,7 +206,7 @@ impl Replica {
     }
 
     fn stop_at_fork(&mut self, is_early: bool) {
-        if std::mem::replace(&mut self.terms.is_forked, true) {
+        if std::mem::replace(&mut self.history.is_forked, true) {
             return;
         }
         let why = "this replica and another have served from different histories";
@@ -214,7 +215,7 @@ impl Replica {
         }
         tracing::warn!(group = self.group.name, "{why}");
         self.stand_back();
-        self.log_vows();
+        self.log_durable_state();
     }
 
     /// Whether an entry of an earlier term is replicated here, at that index.
@@ -224,13 +225,13 @@ impl Replica {
     }
 
     /// Whether the log has another entry at that very position.
-    pub(crate) fn differs_from(&self, entry: Print) -> bool {
-        let own = self.raft.store().print(entry.position.index);
+    pub(crate) fn differs_from(&self, entry: EntryId) -> bool {
+        let own = self.raft.store().entry_id(entry.position.index);
         own.is_some_and(|own| own.position == entry.position && own != entry)
     }
 
     /// Given an entry that is in the group's history.
-    pub(crate) fn has_a_false_entry_at(&self, entry: Print) -> bool {
+    pub(crate) fn has_a_false_entry_at(&self, entry: EntryId) -> bool {
         entry.position.index > self.raft.raft.raft_log.committed && self.differs_from(entry)
     }
 

@@ -23,14 +23,14 @@
 
 use ledgerline_model::Membership;
 
-use crate::Seat;
+use crate::Member;
 
 #[derive(Default)]
 pub struct Hearsay {
-    /// By seat: the incarnation of the member that this replica last answered.
+    /// By member: the incarnation of the member that this replica last answered.
     answered: [u64; Membership::MOST],
     rejoins: u64,
-    /// By seat: the member's incarnation, and the highest number that has come from it.
+    /// By member: the member's incarnation, and the highest number that has come from it.
     heard: [(u64, u64); Membership::MOST],
 }
 
@@ -41,13 +41,13 @@ impl Hearsay {
     }
 
     /// Each life counts once. One that cannot hear the answers would otherwise keep the group busy.
-    pub fn note_answer(&mut self, to: Seat, incarnation: u64) {
+    pub fn note_answer(&mut self, to: Member, incarnation: u64) {
         self.rejoins += u64::from(self.answered[to.0] != incarnation);
         self.answered[to.0] = incarnation;
     }
 
     /// Whether a member may have answered a rejoining replica since its earlier messages.
-    pub fn is_news(&mut self, from: Seat, incarnation: u64, rejoins: u64) -> bool {
+    pub fn is_news(&mut self, from: Member, incarnation: u64, rejoins: u64) -> bool {
         let heard = &mut self.heard[from.0];
         let is_news = heard.0 != incarnation || heard.1 < rejoins;
         if is_news {
@@ -64,8 +64,8 @@ mod tests {
     #[test]
     fn a_life_counts_once_however_often_it_asks() {
         let mut hearsay = Hearsay::default();
-        let asks = [(1, 70), (1, 70), (2, 80), (1, 70), (1, 71)].map(|(seat, incarnation)| {
-            hearsay.note_answer(Seat(seat), incarnation);
+        let asks = [(1, 70), (1, 70), (2, 80), (1, 70), (1, 71)].map(|(member, incarnation)| {
+            hearsay.note_answer(Member(member), incarnation);
             hearsay.rejoins()
         });
         assert_eq!(asks, [1, 1, 2, 2, 3]);
@@ -75,7 +75,7 @@ mod tests {
     fn a_higher_number_or_a_restart_is_news_and_an_overtaken_message_is_not() {
         let mut hearsay = Hearsay::default();
         let messages = [(70, 0), (70, 0), (70, 2), (70, 1), (70, 2), (71, 0), (71, 1)];
-        let news = messages.map(|(life, rejoins)| hearsay.is_news(Seat(1), life, rejoins));
+        let news = messages.map(|(life, rejoins)| hearsay.is_news(Member(1), life, rejoins));
         assert_eq!(news, [true, false, true, false, false, true, true]);
     }
 }

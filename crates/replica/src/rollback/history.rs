@@ -10,7 +10,9 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, content::Tag, samples::Samples};
+use crate::Position;
+use crate::rollback::content::Tag;
+use crate::rollback::samples::Samples;
 
 /// How many terms an outline has (guessed). Each takes about 12 bytes of a checkpoint.
 const TERMS: usize = 1_024;
@@ -18,7 +20,7 @@ const TERMS: usize = 1_024;
 const LATEST_TERMS: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Terms {
+pub struct History {
     /// In the order of the log.
     spans: Vec<Span>,
     /// In an excerpt: the index before which the whole outline has dropped its terms.
@@ -26,7 +28,7 @@ pub struct Terms {
     pub samples: Samples,
     /// The index up to which the group is known to have served.
     served: u64,
-    /// The latest era of the [`Marks`](crate::marks::Marks) in which this history is known to be the group's.
+    /// The latest era of the [`Marks`](crate::rollback::marks::Marks) in which this history is known to be the group's.
     pub era: u64,
     /// It has served from a fork. Only an operator can choose between the two histories.
     pub is_forked: bool,
@@ -75,7 +77,7 @@ impl Span {
     }
 }
 
-impl Terms {
+impl History {
     /// Entries may come again, after a restart, or late, when a hollow replica closes its gap.
     pub fn note(&mut self, Position { term, index }: Position, tag: Option<Tag>, is_in_use: bool) {
         self.add(Span { term, tag, first: index, last: index });
@@ -209,15 +211,15 @@ mod tests {
     use super::*;
 
     /// The term of each entry, of which it has missed those marked 0.
-    fn history(terms: &[u64], served: u64) -> Terms {
-        let mut history = Terms::default();
+    fn history(terms: &[u64], served: u64) -> History {
+        let mut history = History::default();
         for (index, &term) in (1..).zip(terms).filter(|it| *it.1 > 0) {
             history.note(Position { term, index }, Some(Tag::default()), term <= served);
         }
         history
     }
 
-    fn verdicts(one: &Terms, other: &Terms) -> [Option<Fork>; 2] {
+    fn verdicts(one: &History, other: &History) -> [Option<Fork>; 2] {
         [(one, other), (other, one)].map(|(to, from)| to.fork_with(&from.excerpt(to.reach())))
     }
 
@@ -254,13 +256,13 @@ mod tests {
     }
 
     /// Adds so many terms of two entries each, whose leaders no other `seed` has.
-    fn go_on(history: &Terms, seed: u64, terms: u64, is_in_use: bool) -> Terms {
+    fn go_on(history: &History, seed: u64, terms: u64, is_in_use: bool) -> History {
         let (mut history, end) = (history.clone(), *history.spans.last().unwrap());
         for step in 0..2 * terms {
             let (term, index) = (end.term + 1 + step / 2, end.last + 1 + step);
             history.note(
                 Position { term, index },
-                (step % 2 == 1).then(|| Tag::new(crate::Seat(0), seed, term)),
+                (step % 2 == 1).then(|| Tag::new(crate::Member(0), seed, term)),
                 is_in_use,
             );
         }
@@ -316,7 +318,7 @@ mod tests {
 
     #[test]
     fn empty_terms_neither_make_a_fork_nor_hide_one() {
-        let idle = |mut history: Terms| {
+        let idle = |mut history: History| {
             let end = *history.spans.last().unwrap();
             for step in 1..=40 {
                 history.note(
@@ -349,7 +351,7 @@ mod tests {
             let term = log.last().unwrap().0;
             let seed = u64::from(term > backup[0].0 && !is_first);
             let same = (is_first || log != *backup)
-                .then(|| (term, Some(Tag::new(crate::Seat(0), seed, term))));
+                .then(|| (term, Some(Tag::new(crate::Member(0), seed, term))));
             let entries = [(term + 1, None), (term + 2, None)].into_iter().chain(same);
             logs.extend(entries.map(|it| [&log[..], &[it]].concat()));
             next += 1;
@@ -363,12 +365,12 @@ mod tests {
 
     #[test]
     fn excerpts_show_every_small_fork_and_nothing_that_was_served_is_given_up() {
-        let backup = vec![(1, None), (1, Some(Tag::new(crate::Seat(0), 0, 1)))];
+        let backup = vec![(1, None), (1, Some(Tag::new(crate::Member(0), 0, 1)))];
         let [firsts, seconds] = [true, false].map(|is_first| {
             let logs = continuations(&backup, is_first).into_iter();
             Vec::from_iter(logs.flat_map(|log| [(log.clone(), 2), (log, usize::MAX)]).map(
                 |(log, served)| {
-                    let mut terms = Terms::default();
+                    let mut terms = History::default();
                     for (index, &(term, tag)) in (1..).zip(&log) {
                         terms.note(Position { term, index }, tag, index as usize <= served);
                     }

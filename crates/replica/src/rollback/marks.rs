@@ -15,17 +15,18 @@ use ledgerline_protocol::{Seen, probe};
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
-use crate::forks::Print;
-use crate::{Replica, Seat, link::Link};
+use crate::consensus::link::Link;
+use crate::rollback::forks::EntryId;
+use crate::{Member, Replica};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     /// How often an operator has accepted a loss. That voids what was `held` before.
     era: u64,
-    /// By seat: the last replicated entry that the member has acknowledged to a leader.
-    #[serde(with = "crate::by_seat")]
-    held: [Print; Membership::MOST],
-    #[serde(with = "crate::by_seat")]
+    /// By member: the last replicated entry that the member has acknowledged to a leader.
+    #[serde(with = "crate::consensus::by_member")]
+    held: [EntryId; Membership::MOST],
+    #[serde(with = "crate::consensus::by_member")]
     generations: [Generation; Membership::MOST],
 }
 
@@ -38,17 +39,17 @@ struct Generation {
 }
 
 impl Marks {
-    pub fn claim(&mut self, seat: Seat, unix_ms: u64) {
-        let number = self.generations[seat.0].number.saturating_add(1);
-        self.generations[seat.0] = Generation { number, unix_ms };
+    pub fn claim(&mut self, member: Member, unix_ms: u64) {
+        let number = self.generations[member.0].number.saturating_add(1);
+        self.generations[member.0] = Generation { number, unix_ms };
     }
 
-    pub fn generation_of(&self, seat: Seat) -> u32 {
-        self.generations[seat.0].number
+    pub fn generation_of(&self, member: Member) -> u32 {
+        self.generations[member.0].number
     }
 
-    pub fn with_generation_of(mut self, seat: Seat, other: &Self) -> Self {
-        self.generations[seat.0] = other.generations[seat.0];
+    pub fn with_generation_of(mut self, member: Member, other: &Self) -> Self {
+        self.generations[member.0] = other.generations[member.0];
         self
     }
 
@@ -60,21 +61,23 @@ impl Marks {
         self.era > 0
     }
 
-    pub fn of(&self, seat: Seat) -> Print {
-        self.held[seat.0]
+    pub fn of(&self, member: Member) -> EntryId {
+        self.held[member.0]
     }
 
-    /// The index of the seat's mark.
-    pub fn index_of(&self, seat: Seat) -> u64 {
-        self.held[seat.0].position.index
+    /// The index of the member's mark.
+    pub fn index_of(&self, member: Member) -> u64 {
+        self.held[member.0].position.index
     }
 
     fn merge(&mut self, theirs: &Self) {
-        for seat in 0..Membership::MOST {
-            self.generations[seat] = self.generations[seat].max(theirs.generations[seat]);
+        for member in 0..Membership::MOST {
+            self.generations[member] = self.generations[member].max(theirs.generations[member]);
             // By index, so that old disks which have begun a later term do not erase the evidence.
-            if theirs.era == self.era && theirs.index_of(Seat(seat)) > self.index_of(Seat(seat)) {
-                self.held[seat] = theirs.held[seat];
+            if theirs.era == self.era
+                && theirs.index_of(Member(member)) > self.index_of(Member(member))
+            {
+                self.held[member] = theirs.held[member];
             }
         }
     }
@@ -87,14 +90,15 @@ impl Replica {
         if !self.is_raft_leader() || !self.is_in_use {
             return;
         }
-        for seat in self.peers().chain([self.me]) {
+        for member in self.peers().chain([self.me]) {
             let log = &self.raft.raft.raft_log;
-            let held = if seat == self.me { log.persisted } else { self.progress(seat).matched };
+            let held =
+                if member == self.me { log.persisted } else { self.progress(member).matched };
             let index = held.min(log.committed);
-            if index > self.marks.index_of(seat)
-                && let Some(print) = self.raft.store().print(index)
+            if index > self.marks.index_of(member)
+                && let Some(entry_id) = self.raft.store().entry_id(index)
             {
-                self.marks.held[seat.0] = print;
+                self.marks.held[member.0] = entry_id;
             }
         }
     }
@@ -102,7 +106,7 @@ impl Replica {
     /// An operator has let this replica go on without what it has lost.
     pub(crate) fn void_marks(&mut self) {
         self.begin_era(self.marks.era.saturating_add(1));
-        self.terms.era = self.marks.era;
+        self.history.era = self.marks.era;
         self.marks.claim(self.me, self.unix_ms);
         self.log_generations();
     }
@@ -127,7 +131,7 @@ impl Replica {
         let held = &theirs.held[..if theirs.era == self.marks.era { self.links.len() } else { 0 }];
         if held.iter().any(|&mark| self.has_a_false_entry_at(mark)) {
             self.discard_log();
-        } else if let Some(term) = held.iter().find_map(|it| self.terms.replacing(it.position)) {
+        } else if let Some(term) = held.iter().find_map(|it| self.history.replacing(it.position)) {
             self.handle_fork(term);
         } else if is_superseded && !self.standing.is_suspect() {
             probe!("a replica finds that another has taken its seat");
@@ -146,23 +150,24 @@ impl Replica {
 
     /// Whether the sender, as the leader of that term, has been seen to go further than it now knows.
     /// Its message has been overtaken, or else it has gone back and is about to find out.
-    pub(crate) fn has_gone_back(&self, leader: Seat, term: u64, theirs: &Marks) -> bool {
+    pub(crate) fn has_gone_back(&self, leader: Member, term: u64, theirs: &Marks) -> bool {
         let mark = self.marks.held[leader.0].position;
         theirs.era == self.marks.era && mark.term == term && theirs.index_of(leader) < mark.index
     }
 
     /// Whether the sender's log ends in a later term than its mark, and no further on. It has then gone on
     /// from an old disk, and nothing that it has done or heard since belongs to this history.
-    pub(crate) fn has_forked(&self, from: Seat, last: Print, theirs: &Marks) -> bool {
+    pub(crate) fn has_forked(&self, from: Member, last: EntryId, theirs: &Marks) -> bool {
         let (last, mark) = (last.position, self.marks.held[from.0].position);
         theirs.era <= self.marks.era && last.term > mark.term && last.index <= mark.index
     }
 
     /// The same of this replica, in a term of which it has applied nothing.
     fn has_gone_on_without_its_mark(&self) -> bool {
-        let last = self.raft.store().print(self.raft.store().end().index);
+        let last = self.raft.store().entry_id(self.raft.store().end().index);
         last.is_some_and(|it| {
-            self.has_forked(self.me, it, &self.marks) && !self.terms.has_served_in(it.position.term)
+            self.has_forked(self.me, it, &self.marks)
+                && !self.history.has_served_in(it.position.term)
         })
     }
 
@@ -176,17 +181,17 @@ impl Replica {
         self.marks.held[..self.links.len()].iter().any(|&mark| self.lacks(mark))
     }
 
-    /// By seat. For an answer that counts towards a majority, and does not travel in an envelope.
+    /// By member. For an answer that counts towards a majority, and does not travel in an envelope.
     pub fn seen(&self) -> Vec<Seen> {
-        let of = |(seat, link): (usize, &Link)| {
-            let (index, life, tick) = match Seat(seat) == self.me {
+        let of = |(member, link): (usize, &Link)| {
+            let (index, life, tick) = match Member(member) == self.me {
                 true => (self.last_index(), link.my_incarnation(), self.ticks),
                 false => {
-                    (self.marks.index_of(Seat(seat)), link.their_incarnation(), link.their_tick)
+                    (self.marks.index_of(Member(member)), link.their_incarnation(), link.their_tick)
                 }
             };
             Seen {
-                generation: self.marks.generation_of(Seat(seat)),
+                generation: self.marks.generation_of(Member(member)),
                 index,
                 life: life as u16,
                 tick,
@@ -198,8 +203,8 @@ impl Replica {
     /// The owner's word, on a leader, that it has held the log against the other groups, and serves.
     pub fn note_in_use(&mut self) {
         if !std::mem::replace(&mut self.is_in_use, true) {
-            self.terms.note_in_use();
-            self.log_vows();
+            self.history.note_in_use();
+            self.log_durable_state();
         }
     }
 
@@ -222,7 +227,7 @@ impl Replica {
     }
 
     /// An entry that has been cut from the log is taken to be the right one.
-    fn lacks(&self, mark: Print) -> bool {
+    fn lacks(&self, mark: EntryId) -> bool {
         let found = self.raft.raft.raft_log.term(mark.position.index);
         self.last_index() < mark.position.index
             || found.is_ok_and(|term| term != 0 && term != mark.position.term)
@@ -231,6 +236,6 @@ impl Replica {
 
     fn begin_era(&mut self, era: u64) {
         (self.marks.era, self.marks.held) = (era, Default::default());
-        self.terms.is_forked = false;
+        self.history.is_forked = false;
     }
 }

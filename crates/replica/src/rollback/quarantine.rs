@@ -16,7 +16,7 @@ use ledgerline_storage::{Disk, Job, Lane, directory};
 
 use crate::{Finished, Replica};
 
-pub struct SetAside {
+pub struct Quarantine {
     /// Of the files that are not kept. `None` if there are none, or their removal has begun.
     bytes: Option<u64>,
     kept_bytes: Option<u64>,
@@ -25,7 +25,7 @@ pub struct SetAside {
     settled_loss: u64,
 }
 
-impl SetAside {
+impl Quarantine {
     pub fn find(disk: &dyn Disk, last_loss: u64) -> io::Result<Self> {
         let files = directory::survey_set_aside(disk)?;
         let (settled_loss, last_loss) = (files.kept.loss, last_loss.max(files.kept.loss));
@@ -98,7 +98,7 @@ impl Replica {
         if self.set_aside.is_settled() {
             self.remove_set_aside();
         } else if follows_history && self.checkpoints.has_cleaned_up() {
-            let SetAside { bytes, kept_bytes, last_loss, settled_loss } = &mut self.set_aside;
+            let Quarantine { bytes, kept_bytes, last_loss, settled_loss } = &mut self.set_aside;
             *kept_bytes = [*kept_bytes, bytes.take()].into_iter().flatten().reduce(|a, b| a + b);
             *settled_loss = *last_loss;
             let (disk, loss) = (self.disk.clone(), *last_loss);

@@ -35,20 +35,22 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Replica, Seat, election::LEASE_TICKS, message::Message};
+use crate::consensus::election::LEASE_TICKS;
+use crate::message::Message;
+use crate::{Member, Position, Replica};
 
 pub enum Standing {
     Suspect {
         lost: bool,
         unused: bool,
-        canvass: Box<Canvass>,
+        rejoin_round: Box<RejoinRound>,
     },
     /// It `is_informed` if verified answers gave it its floor, or an operator has said that those will do.
     CatchingUp {
         lost: bool,
         floor: Position,
         is_informed: bool,
-        canvass: Box<Canvass>,
+        rejoin_round: Box<RejoinRound>,
     },
     Sound,
 }
@@ -79,11 +81,11 @@ enum Worth {
 
 /// The questions put to the others, and what they have said.
 #[derive(Default)]
-pub struct Canvass {
+pub struct RejoinRound {
     nonce: u64,
-    /// By seat: this round's answer, and the incarnation that gave it.
+    /// By member: this round's answer, and the incarnation that gave it.
     answers: [Option<(Answer, u64)>; Membership::MOST],
-    /// By seat: the same, from before this round.
+    /// By member: the same, from before this round.
     earlier: [Option<(Answer, u64)>; Membership::MOST],
     has_claimed: bool,
     is_vouched_for: bool,
@@ -92,7 +94,7 @@ pub struct Canvass {
     floor: Position,
 }
 
-impl Canvass {
+impl RejoinRound {
     fn new(rng: &mut fastrand::Rng) -> Box<Self> {
         Box::new(Self { nonce: rng.u64(..), ..Self::default() })
     }
@@ -131,9 +133,9 @@ impl Standing {
         if found == Provenance::Current && !lost {
             return Self::Sound;
         }
-        let canvass = Canvass::new(rng);
+        let rejoin_round = RejoinRound::new(rng);
         let behind = found == Provenance::Behind;
-        Self::Suspect { lost: lost || behind, unused: unused && !behind, canvass }
+        Self::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -171,7 +173,7 @@ impl Replica {
     pub fn bootstrap(&mut self) {
         if let Standing::Suspect { lost, unused: true, .. } = &mut self.standing {
             *lost = false;
-            self.log_vows();
+            self.log_durable_state();
         }
     }
 
@@ -183,7 +185,7 @@ impl Replica {
     pub fn vouch_if_rebooted(&mut self) -> bool {
         let has_broken_end = self.has_broken_end;
         match self.standing {
-            _ if self.terms.is_forked => return false,
+            _ if self.history.is_forked => return false,
             Standing::Suspect { lost: false, .. } => self.end_inquiry(true),
             Standing::CatchingUp { lost: false, .. } if self.may_go_unasked() => {}
             _ => return false,
@@ -193,8 +195,8 @@ impl Replica {
         }
         probe!("an operator vouches for a disk");
         tracing::warn!(group = self.group.name, "an operator vouched that this replica rebooted");
-        if let Standing::CatchingUp { canvass, .. } = &mut self.standing {
-            canvass.is_vouched_for = true;
+        if let Standing::CatchingUp { rejoin_round, .. } = &mut self.standing {
+            rejoin_round.is_vouched_for = true;
         }
         true
     }
@@ -204,13 +206,16 @@ impl Replica {
     ///
     /// No mark is voided, and no history overruled. So if the missing disks had more, they can still be put back.
     pub fn vouch_if_covered(&mut self) -> bool {
-        let Standing::Suspect { lost: true, canvass, .. } = &self.standing else { return false };
-        let answers = self.peers().map(|it| canvass.answers[it.0].or(canvass.earlier[it.0]));
+        let Standing::Suspect { lost: true, rejoin_round, .. } = &self.standing else {
+            return false;
+        };
+        let answers =
+            self.peers().map(|it| rejoin_round.answers[it.0].or(rejoin_round.earlier[it.0]));
         let Some(answers) = answers.collect::<Option<Vec<_>>>() else { return false };
         let marked = self.peers().chain([self.me]).map(|it| self.marks.index_of(it)).max();
         let has_all =
             |it: &Answer| it.worth > Worth::Exposed && it.is_whole && Some(it.end.index) >= marked;
-        if self.terms.is_forked || !answers.iter().any(|(it, _)| has_all(it)) {
+        if self.history.is_forked || !answers.iter().any(|(it, _)| has_all(it)) {
             return false;
         }
         tracing::warn!(
@@ -242,7 +247,7 @@ impl Replica {
         probe!("an operator vouches for a disk");
         tracing::warn!(group = self.group.name, "an operator vouched for this replica");
         if self.standing.is_lost()
-            || self.terms.is_forked
+            || self.history.is_forked
             || self.standing.is_sound() && self.lacks_a_marked_entry()
         {
             self.void_marks();
@@ -260,9 +265,9 @@ impl Replica {
         tracing::warn!(group = self.group.name, "{why}");
         // A snapshot has the same dice each time that it is resumed.
         self.rng.seed(self.rng.get_seed() ^ self.unix_ms);
-        let canvass = Canvass::new(&mut self.rng);
+        let rejoin_round = RejoinRound::new(&mut self.rng);
         self.is_exposed |= !self.standing.is_lost();
-        self.standing = Standing::Suspect { lost: true, unused: false, canvass };
+        self.standing = Standing::Suspect { lost: true, unused: false, rejoin_round };
         (self.is_in_use, self.is_excused) = (false, false);
         let raft = &mut self.raft.raft;
         raft.become_follower(raft.term, raft::INVALID_ID);
@@ -270,14 +275,14 @@ impl Replica {
         self.output.messages.clear();
         self.persistence.forget_promises();
         self.begin_new_life();
-        self.log_vows();
+        self.log_durable_state();
     }
 
     /// Another disk has been in this seat. That shows nothing new about one that is suspect anyway: it may
     /// even be the newer of the two. But it must take a later generation.
     pub(crate) fn begin_inquiry_again(&mut self) {
-        if let Standing::Suspect { canvass, .. } = &mut self.standing {
-            *canvass = Canvass::new(&mut self.rng);
+        if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
+            *rejoin_round = RejoinRound::new(&mut self.rng);
             self.begin_new_life();
         }
     }
@@ -307,21 +312,21 @@ impl Replica {
         self.peers().for_each(|peer| self.ask(peer));
     }
 
-    pub(crate) fn ask(&mut self, peer: Seat) {
+    pub(crate) fn ask(&mut self, peer: Member) {
         let nonce = match &self.standing {
             _ if self.is_logging_generations() => return,
-            Standing::Suspect { canvass, .. } => canvass.nonce,
-            Standing::CatchingUp { canvass, lost: false, .. }
+            Standing::Suspect { rejoin_round, .. } => rejoin_round.nonce,
+            Standing::CatchingUp { rejoin_round, lost: false, .. }
                 if self.may_go_unasked() && self.leader().is_none() =>
             {
-                canvass.nonce
+                rejoin_round.nonce
             }
             _ => return,
         };
         self.send(peer, Message::Ask { nonce });
     }
 
-    pub(crate) fn answer_rejoiner(&mut self, from: Seat, nonce: u64) {
+    pub(crate) fn answer_rejoiner(&mut self, from: Member, nonce: u64) {
         // An answer promises that the asker's predecessors stay refused, even after a restart.
         if self.is_logging_generations() || self.ticks < self.stands_back_until {
             return;
@@ -332,7 +337,7 @@ impl Replica {
             Standing::Sound => (Position::default(), Worth::Sound),
         };
         // Nobody should wait for the end of a log that has forked.
-        let has_forked = self.is_discarding_log || self.terms.is_forked;
+        let has_forked = self.is_discarding_log || self.history.is_forked;
         // If it has followed a leader to its floor, the group has gone on from that already.
         let is_informed = matches!(self.standing, Standing::CatchingUp { is_informed, .. }
             if is_informed || self.leader().is_some() && self.synced_position() >= floor);
@@ -353,36 +358,37 @@ impl Replica {
         self.send(from, Message::Answer { nonce, answer });
     }
 
-    pub(crate) fn handle_answer(&mut self, from: Seat, nonce: u64, answer: Answer) {
+    pub(crate) fn handle_answer(&mut self, from: Member, nonce: u64, answer: Answer) {
         let (lost, members) = (self.standing.is_lost(), self.links.len());
-        let (canvass, floor, verified, reach) = match &mut self.standing {
-            Standing::Suspect { canvass, .. } => {
-                (canvass, None, Worth::Floor, answer.end.max(answer.floor))
+        let (rejoin_round, floor, verified, reach) = match &mut self.standing {
+            Standing::Suspect { rejoin_round, .. } => {
+                (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
             }
-            Standing::CatchingUp { canvass, floor, .. } => {
+            Standing::CatchingUp { rejoin_round, floor, .. } => {
                 let verified =
-                    if canvass.is_vouched_for { Worth::Unverified } else { Worth::Sound };
-                (canvass, Some(floor), verified, answer.end)
+                    if rejoin_round.is_vouched_for { Worth::Unverified } else { Worth::Sound };
+                (rejoin_round, Some(floor), verified, answer.end)
             }
             Standing::Sound => return,
         };
-        if nonce != canvass.nonce {
+        if nonce != rejoin_round.nonce {
             return;
         }
-        canvass.answers[from.0] = Some((answer, self.links[from.0].their_incarnation()));
-        canvass.hear_of_term(answer.term);
-        canvass.floor = canvass.floor.max(reach);
-        if !canvass.suffices(false, verified, lost, members) {
+        rejoin_round.answers[from.0] = Some((answer, self.links[from.0].their_incarnation()));
+        rejoin_round.hear_of_term(answer.term);
+        rejoin_round.floor = rejoin_round.floor.max(reach);
+        if !rejoin_round.suffices(false, verified, lost, members) {
             return;
         }
-        let is_last = canvass.suffices(true, verified, lost, members);
-        let is_informed = canvass.worths(true).filter(|&it| it >= verified).count() > members / 2;
-        canvass.next_round(&mut self.rng);
+        let is_last = rejoin_round.suffices(true, verified, lost, members);
+        let is_informed =
+            rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;
+        rejoin_round.next_round(&mut self.rng);
         if let Some(floor) = floor {
-            let reach = mem::take(&mut canvass.floor);
+            let reach = mem::take(&mut rejoin_round.floor);
             *floor = if is_last { reach.min(*floor) } else { *floor };
             self.check_floor();
-        } else if !mem::replace(&mut canvass.has_claimed, true) {
+        } else if !mem::replace(&mut rejoin_round.has_claimed, true) {
             self.disown_rival();
             self.take_generation();
         } else if is_last {
@@ -405,17 +411,18 @@ impl Replica {
     fn end_inquiry(&mut self, is_informed: bool) {
         self.disown_rival();
         // A vouch may come before the first round is over.
-        if matches!(&self.standing, Standing::Suspect { canvass, .. } if !canvass.has_claimed) {
+        if matches!(&self.standing, Standing::Suspect { rejoin_round, .. } if !rejoin_round.has_claimed)
+        {
             self.take_generation();
         }
-        let Standing::Suspect { lost, ref canvass, .. } = self.standing else { return };
+        let Standing::Suspect { lost, ref rejoin_round, .. } = self.standing else { return };
         let raft = &mut self.raft.raft;
-        raft.become_follower(raft.term.max(canvass.term), raft::INVALID_ID);
+        raft.become_follower(raft.term.max(rejoin_round.term), raft::INVALID_ID);
         if raft.vote == raft::INVALID_ID {
             raft.vote = raft.id;
         }
-        let (floor, canvass) = (canvass.floor, Canvass::new(&mut self.rng));
-        self.standing = Standing::CatchingUp { lost, floor, is_informed, canvass };
+        let (floor, rejoin_round) = (rejoin_round.floor, RejoinRound::new(&mut self.rng));
+        self.standing = Standing::CatchingUp { lost, floor, is_informed, rejoin_round };
         self.check_floor();
     }
 
@@ -423,7 +430,7 @@ impl Replica {
         if let Standing::CatchingUp { lost, floor, .. } = self.standing
             && self.synced_position() >= floor
             && !self.is_below_mark()
-            && !self.terms.is_forked
+            && !self.history.is_forked
             && !self.may_have_a_second_life()
             && (self.is_whole() || !lost)
         {
@@ -436,14 +443,14 @@ impl Replica {
         (self.standing, self.has_broken_end, self.is_exposed) = (Standing::Sound, false, false);
         self.expect_no_leader();
         // The frame that carries this also brings the witness back.
-        self.log_vows();
+        self.log_durable_state();
     }
 
     pub(crate) fn describe_standing(&self) -> status::Standing {
         match &self.standing {
-            Standing::Suspect { lost, canvass, .. } => {
-                let has_answered = |peer: &Seat| {
-                    canvass.answers[peer.0].is_some_and(|(it, _)| it.worth > Worth::Exposed)
+            Standing::Suspect { lost, rejoin_round, .. } => {
+                let has_answered = |peer: &Member| {
+                    rejoin_round.answers[peer.0].is_some_and(|(it, _)| it.worth > Worth::Exposed)
                 };
                 let silent = self.peers().filter(|peer| !has_answered(peer));
                 let silent = silent.map(|peer| self.group.members[peer.0]).collect();
@@ -468,8 +475,8 @@ mod tests {
 
     /// Of a group of five. Each answer is from the life of that number, and `earlier` were all from life 1.
     fn ends_the_last_round(answers: &[(Worth, u64)], verified: Worth) -> bool {
-        let mut canvass = Canvass::default();
-        for (seat, &(worth, life)) in answers.iter().enumerate() {
+        let mut rejoin_round = RejoinRound::default();
+        for (member, &(worth, life)) in answers.iter().enumerate() {
             let answer = Answer {
                 term: 1,
                 end: Position::default(),
@@ -477,10 +484,10 @@ mod tests {
                 worth,
                 is_whole: true,
             };
-            (canvass.answers[seat], canvass.earlier[seat]) =
+            (rejoin_round.answers[member], rejoin_round.earlier[member]) =
                 (Some((answer, life)), Some((answer, 1)));
         }
-        canvass.suffices(true, verified, false, 5)
+        rejoin_round.suffices(true, verified, false, 5)
     }
 
     #[test]
@@ -501,12 +508,12 @@ mod tests {
         let (end, floor) = Default::default();
         let answer = Some((Answer { term: 1, end, floor, worth: Worth::Sound, is_whole: true }, 1));
         for members in (0..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
-            let mut canvass = Canvass::default();
+            let mut rejoin_round = RejoinRound::default();
             for answers in 1..members {
-                canvass.answers[answers] = answer;
+                rejoin_round.answers[answers] = answer;
                 let meets_every_quorum = answers + (members / 2 + 1) > members;
                 assert_eq!(
-                    canvass.suffices(false, Worth::Floor, false, members),
+                    rejoin_round.suffices(false, Worth::Floor, false, members),
                     meets_every_quorum
                 );
             }

@@ -22,9 +22,9 @@ const PER_SCALE: u64 = 64;
 pub struct Samples {
     /// The index and the checksum, in the order of the log.
     sums: Vec<(u64, u32)>,
-    /// By seat: the highest mark that was seen to be of this history. An operator's word voids the marks, but the
+    /// By member: the highest mark that was seen to be of this history. An operator's word voids the marks, but the
     /// other history is still to be found.
-    #[serde(with = "crate::by_seat")]
+    #[serde(with = "crate::consensus::by_member")]
     marks: [u64; Membership::MOST],
     /// Where another history was last seen to differ. That sample is kept and sent, so that the fork still
     /// shows when an operator has chosen.

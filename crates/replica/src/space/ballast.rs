@@ -11,7 +11,8 @@ use std::{iter, mem, time::Duration};
 use ledgerline_storage::directory::{self, BALLAST, MERGE_BALLAST};
 use ledgerline_storage::{Job, Lane};
 
-use crate::{Finished, Replica, room::LEAST_BYTES};
+use crate::space::LEAST_BYTES;
+use crate::{Finished, Replica};
 
 /// Enough for a new identity, and the frames that a replica writes before it may delete anything (guessed).
 const START_BYTES: u64 = 256 << 10;

@@ -7,7 +7,10 @@
 
 use ledgerline_storage::PAGE_BYTES;
 
-use crate::{Finished, Replica, entries::weight, persist::Record, room::LEAST_BYTES};
+use crate::consensus::entries::weight;
+use crate::durable::persist::Record;
+use crate::space::LEAST_BYTES;
+use crate::{Finished, Replica};
 
 /// A start reads every file, needed or not. So however much room there is, no more spares are kept than make
 /// the log this many times its usual size. With less, every late checkpoint would have files made and removed.
@@ -44,7 +47,7 @@ impl Replica {
             self.rewrite_log();
         }
         if self.log.retire_segments(self.most_log_bytes()) {
-            self.log_vows();
+            self.log_durable_state();
         }
         if let Some(removal) = self.log.remove_retired() {
             self.spawn(removal, |()| Finished::Chore);

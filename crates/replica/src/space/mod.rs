@@ -27,13 +27,17 @@
 //! It then compacts, and takes no entries until that ends. The compaction writes small runs, so the next needs less. A follower that
 //! is *stuck* all the same, short and with no room to merge, has its table replaced by a copy.
 
+pub mod ballast;
+pub mod log_files;
+
 use ledgerline_model::{GroupKind, Membership, Reason};
 use ledgerline_protocol::probe;
 use ledgerline_storage::{PAGE_BYTES, Space};
 use raft::eraftpb::{self, Entry, MessageType};
 
-use crate::checkpoint::Compaction;
-use crate::{Replica, Seat, message::Message};
+use crate::durable::checkpoint::Compaction;
+use crate::message::Message;
+use crate::{Member, Replica};
 
 /// The reserve is this share of the disk. That leaves a tenth of a disk that is 85% full for merges.
 const RESERVE_DIVISOR: u64 = 20;
@@ -65,15 +69,15 @@ const LARGE_ENTRY_BYTES: usize = 4 << 20;
 pub const LEAST_BYTES: u64 = 4 * PAGE_BYTES as u64;
 
 #[derive(Default)]
-pub struct Room {
+pub struct DiskSpace {
     space: Space,
     is_short: bool,
     ticks: u32,
     /// How many readings have found space low, since there was clearly room or the replica became short.
     low_readings: u64,
-    /// By seat: what each peer last said of its own disk.
+    /// By member: what each peer last said of its own disk.
     is_peer_short: [bool; Membership::MOST],
-    /// By seat: whether the peer last said that it leads, and refuses new work for lack of room.
+    /// By member: whether the peer last said that it leads, and refuses new work for lack of room.
     is_peer_refusing: [bool; Membership::MOST],
     /// See [`Table::room_to_merge`](ledgerline_storage::Table::room_to_merge).
     merge_bytes: u64,
@@ -93,7 +97,7 @@ pub struct Room {
     full_readings: u64,
 }
 
-impl Room {
+impl DiskSpace {
     /// Returns whether the free space should be read now.
     pub fn tick(&mut self) -> bool {
         self.ticks = (self.ticks + 1) % MEASURE_TICKS;
@@ -139,7 +143,7 @@ impl Room {
         self.space.free_bytes < LOW_RESERVES * self.reserve_bytes()
     }
 
-    pub fn note_peer(&mut self, peer: Seat, is_short: bool, is_refusing: bool) {
+    pub fn note_peer(&mut self, peer: Member, is_short: bool, is_refusing: bool) {
         (self.is_peer_short[peer.0], self.is_peer_refusing[peer.0]) = (is_short, is_refusing);
     }
 
@@ -195,7 +199,7 @@ impl Room {
     }
 
     /// Whether full disks are what leaves this replica and the `live` peers without a majority.
-    fn lacks_majority(&self, live: impl Iterator<Item = Seat>, majority: usize) -> bool {
+    fn lacks_majority(&self, live: impl Iterator<Item = Member>, majority: usize) -> bool {
         let all = live.map(|peer| self.is_peer_short[peer.0]).chain([self.is_short()]);
         let (short, count) =
             all.fold((0, 0), |(short, count), is| (short + usize::from(is), count + 1));
@@ -231,7 +235,7 @@ impl Replica {
 
     /// Whether the group logs only what finishes the work that has begun, for which any room may be used.
     pub(crate) fn is_group_refusing(&self) -> bool {
-        match Seat::from_raft(self.raft.raft.leader_id) {
+        match Member::from_raft(self.raft.raft.leader_id) {
             Some(leader) if leader == self.me => self.lacks_majority_with_room(),
             Some(leader) => self.room.is_peer_refusing[leader.0],
             None => false,
@@ -388,7 +392,7 @@ impl Replica {
             && self.has_merge_left()
             && self.table.disk_bytes() > self.room.space.total_bytes / 4;
         self.room.stuck_readings = if is_stuck { self.room.stuck_readings + 1 } else { 0 };
-        let leader = Seat::from_raft(self.raft.raft.leader_id).filter(|&it| it != self.me);
+        let leader = Member::from_raft(self.raft.raft.leader_id).filter(|&it| it != self.me);
         if let Some(leader) = leader.filter(|_| self.room.is_stuck() && !self.is_hollow()) {
             self.send(leader, Message::WantSkip);
         }
@@ -451,14 +455,14 @@ fn bytes_of(entries: &[Entry]) -> u64 {
 mod tests {
     use super::*;
 
-    fn with_free(room: &mut Room, free_bytes: u64) -> bool {
+    fn with_free(room: &mut DiskSpace, free_bytes: u64) -> bool {
         room.note_space(Space { total_bytes: 2_000, free_bytes });
         room.is_short()
     }
 
     #[test]
     fn a_replica_is_short_from_95_percent_until_there_is_clearly_room_again() {
-        let mut room = Room::default();
+        let mut room = DiskSpace::default();
         let short = [300, 100, 99, 124, 125, 100].map(|free| with_free(&mut room, free));
         assert_eq!(short, [false, false, true, true, false, false]);
         assert_eq!(room.for_merges(), 50);
@@ -469,7 +473,7 @@ mod tests {
 
     #[test]
     fn a_large_disk_has_room_again_soon_after_its_reserve_is_free() {
-        let mut room = Room::default();
+        let mut room = DiskSpace::default();
         let short = [2_047, 2_111, 2_112].map(|free_mib: u64| {
             room.note_space(Space { total_bytes: 4 << 40, free_bytes: free_mib << 20 });
             room.is_short()
@@ -479,7 +483,7 @@ mod tests {
 
     #[test]
     fn compactions_grow_rarer_while_space_stays_low() {
-        let mut room = Room::default();
+        let mut room = DiskSpace::default();
         let mut compactions = |free, readings| {
             with_free(&mut room, free);
             Vec::from_iter((1..=readings).filter(|_| room.count_reading()))
@@ -494,11 +498,12 @@ mod tests {
 
     #[test]
     fn one_full_disk_stops_a_group_only_if_another_replica_is_away() {
-        let mut room = Room::default();
-        let lacks =
-            |room: &Room, live: &[usize]| room.lacks_majority(live.iter().map(|&n| Seat(n)), 2);
+        let mut room = DiskSpace::default();
+        let lacks = |room: &DiskSpace, live: &[usize]| {
+            room.lacks_majority(live.iter().map(|&n| Member(n)), 2)
+        };
         assert!(!lacks(&room, &[]), "a leader that is cut off does not blame the disks");
-        room.note_peer(Seat(1), true, false);
+        room.note_peer(Member(1), true, false);
         assert_eq!([lacks(&room, &[1, 2]), lacks(&room, &[1])], [false, true]);
         with_free(&mut room, 0);
         assert!(lacks(&room, &[1, 2]));

@@ -34,7 +34,7 @@ impl Urgency {
         match message {
             // These are few as a rule, and each is one of several steps that its caller takes in a row.
             ToShard::Read(_) => Self::Soon,
-            ToShard::Stage(stage) if stage.may_wait => Self::Soon,
+            ToShard::Prepare(prepare) if prepare.may_wait => Self::Soon,
             ToShard::Finish(finish) if finish.is_urgent => Self::Soon,
             _ => Self::NextWave,
         }
@@ -92,7 +92,7 @@ impl Waves {
 #[cfg(test)]
 mod tests {
     use ledgerline_model::{GroupId, Term, Timestamp};
-    use ledgerline_protocol::{AttemptId, Decision, Finish, Place};
+    use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Finish};
 
     use super::*;
 
@@ -143,7 +143,7 @@ mod tests {
             let finish = Finish { attempt, floor: 0, decision, timed: false, is_urgent };
             Urgency::of(&Message::Protocol(ToShard::Finish(finish).into()))
         };
-        let commit = Decision::Commit { at: Timestamp::default(), place: Place(1) };
+        let commit = Decision::Commit { at: Timestamp::default(), place: FeedOffset(1) };
         assert_eq!(urgency(Decision::Abort, true), Urgency::Soon);
         assert_eq!(urgency(Decision::Abort, false), Urgency::NextWave);
         assert_eq!(urgency(commit, false), Urgency::NextWave);

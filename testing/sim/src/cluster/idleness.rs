@@ -60,8 +60,9 @@ impl Idleness {
         if arrives.is_none_or(|at| at > now + PROMPT) {
             self.note_trouble(link, arrives.unwrap_or(now));
         }
-        if let Message::Protocol(protocol::Message::Shard(ToShard::Stage(stage))) = message {
-            let (key, sent) = ((stage.attempt.group, shard_of(topology, link.1)), stage.attempt);
+        if let Message::Protocol(protocol::Message::Shard(ToShard::Prepare(prepare))) = message {
+            let (key, sent) =
+                ((prepare.attempt.group, shard_of(topology, link.1)), prepare.attempt);
             if self.newest.get(&key).is_none_or(|(newest, _)| *newest < sent) {
                 self.newest.insert(key, (sent, false));
             }

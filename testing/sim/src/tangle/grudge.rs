@@ -9,7 +9,7 @@ use crate::cluster::network::Link;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    Stage,
+    Prepare,
     Finish,
     Read,
     Page,
@@ -35,7 +35,7 @@ impl Kind {
     pub const WEIGHTED: [Self; 25] = {
         use Kind::*;
         [
-            Stage, Stage, Stage, Finish, Finish, Read, Page, Superseded, Survey, Reply, Reply,
+            Prepare, Prepare, Prepare, Finish, Finish, Read, Page, Superseded, Survey, Reply, Reply,
             Inquiry, Fence, Fence, Surveyed, Readings, Stamp, Stamped, Stamped, Leads, Request,
             Response, Reminder, Raft, Raft,
         ]
@@ -49,7 +49,7 @@ impl Kind {
             _ => return None,
         };
         Some(match message {
-            Shard(ToShard::Stage(_)) => Self::Stage,
+            Shard(ToShard::Prepare(_)) => Self::Prepare,
             Shard(ToShard::Finish(_)) => Self::Finish,
             Shard(ToShard::Read(_)) => Self::Read,
             Shard(ToShard::Page(_)) => Self::Page,

@@ -19,7 +19,7 @@ fn locks(script: &mut Script, node: NodeId) -> usize {
 #[test]
 fn a_stage_request_that_its_abort_overtook_holds_nothing() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Stage("));
+    script.hold(|_, message| message.contains("Prepare("));
     let call = script.begin(C0, vec![ops::take("block", "1", "ann")]);
     let id = script.history.call(call).ask.id().expect("it is a commit");
     script.call(C0, Ask::Resolve(id), ms(100));
@@ -126,7 +126,7 @@ fn a_request_that_committed_is_not_rejected_when_its_id_expires() -> Result<()> 
 #[test]
 fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Stage("));
+    script.hold(|_, message| message.contains("Prepare("));
     script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
     let (link, copy) = script.cluster.held[0].clone();
     script.release();
@@ -155,7 +155,7 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
 #[test]
 fn nor_does_one_that_comes_before_its_commit_is_logged() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Stage("));
+    script.hold(|_, message| message.contains("Prepare("));
     script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
     let (link, copy) = script.cluster.held[0].clone();
     script.release();
@@ -223,7 +223,7 @@ fn an_id_can_be_resolved_while_stuck_transactions_fill_the_queue() -> Result<()>
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.transactions = 8;
     let mut script = Script::with(setup);
-    script.hold(|_, message| message.contains("Stage("));
+    script.hold(|_, message| message.contains("Prepare("));
     let calls = [(); 12].map(|()| script.begin(C0, vec![ops::put("block", "1", "")]));
     let shed = script.history.call(calls[11]).ask.id().expect("it is a commit");
     let response = script.call(C0, Ask::Resolve(shed), ms(100));

@@ -6,7 +6,7 @@ use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, status::Halt};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Shard};
-use ledgerline_protocol::{Admin, Place, Response, ToCoordinator, ToShard, codec};
+use ledgerline_protocol::{Admin, FeedOffset, Response, ToCoordinator, ToShard, codec};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{clients::ops, ms};
 
@@ -136,7 +136,7 @@ fn a_store_that_claims_commits_which_never_were_halts_no_other() {
             else {
                 panic!("{LOST_TRACK}")
             };
-            let (reached, memory) = (Place(5), Default::default());
+            let (reached, memory) = (FeedOffset(5), Default::default());
             let claim = ToCoordinator::SurveyedByLeader { group, nonce, reached, memory };
             script
                 .cluster

@@ -92,7 +92,7 @@ fn a_shards_leader_that_is_resumed_just_after_a_vote_answers_no_read_without_it(
 fn a_decision_leader_that_is_resumed_mistakes_no_vote_for_another() -> Result<()> {
     let mut script = settled();
     let stuck = script.led_by(C2, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
-    script.hold(|(_, to), text| to == PAYMENTS[0] && text.contains("Stage("));
+    script.hold(|(_, to), text| to == PAYMENTS[0] && text.contains("Prepare("));
     script.send(C2, stuck, ms(1_000));
     script.run_for(ms(2));
     script.lose_held();

@@ -209,7 +209,7 @@ fn a_commit_is_run_again_after_its_snapshot_has_expired() -> Result<()> {
 #[test]
 fn a_commit_that_is_overtaken_is_not_taken_for_logged() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Finish(") && message.contains("Place(1)"));
+    script.hold(|_, message| message.contains("Finish(") && message.contains("FeedOffset(1)"));
     script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
     script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")])?;
     script.run_for(ms(1_000));
@@ -343,12 +343,12 @@ fn a_new_leader_stays_when_a_stage_request_is_older_than_its_takeover() -> Resul
     script.begin(C0, vec![ops::take("block", "1", "ann")]);
     script.cluster.drain(SEATS[0]);
     script.run_for(ms(100));
-    script.hold(move |link, message| is_append(link, message) || message.contains("Stage("));
+    script.hold(move |link, message| is_append(link, message) || message.contains("Prepare("));
     script.begin(C0, vec![ops::take("block", "2", "bob")]);
     let late = script.lose_held().into_iter().find(|((_, to), _)| SEATS.contains(to));
     let ((from, heir), bytes) = late.context(LOST_TRACK)?;
 
-    script.hold(|_, message| message.contains("Stage("));
+    script.hold(|_, message| message.contains("Prepare("));
     ensure!(script.await_leader(seats)? == heir, "{LOST_TRACK}");
     script.until(script.now() + ms(1_000), "it is logged", |script| script.kept() == Some(0))?;
     script.cluster.hold = None;

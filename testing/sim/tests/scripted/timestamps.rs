@@ -31,7 +31,7 @@ fn warmed_up() -> Result<Script> {
 /// Begins a sale of seat 1 at `C2`, whose timestamp arrives while its branch is held back.
 fn begin_slow_sale(script: &mut Script) -> RequestId {
     hold(script, |(from, _), it| {
-        from == C2 && matches!(it, protocol::Message::Shard(ToShard::Stage(_)))
+        from == C2 && matches!(it, protocol::Message::Shard(ToShard::Prepare(_)))
     });
     let ask = script.led_by(C2, vec![ops::put("block", "1", "ann")]);
     let call = script.send(C2, ask, ms(5_000));
@@ -157,7 +157,7 @@ fn a_commit_follows_a_refusal_that_came_after_its_read_was_confirmed() -> Result
     let seat = ops::get("block", "1");
     let snapshot = read(&mut script, seat.clone())?;
     hold(&mut script, |link, it| {
-        link == (C2, PAYMENTS[0]) && matches!(it, protocol::Message::Shard(ToShard::Stage(_)))
+        link == (C2, PAYMENTS[0]) && matches!(it, protocol::Message::Shard(ToShard::Prepare(_)))
     });
     let ops = vec![ops::open("bob", false)];
     let id = script.id_led_by(C2);

@@ -10,8 +10,8 @@ use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
 use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Timestamp, Topology};
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
-    self as protocol, Admin, Clock, Moment, Place, Reply, Request, RequestId, Response, Stage,
-    ToCoordinator, ToShard, Tuning, WritesHash, work,
+    self as protocol, Admin, Clock, FeedOffset, Moment, Prepare, Reply, Request, RequestId,
+    Response, ToCoordinator, ToShard, Tuning, WritesHash, work,
 };
 use ledgerline_storage::MemoryDisk;
 use rustix::time::{ClockId, clock_gettime};
@@ -37,9 +37,9 @@ pub struct Rig {
     /// A coordinator that gets no turns. What is sent to it waits.
     pub paused: Option<NodeId>,
     pub responses: Vec<Response>,
-    pub last_stage: Option<Stage>,
+    pub last_prepare: Option<Prepare>,
     /// Indexed by group: the last place that the shard has been told to commit.
-    feed_ends: [Place; 4],
+    feed_ends: [FeedOffset; 4],
     hosts: Vec<Host>,
     now: Moment,
     requests: u64,
@@ -89,7 +89,7 @@ impl Rig {
             is_logging: true,
             paused: None,
             responses: Vec::new(),
-            last_stage: None,
+            last_prepare: None,
             feed_ends: Default::default(),
             now: Moment(0),
             requests: 0,
@@ -171,7 +171,7 @@ impl Rig {
         };
         let end = &mut self.feed_ends[usize::from(shard.0)];
         match message {
-            ToShard::Stage(stage) => {
+            ToShard::Prepare(prepare) => {
                 let (writes, above) = (WritesHash([0; 8]), Timestamp::default());
                 let vote = Reply::Voted(protocol::Vote {
                     writes,
@@ -181,9 +181,9 @@ impl Rig {
                     has_rewritten_reads: false,
                 });
                 if let Some(reply) = if shard == HOT { self.hot_reply } else { Some(vote) } {
-                    self.tell(shard, from, ToCoordinator::Reply(stage.attempt, reply));
+                    self.tell(shard, from, ToCoordinator::Reply(prepare.attempt, reply));
                 }
-                self.last_stage = Some(stage);
+                self.last_prepare = Some(prepare);
             }
             ToShard::Finish(finish) => {
                 if let protocol::Decision::Commit { place, .. } = finish.decision {
@@ -191,7 +191,7 @@ impl Rig {
                 }
             }
             ToShard::Survey(group) => {
-                let logged = if self.is_logging { *end } else { Place(0) };
+                let logged = if self.is_logging { *end } else { FeedOffset(0) };
                 self.tell(shard, from, ToCoordinator::Surveyed { group, logged });
             }
             ToShard::RollCall(group, nonce) => {

@@ -58,7 +58,7 @@ fn idle_beside_attempts(backlog: usize) -> (Cost, usize) {
 
 fn inquire(backlog: usize) -> (Cost, usize) {
     let mut rig = with_a_feed(backlog);
-    let attempts = vec![rig.last_stage.as_ref().expect("there were commits").attempt];
+    let attempts = vec![rig.last_prepare.as_ref().expect("there were commits").attempt];
     let (group, asker) = (DECISIONS, rig.leader_of(CALM));
     let inquiry = Inquiry { group, asker, shard: CALM, shard_term: Term(1), attempts };
     for _ in 0..10 {
@@ -72,7 +72,7 @@ fn lose_a_shard_leader(backlog: usize) -> (Cost, usize) {
     let mut rig = with_attempts(backlog);
     rig.announce(HOT, Term(2));
     rig.run(1);
-    assert!(rig.last_stage.as_ref().is_some_and(|stage| stage.shard_term == Term(2)));
+    assert!(rig.last_prepare.as_ref().is_some_and(|prepare| prepare.shard_term == Term(2)));
     (rig.take_cost(LEADER), backlog)
 }
 

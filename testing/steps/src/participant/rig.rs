@@ -13,9 +13,9 @@ use ledgerline_model::{
 };
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
-    self as protocol, Admin, AttemptId, BranchBody, Clock, Commit, Decision, Fence, Finish, Moment,
-    Page, Place, Readings, Reply, Request, RequestId, ShardRead, Stage, Step, ToCoordinator,
-    ToShard, Tuning, TxnKey, Vote, codec, work,
+    self as protocol, Admin, AttemptId, BranchBody, Clock, Commit, Decision, FeedOffset, Fence,
+    Finish, Moment, Page, Prepare, Readings, Reply, Request, RequestId, ShardRead, Step,
+    ToCoordinator, ToShard, Tuning, TxnKey, Vote, codec, work,
 };
 use ledgerline_storage::MemoryDisk;
 use rustix::time::{ClockId, clock_gettime};
@@ -101,19 +101,19 @@ impl Rig {
     }
 
     /// Sends a branch of one operation, which may be based on a read at a snapshot.
-    pub fn stage(&mut self, op: kv::Op, basis: Option<(Timestamp, Query)>) -> Branch {
+    pub fn prepare(&mut self, op: kv::Op, basis: Option<(Timestamp, Query)>) -> Branch {
         let (snapshot, read) = basis.unzip();
         let steps = vec![Step { op: 0, leg: 0, action: Action::Kv(op) }];
         let body =
             BranchBody { snapshot, conditions_first: false, reads: Vec::from_iter(read), steps };
         let (branch, body) = (self.branches.len(), Bytes::from(codec::encode(&body)));
         self.branches.push((body.clone(), None));
-        self.send(ToShard::Stage(Stage {
+        self.send(ToShard::Prepare(Prepare {
             attempt: attempt(branch),
             floor: self.floor as u64,
             txn: TxnKey { id: txn(branch), app: AppId::default() },
             shard_term: self.leader.1,
-            feed_end: Place(self.feed.len() as u64),
+            feed_end: FeedOffset(self.feed.len() as u64),
             holds_failure: false,
             may_wait: true,
             body,
@@ -130,7 +130,7 @@ impl Rig {
         let (body, Some(Reply::Voted(Vote { writes, .. }))) = self.branches[branch].clone() else {
             panic!("branch {branch} got {:?}", self.reply_to(branch))
         };
-        let place = Place(self.feed.len() as u64 + 1);
+        let place = FeedOffset(self.feed.len() as u64 + 1);
         self.feed.push(Commit { place, txn: txn(branch), at, body, writes });
         self.floor += usize::from(self.floor == branch);
         let (floor, decision) = (self.floor as u64, Decision::Commit { at, place });
@@ -226,7 +226,7 @@ impl Rig {
     fn send_page(&mut self, Fence { group, nonce, after, size, .. }: Fence) {
         let feed = if group == DECISIONS { &self.feed[..] } else { &[] };
         let commits = feed[after.0 as usize..].iter().take(COMMITS_PER_PAGE).cloned().collect();
-        let end = Place(feed.len() as u64);
+        let end = FeedOffset(feed.len() as u64);
         self.send(ToShard::Page(Page {
             group,
             nonce,

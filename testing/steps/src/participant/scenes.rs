@@ -55,7 +55,7 @@ fn read_old_version(versions: usize) -> (Cost, usize) {
 
 fn sell_beside_holders(holders: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
-    stage_each(&mut rig, 0..holders, |_| sale());
+    prepare_each(&mut rig, 0..holders, |_| sale());
     measure(&mut rig, STEPS, |rig| commit_each(rig, 0..STEPS, |_| sale()))
 }
 
@@ -64,7 +64,7 @@ fn read_among_late_additions(holders: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
     // One such read has the leader keep the counter's recent totals, as a sale's watchers do.
     let [_, snapshot] = [100, holders].map(|holders| {
-        let branches = stage_each(&mut rig, 0..holders, |_| sale());
+        let branches = prepare_each(&mut rig, 0..holders, |_| sale());
         let stamps = Vec::from_iter(branches.iter().map(|_| rig.stamp()));
         for (&branch, &at) in branches.iter().zip(&stamps).rev() {
             let finish = rig.decide(branch, at);
@@ -81,10 +81,10 @@ fn conflict_beside_holders(holders: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
     let snapshot = rig.stamp();
     commit_each(&mut rig, 0..1, |_| sale());
-    stage_each(&mut rig, 0..holders, |_| sale());
+    prepare_each(&mut rig, 0..holders, |_| sale());
     measure(&mut rig, STEPS, |rig| {
         let branches =
-            paced(rig, 0..STEPS, |rig, _| rig.stage(sale(), Some((snapshot, get_counter()))));
+            paced(rig, 0..STEPS, |rig, _| rig.prepare(sale(), Some((snapshot, get_counter()))));
         assert_refused(rig, &branches, Reason::Conflict);
     })
 }
@@ -110,19 +110,19 @@ fn scan_among_keys(keys: usize) -> (Cost, usize) {
 
 fn take_seat_among_holders(holders: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
-    stage_each(&mut rig, 0..holders, take_seat);
+    prepare_each(&mut rig, 0..holders, take_seat);
     measure(&mut rig, STEPS, |rig| commit_each(rig, holders..holders + STEPS, take_seat))
 }
 
 fn take_seat_beside_waiters(waiters: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
-    stage_each(&mut rig, 0..=waiters, |_| take_seat(0));
+    prepare_each(&mut rig, 0..=waiters, |_| take_seat(0));
     measure(&mut rig, STEPS, |rig| commit_each(rig, 1..=STEPS, take_seat))
 }
 
 fn refuse_waiters(waiters: usize) -> (Cost, usize) {
     let mut rig = Rig::new();
-    let branches = stage_each(&mut rig, 0..=waiters, |_| take_seat(0));
+    let branches = prepare_each(&mut rig, 0..=waiters, |_| take_seat(0));
     measure(&mut rig, waiters, |rig| {
         rig.commit(branches[0]);
         rig.run(1);
@@ -132,7 +132,7 @@ fn refuse_waiters(waiters: usize) -> (Cost, usize) {
 
 fn take_a_burst(branches: usize) -> (Cost, usize) {
     measure(&mut Rig::new(), branches, |rig| {
-        let last = (0..branches).map(|n| rig.stage(take_seat(n), None)).last();
+        let last = (0..branches).map(|n| rig.prepare(take_seat(n), None)).last();
         rig.run(1);
         assert!(matches!(last.and_then(|it| rig.reply_to(it)), Some(Reply::Voted(_))));
     })
@@ -192,17 +192,17 @@ fn paced<T>(
     sent
 }
 
-fn stage_each(
+fn prepare_each(
     rig: &mut Rig,
     numbers: impl IntoIterator<Item = usize>,
     op: impl Fn(usize) -> kv::Op,
 ) -> Vec<Branch> {
-    paced(rig, numbers, |rig, n| rig.stage(op(n), None))
+    paced(rig, numbers, |rig, n| rig.prepare(op(n), None))
 }
 
 fn commit_each(rig: &mut Rig, numbers: impl IntoIterator<Item = usize>, op: fn(usize) -> kv::Op) {
     for batch in Vec::from_iter(numbers).chunks(RATE) {
-        let branches = stage_each(rig, batch.iter().copied(), op);
+        let branches = prepare_each(rig, batch.iter().copied(), op);
         branches.into_iter().for_each(|branch| rig.commit(branch));
     }
     rig.run(1);
@@ -211,7 +211,7 @@ fn commit_each(rig: &mut Rig, numbers: impl IntoIterator<Item = usize>, op: fn(u
 /// Sales that have committed, of which the shard has not been told.
 fn with_decided_sales(sales: usize) -> (Rig, Vec<ledgerline_protocol::ToShard>) {
     let mut rig = Rig::new();
-    let branches = stage_each(&mut rig, 0..sales, |_| sale());
+    let branches = prepare_each(&mut rig, 0..sales, |_| sale());
     let decide = |branch| {
         let at = rig.stamp();
         rig.decide(branch, at)

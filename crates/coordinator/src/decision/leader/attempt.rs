@@ -12,15 +12,15 @@ use std::time::Duration;
 use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
 use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, TIMELY, time_on_the_way};
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Reply, Risk, Stage, ToShard,
+    AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Prepare, Reply, Risk, ToShard,
     Unavailable, WritesHash, probe, work,
 };
 use smallvec::{SmallVec, smallvec};
 
 use super::blame::{self, Blame};
-use super::{Context, Driver, admission::Admission, stamping::Stamping};
-use crate::budget::cost;
-use crate::stamper::Bounds;
+use super::{Context, DecisionLeader, admission::Admission, stamping::Stamping};
+use crate::shared::budget::cost;
+use crate::shared::stamper::Bounds;
 
 /// At most one abort in this time is timed. An undo that takes longer goes unrecorded, so this must
 /// be well above the p99. Guessed.
@@ -194,7 +194,7 @@ impl Attempt {
         (self.phase, self.phase_began) = (phase, cx.now);
     }
 
-    /// Stages the branches whose turn it is. With `again`, also those that have not voted.
+    /// Prepares the branches whose turn it is. With `again`, also those that have not voted.
     fn send(
         &mut self,
         (id, floor): (AttemptId, u64),
@@ -213,7 +213,7 @@ impl Attempt {
                     let heard = stamping.note_sent(
                         (branch.shard, leader.term),
                         &mut self.bounds,
-                        &mut cx.shared.stamper,
+                        &mut cx.shared.timestamp_client,
                     );
                     *progress = Progress::Sent(leader.term, heard);
                     leader.term
@@ -225,7 +225,7 @@ impl Attempt {
                 }
                 _ => continue,
             };
-            let stage = Stage {
+            let prepare = Prepare {
                 attempt: id,
                 floor,
                 txn: self.plan.key,
@@ -235,13 +235,13 @@ impl Attempt {
                 holds_failure: self.blame.holds_failures(),
                 body: branch.body.clone(),
             };
-            cx.shared.send(leader.node, ToShard::Stage(stage));
+            cx.shared.send(leader.node, ToShard::Prepare(prepare));
             self.trying_since.get_or_insert(cx.now);
         }
     }
 }
 
-impl Driver {
+impl DecisionLeader {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.next_sequence;
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
@@ -297,7 +297,7 @@ impl Driver {
                 heard,
                 vote,
                 &mut attempt.bounds,
-                &mut cx.shared.stamper,
+                &mut cx.shared.timestamp_client,
             );
         }
         match attempt.note_reply(at, term, reply, cx) {
@@ -346,7 +346,7 @@ impl Driver {
     pub(super) fn stamp_waiting(&mut self, cx: &mut Context) {
         let slice = cx.shared.budget.slice();
         while cx.shared.budget.allows(slice)
-            && let Some(sequence) = self.stamping.pop_ready(&cx.shared.stamper)
+            && let Some(sequence) = self.stamping.pop_ready(&cx.shared.timestamp_client)
         {
             self.try_to_commit(sequence, cx);
         }
@@ -355,8 +355,9 @@ impl Driver {
     /// Proposes the commit of an attempt that has all its votes, unless it must wait for a timestamp.
     fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
         let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
-        let stamper = &mut cx.shared.stamper;
-        let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, stamper) else {
+        let timestamp_client = &mut cx.shared.timestamp_client;
+        let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
+        else {
             return;
         };
         self.admission.answered(Topology::CATALOG, sequence, cx.now);

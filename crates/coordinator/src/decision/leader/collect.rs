@@ -4,17 +4,20 @@
 use std::time::Duration;
 
 use ledgerline_model::GroupId;
-use ledgerline_protocol::{Every, Moment, Place, ToShard, probe};
+use ledgerline_protocol::{Every, FeedOffset, Moment, ToShard, probe};
 
-use super::{Context, Driver};
-use crate::{Shared, budget::cost, horizon::Tick, outcomes::Record};
+use super::{Context, DecisionLeader};
+use crate::Shared;
+use crate::decision::horizon::Tick;
+use crate::decision::outcomes::Record;
+use crate::shared::budget::cost;
 
 const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 const SURVEY_PERIOD: Duration = Duration::from_millis(60);
 
 pub struct Collector {
     /// Indexed by group: how much of its feed has been proposed for dropping.
-    proposed: Vec<Place>,
+    proposed: Vec<FeedOffset>,
     retention: Duration,
     last_step: Moment,
     surveying: Every,
@@ -25,7 +28,7 @@ impl Collector {
     /// then, an election leaves the horizon no lag. An outage is still for the ids to make up.
     pub fn new(last_tick: Moment, shared: &Shared) -> Self {
         let retention = Duration::from_secs(shared.topology.file().retention.outcomes_s);
-        let proposed = vec![Place::default(); shared.topology.groups().len()];
+        let proposed = vec![FeedOffset::default(); shared.topology.groups().len()];
         let most = 2 * period_of(retention).as_micros() as u64;
         Self {
             proposed,
@@ -40,7 +43,7 @@ fn period_of(retention: Duration) -> Duration {
     LONGEST_PERIOD.min(retention / 8)
 }
 
-impl Driver {
+impl DecisionLeader {
     pub(super) fn move_horizon(&mut self, cx: &mut Context) {
         let Collector { retention, last_step, .. } = &mut self.collector;
         let (elapsed, dates) = (cx.now - *last_step, &cx.shared.dates);
@@ -66,7 +69,7 @@ impl Driver {
         out.extend(leaders.map(|leader| (leader.node, ToShard::Survey(self.group).into())));
     }
 
-    pub fn handle_surveyed(&mut self, shard: GroupId, logged: Place, cx: &Context) {
+    pub fn handle_surveyed(&mut self, shard: GroupId, logged: FeedOffset, cx: &Context) {
         let feed = cx.state.feeds.of(shard);
         let Some(start) = feed.start().filter(|&start| start <= logged) else { return };
         probe!("a shard has logged part of its feed");

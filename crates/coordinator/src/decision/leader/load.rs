@@ -1,4 +1,4 @@
-//! What the driver does for [`Admission`](super::admission::Admission): it begins or sheds those
+//! What the leader does for [`Admission`](super::admission::Admission): it begins or sheds those
 //! whose wait is over, reports what the shards say about their load, and sends the probes.
 
 use ledgerline_model::{GroupId, GroupKind, Topology};
@@ -7,10 +7,12 @@ use ledgerline_protocol::{
 };
 
 use super::admission::{Applicant, Verdict};
-use super::{Context, Driver, Pending, attempt::Attempt, shed};
-use crate::{budget::cost, outcomes::Record, stamper::Purpose};
+use super::{Context, DecisionLeader, Pending, attempt::Attempt, shed};
+use crate::decision::outcomes::Record;
+use crate::shared::budget::cost;
+use crate::shared::stamper::Purpose;
 
-impl Driver {
+impl DecisionLeader {
     pub(super) fn admit(&mut self, cx: &mut Context) {
         // While many ids are being cancelled, commits must leave them the leader's time, since those
         // outcomes are owed in five seconds. With none at all, a flood of `resolve` would stop all sales.
@@ -57,7 +59,7 @@ impl Driver {
         pending.askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
     }
 
-    /// Whether half of the driver's room is taken, so that the rest should be kept for
+    /// Whether half of the leader's room is taken, so that the rest should be kept for
     /// transactions that need not wait.
     pub(super) fn is_crowded(&self, cx: &Context) -> bool {
         let tuning = &cx.shared.tuning;
@@ -90,7 +92,7 @@ impl Driver {
             if group == self.group {
                 self.proposals.push(&Record::Probe(id), cost::VISIT);
             } else if group == Topology::CATALOG {
-                cx.shared.stamper.request(Purpose::Probe(id), cx.now);
+                cx.shared.timestamp_client.request(Purpose::Probe(id), cx.now);
             } else if let Some(leader) = cx.shared.directory.leader_of(group) {
                 cx.shared.directory.doubt(group);
                 cx.shared.send(leader.node, ToShard::Probe(id));

@@ -5,7 +5,7 @@
 //! timestamp, or `blame` its reason. `proposals` has what waits for the log, `cold` what waits for the disk, and `collect` lets old
 //! records go.
 //!
-//! Nobody hears an outcome, commit or abort, before it has come back from the log. A driver that is
+//! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
 
 mod admission;
@@ -35,16 +35,17 @@ use smallvec::SmallVec;
 use self::admission::{Admission, Applicant};
 use self::cold::{ColdRequest, ColdRequests};
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
-use crate::budget::cost;
-use crate::feeds::{self, Room};
-use crate::outcomes::{self, ANY_APP, Decided, Record, State};
-use crate::timers::{Timers, Walk};
-use crate::{Caller, Shared, dates};
+use crate::decision::feeds::{self, FeedBudget};
+use crate::decision::outcomes::{self, ANY_APP, Decided, Record, State};
+use crate::shared::budget::cost;
+use crate::shared::dates;
+use crate::shared::timers::{Timers, Walk};
+use crate::{Caller, Shared};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
 const ASKERS: usize = 16;
 
-pub struct Driver {
+pub struct DecisionLeader {
     group: GroupId,
     term: Term,
     /// Every id that has been taken on and has no outcome yet.
@@ -67,7 +68,7 @@ pub struct Driver {
     fences: Vec<Term>,
     /// The shards for which that is not a takeover's.
     recalled: BTreeSet<GroupId>,
-    pub room: Room,
+    pub room: FeedBudget,
     proposals: Proposals,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
@@ -114,7 +115,7 @@ struct Pending {
     proposed: Option<Moment>,
 }
 
-impl Driver {
+impl DecisionLeader {
     pub fn new(
         group: GroupId,
         term: Term,
@@ -141,7 +142,11 @@ impl Driver {
                 .map(|it| it.id)
                 .filter(|&it| state.feeds.of(it).fenced_by.is_none())
                 .collect(),
-            room: Room::new(&state.feeds, shared.tuning.feed_bytes, shared.topology.shards().len()),
+            room: FeedBudget::new(
+                &state.feeds,
+                shared.tuning.feed_bytes,
+                shared.topology.shards().len(),
+            ),
             proposals: Proposals::new(shared.tuning.turn_work),
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
@@ -266,7 +271,7 @@ impl Driver {
 
     /// The outcome has come back from the log, or else the id expired on its way there.
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
-        let pending = self.pending.remove(&txn).expect("this driver proposed it");
+        let pending = self.pending.remove(&txn).expect("this leader proposed it");
         self.pending_bytes -= pending.bytes;
         self.cancelling -= usize::from(pending.came_to_be_cancelled);
         self.parked -= usize::from(pending.is_parked);

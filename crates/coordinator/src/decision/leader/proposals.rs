@@ -12,7 +12,7 @@ use std::{collections::VecDeque, mem};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::work::Work;
 
-use crate::outcomes::Record;
+use crate::decision::outcomes::Record;
 
 /// An entry may take this many turns' worth of work to apply, which is about 1,200 checkouts. Three
 /// may be under way, so that carries a decision group's share of the peak over a round trip of 150 ms.
@@ -89,7 +89,7 @@ impl Proposals {
 #[cfg(test)]
 mod tests {
     use ledgerline_model::GroupId;
-    use ledgerline_protocol::Place;
+    use ledgerline_protocol::FeedOffset;
 
     use super::*;
 
@@ -103,7 +103,7 @@ mod tests {
         };
         let entries = [0, 999_999, 0, 999_999, 999_999].map(|intake| {
             while proposals.backlog < 70_000 {
-                let place = Place(numbers.next().expect("endless"));
+                let place = FeedOffset(numbers.next().expect("endless"));
                 proposals.push(&Record::Logged(GroupId(2), place), 1_000);
             }
             proposals.note_intake(intake);
@@ -116,7 +116,8 @@ mod tests {
     fn a_burst_of_any_size_drains_in_a_few_entries_and_leaves_the_next_ones_small() {
         let mut proposals = Proposals::new(500);
         let entries = [32_000, 320, 5].map(|records| {
-            (0..records).for_each(|_| proposals.push(&Record::Logged(GroupId(2), Place(1)), 1_000));
+            (0..records)
+                .for_each(|_| proposals.push(&Record::Logged(GroupId(2), FeedOffset(1)), 1_000));
             std::iter::from_fn(|| proposals.pop()).count() as Work
         });
         assert_eq!(entries, [MOST_ENTRIES, MOST_ENTRIES, 5]);

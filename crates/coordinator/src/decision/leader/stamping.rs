@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use ledgerline_model::{GroupId, Term, Timestamp};
 use ledgerline_protocol::{Vote, probe};
 
-use crate::stamper::{Bounds, Stamper};
+use crate::shared::stamper::{Bounds, TimestampClient};
 
 /// A shard, and the term of the leader that a branch was sent to.
 type ShardLeader = (GroupId, Term);
@@ -38,9 +38,14 @@ impl Stamping {
     }
 
     /// A branch is being sent. Returns the latest arrival there that precedes the attempt's batch.
-    pub fn note_sent(&self, to: ShardLeader, bounds: &mut Bounds, stamper: &mut Stamper) -> u64 {
+    pub fn note_sent(
+        &self,
+        to: ShardLeader,
+        bounds: &mut Bounds,
+        timestamp_client: &mut TimestampClient,
+    ) -> u64 {
         let (shard, term) = to;
-        bounds.batch = stamper.order();
+        bounds.batch = timestamp_client.order();
         let (heard_term, arrival) = self.heard[usize::from(shard.0)];
         if heard_term == term { arrival } else { 0 }
     }
@@ -52,14 +57,14 @@ impl Stamping {
         heard: u64,
         vote: Vote,
         bounds: &mut Bounds,
-        stamper: &mut Stamper,
+        timestamp_client: &mut TimestampClient,
     ) {
         let latest = &mut self.heard[usize::from(shard.0)];
         *latest = (term, vote.arrival).max(*latest);
         bounds.above = bounds.above.max(vote.above);
         if vote.observer > heard {
             probe!("a commit needs a timestamp from after its vote");
-            bounds.batch = stamper.order();
+            bounds.batch = timestamp_client.order();
         }
     }
 
@@ -68,14 +73,14 @@ impl Stamping {
         &mut self,
         sequence: u64,
         bounds: Bounds,
-        stamper: &mut Stamper,
+        timestamp_client: &mut TimestampClient,
     ) -> Option<Timestamp> {
-        let taken = stamper.take(bounds);
+        let taken = timestamp_client.take(bounds);
         if taken.is_none() {
-            let next = stamper.newest_batch() + 1;
+            let next = timestamp_client.newest_batch() + 1;
             if bounds.batch < next {
                 probe!("a timestamp that was fetched ahead is too low");
-                stamper.order();
+                timestamp_client.order();
             }
             self.waiting.insert((bounds.batch.max(next), sequence));
         }
@@ -83,8 +88,8 @@ impl Stamping {
     }
 
     /// An attempt whose batch has come. It may have ended meanwhile.
-    pub fn pop_ready(&mut self, stamper: &Stamper) -> Option<u64> {
-        self.waiting.first().filter(|(batch, _)| *batch <= stamper.newest_batch())?;
+    pub fn pop_ready(&mut self, timestamp_client: &TimestampClient) -> Option<u64> {
+        self.waiting.first().filter(|(batch, _)| *batch <= timestamp_client.newest_batch())?;
         self.waiting.pop_first().map(|(_, sequence)| sequence)
     }
 }

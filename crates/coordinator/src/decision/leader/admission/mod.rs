@@ -13,7 +13,7 @@
 //! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
 //! lane of their own, whose window takes one at a time, and small ones pass between them.
 //!
-//! The driver says what it has [`sent`](Admission::sent), and what has been
+//! The leader says what it has [`sent`](Admission::sent), and what has been
 //! [`answered`](Admission::answered). It need not keep the two in balance: a window that is left
 //! shut probes its group.
 
@@ -37,20 +37,20 @@ const WEIGHT_BYTES: usize = 4 << 10;
 const LARGE_BYTES: usize = 512 << 10;
 /// A lane holds this many times the largest window in a burst.
 const BURST_WINDOWS: usize = 4;
-/// The part of that burst which a lane holds while the driver is short of room.
+/// The part of that burst which a lane holds while the leader is short of room.
 const CROWDED_PART: usize = 32;
 
 pub struct Admission {
     /// The decision group. Transactions whose windows are all open wait for the thread in its lane.
     own: GroupId,
     /// Indexed by group. One more, at the end, is for large transactions.
-    lanes: Vec<Lane>,
+    lanes: Vec<AdmissionQueue>,
     /// The groups whose lanes are not empty, in the order in which they are served.
     occupied: VecDeque<GroupId>,
     burst_weight: usize,
 }
 
-struct Lane {
+struct AdmissionQueue {
     window: Window,
     waiting: VecDeque<Applicant>,
     weight: usize,
@@ -84,7 +84,7 @@ fn weight_of(bytes: usize) -> usize {
     1 + bytes / WEIGHT_BYTES
 }
 
-impl Lane {
+impl AdmissionQueue {
     fn new(window: Window, cause: Unavailable) -> Self {
         let (waiting, weight, last_answer, is_standing, trend, surplus) = Default::default();
         Self { window, waiting, weight, last_answer, is_standing, trend, surplus, cause }
@@ -138,10 +138,10 @@ impl Admission {
             };
             // From a refusal to its logged abort there are two round trips.
             let timely = if group == own.0 { 2 * TIMELY } else { TIMELY };
-            Lane::new(Window::new(size, timely), cause)
+            AdmissionQueue::new(Window::new(size, timely), cause)
         };
         let mut lanes = Vec::from_iter((0..).zip(is_shard).map(lane));
-        lanes.push(Lane::new(Window::new(1, TIMELY), Unavailable::Stalled));
+        lanes.push(AdmissionQueue::new(Window::new(1, TIMELY), Unavailable::Stalled));
         Self { own, lanes, occupied: VecDeque::new(), burst_weight: BURST_WINDOWS * attempts }
     }
 
@@ -216,10 +216,10 @@ impl Admission {
         (0..self.large().0).map(GroupId).filter(|&it| !self.lane(it).window.is_open())
     }
 
-    /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the driver
+    /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the leader
     /// `is_crowded`, lanes absorb only small bursts.
     pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {
-        let holds_up = |lane: &Lane| !lane.waiting.is_empty() || !lane.window.is_open();
+        let holds_up = |lane: &AdmissionQueue| !lane.waiting.is_empty() || !lane.window.is_open();
         let group = self.find_lane(&applicant.plan, holds_up).unwrap_or(self.own);
         self.check_room(group, is_crowded)?;
         self.push(group, applicant);
@@ -253,12 +253,16 @@ impl Admission {
         &mut self.lanes[usize::from(group.0)].window
     }
 
-    fn lane(&self, group: GroupId) -> &Lane {
+    fn lane(&self, group: GroupId) -> &AdmissionQueue {
         &self.lanes[usize::from(group.0)]
     }
 
     /// The shards come early, so that those who wait for one do not fill the lanes that all share.
-    fn find_lane(&self, plan: &CommitPlan, picks: impl Fn(&Lane) -> bool) -> Option<GroupId> {
+    fn find_lane(
+        &self,
+        plan: &CommitPlan,
+        picks: impl Fn(&AdmissionQueue) -> bool,
+    ) -> Option<GroupId> {
         let large = (plan.bytes() >= LARGE_BYTES).then(|| self.large());
         let shards = plan.branches.iter().map(|branch| branch.shard);
         let mut needs = large.into_iter().chain(shards).chain([Topology::CATALOG, self.own]);
@@ -266,7 +270,7 @@ impl Admission {
     }
 
     fn check_room(&self, group: GroupId, is_crowded: bool) -> Result<(), Unavailable> {
-        let lane @ Lane { window, weight, is_standing, cause, .. } = self.lane(group);
+        let lane @ AdmissionQueue { window, weight, is_standing, cause, .. } = self.lane(group);
         let room = match (*is_standing || window.cap.is_some(), is_crowded) {
             (true, _) => lane.short_length(),
             (false, true) => self.burst_weight.div_ceil(CROWDED_PART),
@@ -286,7 +290,7 @@ impl Admission {
 
     /// Takes the first lane that can move out of the rotation.
     fn next_ready(&mut self, now: Moment) -> Option<GroupId> {
-        let can_move = |lane: &Lane| lane.window.is_open() || lane.sheds(now);
+        let can_move = |lane: &AdmissionQueue| lane.window.is_open() || lane.sheds(now);
         let at = self.occupied.iter().position(|&group| can_move(self.lane(group)))?;
         self.occupied.remove(at)
     }

@@ -1,0 +1,6 @@
+//! Who is calling, and what they may do.
+
+pub mod caller;
+pub mod guard;
+pub mod keyring;
+pub mod lease;

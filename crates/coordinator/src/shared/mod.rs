@@ -1,0 +1,9 @@
+//! The parts of [`Shared`](crate::Shared), which the gateway, the catalog and the decision groups all use.
+
+pub mod budget;
+pub mod dates;
+pub mod detours;
+pub mod directory;
+pub mod stamper;
+pub mod timers;
+pub mod tokens;

@@ -1,0 +1,15 @@
+//! Coming back safely with an old or empty disk, which Raft assumes away.
+//!
+//! - `rejoin`, `hearsay` and `marks`: finding out what this replica may have forgotten;
+//! - `history`, `samples` and `forks`: telling whether two logs have parted;
+//! - `content`: what an entry holds;
+//! - `quarantine`: when files that a start could not use may be deleted.
+
+pub mod content;
+pub mod forks;
+pub mod hearsay;
+pub mod history;
+pub mod marks;
+pub mod quarantine;
+pub mod rejoin;
+pub mod samples;

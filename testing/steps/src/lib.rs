@@ -1,0 +1,12 @@
+//! What one step costs a node as its backlog grows. A `rig` runs the node alone, and plays its peers.
+//! The benchmarks time its `scenes`, and the tests judge the same scenes by counts.
+
+pub mod coordinator {
+    mod rig;
+    pub mod scenes;
+}
+
+pub mod participant {
+    mod rig;
+    pub mod scenes;
+}
