@@ -35,7 +35,7 @@ enum Task {
     },
     /// Run a workload on PostgreSQL and then on Ledgerline, and print both side by side
     Compare(compare::Args),
-    /// Check formatting and lints, and the documents' links and cited commits
+    /// Check formatting and lints, the documents' links and cited commits, and the planted edits
     Lint,
 }
 
@@ -73,6 +73,7 @@ fn main() -> Result<()> {
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {
             documents::lint(root())?;
+            plant::lint(root())?;
             cargo("fmt --all --check", &[])?;
             cargo("clippy --workspace --all-targets -- -D warnings", &[])?;
             python::lint()

@@ -82,6 +82,16 @@ pub fn run(root: &Path, names: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Checks that every mistake can still be planted. Builds nothing.
+pub fn lint(root: &Path) -> Result<()> {
+    for (name, mistake) in load(root)? {
+        for edit in mistake.edits {
+            edit.apply(root).with_context(|| format!("update testing/planted/{name}.toml"))?;
+        }
+    }
+    Ok(())
+}
+
 fn load(root: &Path) -> Result<BTreeMap<String, Mistake>> {
     let mut mistakes = BTreeMap::new();
     for entry in root.join("testing/planted").read_dir()? {
@@ -176,11 +186,5 @@ fn mirror(from: &Path, to: &Path) -> Result<()> {
 
 #[test]
 fn every_mistake_can_still_be_planted() -> Result<()> {
-    for (name, mistake) in load(crate::root())? {
-        for edit in mistake.edits {
-            edit.apply(crate::root())
-                .with_context(|| format!("update testing/planted/{name}.toml"))?;
-        }
-    }
-    Ok(())
+    lint(crate::root())
 }
