@@ -102,4 +102,4 @@ Read in this order, they explain the system.
 - [Simulating the whole cluster](simulating-the-whole-cluster.md), and [why it missed two wrong answers](limits-in-the-simulator.md)
 - [Searching for collapses](searching-for-collapses.md)
 - [What the clients say under faults](clients-under-faults.md), and [when the simulator calls an operator](operators-in-the-simulator.md)
-- [Were the corrected checks as strict?](corrected-checks.md)
+- [Were the corrected checks as strict?](corrected-checks/README.md)

@@ -6,7 +6,7 @@ walked a whole feed. After a stall, everything that had been decided went into o
 applied in one turn. A leader that was busy enough fell silent, and its successor inherited more.
 
 **Decision.** Handling a message takes constant or logarithmic time. Anything longer goes into a queue, and
-`crates/coordinator/src/budget.rs` gives each queue a slice of the turn.
+`crates/coordinator/src/shared/budget.rs` gives each queue a slice of the turn.
 
 | was | is |
 |---|---|
@@ -18,9 +18,9 @@ applied in one turn. A leader that was busy enough fell silent, and its successo
 
 ## Measured
 
-`cargo bench -p ledgerline-coordinator` drives three real coordinators on disks in memory, and plays the shards. Each
+`cargo bench -p ledgerline-steps --bench coordinator` drives three real coordinators on disks in memory, and plays the shards. Each
 cell is the microseconds of CPU for one step, and the longest turn in milliseconds: the least of three runs, on a
-crowded host. Sockets and the encoding of messages are left out. `crates/coordinator/tests/turns.rs` checks
+crowded host. Sockets and the encoding of messages are left out. `testing/steps/tests/turns.rs` checks
 the same scenes by counting.
 
 | | N = 45 | 450 | 4,500 | 45,000 |

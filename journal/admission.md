@@ -37,7 +37,7 @@ and 34 more with five replicas, on machines up to 128 times slower than real one
 | and [entries that keep pace with the load](a-coordinators-turns.md) | 13 |
 
 So the simulator hardly tells the two apart, and the run on real processes was too noisy to repeat. The case for
-the second rests on the argument above, and on a model in `crates/coordinator/src/driver/admission/tests.rs`. There a
+the second rests on the argument above, and on a model in `crates/coordinator/src/decision/leader/admission/tests.rs`. There a
 shard that answers 1,000 branches a second is kept busy and nobody waits a second, where 2,048 would take two.
 
 **Wrong guess.** We first let a lane hold a burst whenever its first had waited under 100 ms. A lane that had been

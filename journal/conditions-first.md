@@ -10,7 +10,7 @@ stale. The default stays, because an application may have chosen its operations 
 would be wrong to tell one that picks the first free seat that there is none.
 
 With the option, a shard that finds a stale read goes on to evaluate its operations, only to choose the
-reason (`crates/participant/src/evaluation.rs`). And the coordinator aborts on a failed operation at once,
+reason (`crates/participant/src/branch/evaluation.rs`). And the coordinator aborts on a failed operation at once,
 where it would otherwise wait for the other shards to check their reads.
 
 ## Options

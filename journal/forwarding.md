@@ -24,7 +24,7 @@ was not built: it cannot know how long they have been in a socket, and the ackno
 That fix alone did not make the story pass. What remained was the leader's own clients. The simulator's model of the server's
 request queue gave a turn as many requests, and as many resolves again, as messages from all peers together. It let resolves queue without bound, and never let a timeout run
 while they did. The server takes three requests for eight messages, sheds on other threads once its queue is full, and drops what has timed out there.
-The model now does the same. That is a change to a test, and it was [reviewed](corrected-checks.md#the-simulators-request-queue).
+The model now does the same. That is a change to a test, and it was [reviewed](corrected-checks/18-the-simulators-request-queue.md).
 
 To see more than one failure, we took the 133 hardest runs of seeds 900000 to 903000: a slowdown of 96 or more, 4,096 arrivals or more, and a fault.
 In each, every id in doubt was asked about. These are the runs in which some id had no outcome after five seconds.

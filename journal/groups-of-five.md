@@ -6,7 +6,7 @@ rule one absent machine would still keep every rebooted one waiting.
 
 **Decision.** `--coordinator-replicas 5`, chosen when a cluster is made. A replica that doubts its disk goes on after three answers
 of four. Each replica numbers the rejoining lives that it has answered, and a higher number on any message makes the receiver
-forget what the others have told it: `crates/replica/src/hearsay.rs` has the argument.
+forget what the others have told it: `crates/replica/src/rollback/hearsay.rs` has the argument.
 
 ## The rule
 
@@ -21,10 +21,11 @@ forget what the others have told it: `crates/replica/src/hearsay.rs` has the arg
 The last works because the links already had a way to become deaf to every dead process: renaming one's own end. So the news
 need not say *who* rejoined, or in which life. Its price is that one restart makes the others renew all their links, which is a round trip.
 
-Two details decide it, and each has a script and a planted bug.
+Two details decide it.
 
 - An acknowledgment waits for its sync, and an answer can leave meanwhile. The number is therefore put on a message as it leaves, not as it is queued.
-- The number is lost in a restart. So the first message of a new life is news too.
+  A later rule [made that race impossible](corrected-checks/34-old-disks.md), so its script and its planted bug are gone.
+- The number is lost in a restart. So the first message of a new life is news too. Planted as `news-lost-in-a-restart`.
 
 ## What five changed besides
 

@@ -29,8 +29,8 @@ maps, where they used to be scanned.
 
 ## What each step costs
 
-`cargo bench -p ledgerline-participant`, on the benchmark machine. Cells are µs of the leader's CPU for each step, and
-the longest turn in ms. `crates/participant/tests/growth.rs` plays the same scenes, and judges them by the meter.
+`cargo bench -p ledgerline-steps --bench participant`, on the benchmark machine. Cells are µs of the leader's CPU for each step, and
+the longest turn in ms. `testing/steps/tests/growth.rs` plays the same scenes, and judges them by the meter.
 
 | step | least N | N | 10 N | 100 N | 1,000 N |
 |---|--:|--:|--:|--:|--:|

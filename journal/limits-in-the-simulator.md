@@ -102,7 +102,7 @@ That is a help and no cure, and we took it out again. Commits went round the win
 one run that we traced, often fewer than ten resolves got through in half a second, beside about 170 commits: the wrong way round. In two more the leader
 was saturated, with its own gateway turning away thousands of calls a second. A window for every kind of request, with resolves first, is the next thing to try,
 but it changes the path of every checkout. We left the story's checks alone, but kept it out of those that CI runs on fresh seeds.
-[An outside audit](corrected-checks.md#an-outside-audit-of-every-change-to-a-test) rightly called that a weakening.
+[An outside audit](corrected-checks/14-an-outside-audit-of-every-change-to-a-test.md) rightly called that a weakening.
 
 ### What it cannot see
 

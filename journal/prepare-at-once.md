@@ -5,7 +5,7 @@ lost a race cost the other stores nothing, and then the rest. But nine checkouts
 machines the second trip took 8 ms of a median of 37.
 
 **Decision.** All branches go at once. The decision leader keeps two small counters for each partition, in a hashed table
-(`crates/coordinator/src/driver/contention.rs`), and sends one branch first if either is high:
+(`crates/coordinator/src/decision/leader/contention.rs`), and sends one branch first if either is high:
 
 - *A crowd:* more than 16 transactions in 10 ms. This needs no reply, so it shows a race on a quiet partition after about a millisecond.
 - *A run of conflicts:* refusals and waits lead votes by three. This shows a block that has sold out, or a payer who keeps failing.

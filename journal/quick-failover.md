@@ -4,7 +4,7 @@
 Its followers waited 550 to 850 ms, and at peak a buyer waited up to 1.6 s. The aim is 0.7 s, without elections in a cluster that is merely busy.
 
 **Decision.** Heartbeats go every 50 ms. A follower gives up on its leader after 250 ms, and the followers then stand in turn, 50 ms apart:
-`crates/replica/src/election.rs`.
+`crates/replica/src/consensus/election.rs`.
 
 ## What makes the short timer safe
 

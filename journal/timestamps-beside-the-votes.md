@@ -4,7 +4,7 @@
 took 5 to 9 ms of each checkout on a real network.
 
 **Decision.** A decision leader fetches spare timestamps while votes are under way, and a commit takes one from the newest
-batch if three conditions hold (`crates/coordinator/src/driver/stamping.rs`). Otherwise it waits for the next batch, which is usually
+batch if three conditions hold (`crates/coordinator/src/decision/leader/stamping.rs`). Otherwise it waits for the next batch, which is usually
 on its way already. Timestamps are still unique, still come from the catalog alone, and no format on disk changed.
 
 1. The batch was asked for after the attempt began. That gives real-time order.

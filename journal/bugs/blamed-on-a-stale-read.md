@@ -10,7 +10,7 @@ because it let each read be good at an instant of its own.
 2. Two shards both refused. Neither kept its reads, so each could be good only while the other's operation would have succeeded.
 3. A shard's leader confirmed a read and was then fenced, so that its successor could change the key before the refusal.
 
-**Fix** (`crates/coordinator/src/driver/blame.rs`). A vote now says whether any key of its reads has been written since the snapshot. If none has, the reads were
+**Fix** (`crates/coordinator/src/decision/leader/blame.rs`). A vote now says whether any key of its reads has been written since the snapshot. If none has, the reads were
 good all along, and a single refusal stands as before. Otherwise, or if two shards refuse, the transaction has a second attempt. In that one
 a branch that fails holds its reads and the keys that the failure rests on, as a vote does, so once all have replied everything is true at once. It takes
 its keys in the usual order, so it can close no cycle. An attempt with a fenced vote starts again.

@@ -160,7 +160,7 @@ code, so these may no longer reach the same states.
 - **Rows ahead of the log counted towards a full table** (700598327084, 700598329122), which no checkpoint
   could then empty. Only logged bytes count now.
 - **A new leader waited for a decision group that had no majority** (252178136933 and nine more). That is
-  the design's price. It was not fixed: [the demand was narrowed](../corrected-checks.md).
+  the design's price. It was not fixed: [the demand was narrowed](../corrected-checks/README.md).
 
 ## Later
 

@@ -6,7 +6,7 @@ told `conflict`. In one recorded run 1,368 of 75,265 conflicts were false. [Scan
 **Cause.** A shard compared a read with its newest rows even while undecided attempts held its keys, so that the reader of a busy counter need not wait.
 But such an attempt may have committed already, and the rows then show a state that the request never overlapped, or that never existed.
 
-**Fix** (`crates/participant/src/confirmation.rs`). A difference is a conflict at once only if it remains however the holders end:
+**Fix** (`crates/participant/src/branch/read_check.rs`). A difference is a conflict at once only if it remains however the holders end:
 
 | what has changed | why nobody can undo it |
 |---|---|

@@ -13,7 +13,7 @@ of 4 s, the longest wait was 5.2 s at 220 ms, and 5.0 s nearby.
 
 **Test.** `a_distant_client_clears_its_backlog_while_new_calls_keep_coming` and
 `a_round_trip_of_360_ms_holds_no_calls_back_once_the_window_has_grown`, in `crates/client/src/driver.rs`. The second puts back a
-test that [had been given up](../corrected-checks.md). Both run the real driver against the real windows.
+test that [had been given up](../corrected-checks/README.md). Both run the real driver against the real windows.
 
 **Cost.** A distant client has more calls out than its window names. The distance never grows, so a link that becomes slower later
 is treated as before until the client is made again. So is a cluster that is slow within itself.

@@ -6,7 +6,7 @@ got 410, and went on doing so once the clock was put right. The same cause [expi
 
 **Cause.** The horizon followed the leader's clock alone. Each coordinator judged "too far ahead" by its own, and dated new ids by it.
 
-**Fix** (`crates/coordinator/src/dates.rs`). The reminder that each coordinator sent to the catalog four times a second now goes to every coordinator, with its date. From those of the
+**Fix** (`crates/coordinator/src/shared/dates.rs`). The reminder that each coordinator sent to the catalog four times a second now goes to every coordinator, with its date. From those of the
 last two seconds, each knows a date that a majority have reached and one that a majority have not passed. The true date is between them.
 
 - The horizon is set, and makes up a lag, only as far as the first allows. It keeps pace with elapsed time unless the second forbids. So one wrong clock changes nothing even while another coordinator is down.

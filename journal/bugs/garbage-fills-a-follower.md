@@ -6,7 +6,7 @@ No merge could then begin, and the log never gave a file back.
 **Cause.** This was the third time that a disk had stayed full, because nothing said who may use which space. Only a group's *leader* heeded the reserve. And a merge needs room
 before it frees any, which on a small disk is more than the reserve.
 
-**Fix.** The table at the top of `crates/replica/src/room.rs` now says where each kind of writing stops, and what frees its room.
+**Fix.** The table at the top of `crates/replica/src/space/mod.rs` now says where each kind of writing stops, and what frees its room.
 
 - A follower that is short takes no entries unless its group needs it, and then only what finishes work that has begun. A leader that is short hands over, or refuses.
 - A replica that is about to use up the room that its merges need compacts first, and entries wait for that. With little room, compactions and checkpoints write small runs, so the next merge needs less.

@@ -5,7 +5,7 @@ An honest client that sent 3,000 calls during a short pause of the node was then
 
 **Cause.** The HTTP library frees slots only with their connection, and nothing ended a connection for having them.
 
-**Fix** (`crates/api/src/frames.rs`). One token may have three quarters of the slots. A connection that has taken any is looked at every 60 s. If the node's or its token's are nearly used up then, it is asked to close, and has 5 s for what is under way.
+**Fix** (`crates/api/src/limits/frames.rs`). One token may have three quarters of the slots. A connection that has taken any is looked at every 60 s. If the node's or its token's are nearly used up then, it is asked to close, and has 5 s for what is under way.
 A body's frames stop counting when it is dropped (`unread.rs`).
 
 **Tests.** `one_token_cannot_take_the_slots_that_another_needs`, `slots_have_a_deadline_but_only_while_they_are_short` and `the_frames_of_a_body_that_is_turned_away_unread_no_longer_wait`.

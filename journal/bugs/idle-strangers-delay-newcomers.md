@@ -4,7 +4,7 @@
 
 **Cause.** Each stranger had half a second in one of 512 places, counted from when it was accepted. So the system's queue of 4,096 moved by only a thousand a second.
 
-**Fix** (`crates/api/src/accept.rs`). The wait in that queue now counts. While the places are full, a connection that is half a second old when it is accepted, and has not sent a whole TLS record, is closed without taking one.
+**Fix** (`crates/api/src/limits/accept.rs`). The wait in that queue now counts. While the places are full, a connection that is half a second old when it is accepted, and has not sent a whole TLS record, is closed without taking one.
 
 **Test.** `connections::strangers_that_begin_no_handshake_do_not_hold_up_a_newcomer` took 34 s before. In the first case a health check now waits for 0.2 to 0.6 s beside 4,400, and for up to 1.6 s beside 8,000, when the system drops its first packet.
 

@@ -5,13 +5,13 @@
 **Cause.** A coordinator sent only to the leader itself.
 
 **Fix.** The reminders that coordinators exchange four times a second now say who hears whom. After about a second in which a link has not worked both ways, each end sends by way of a third coordinator that reaches both
-(`crates/coordinator/src/detours.rs`). That covers requests, their answers, timestamps and the news of leaders, but not Raft. A store node's detour is dropped.
+(`crates/coordinator/src/shared/detours.rs`). That covers requests, their answers, timestamps and the news of leaders, but not Raft. A store node's detour is dropped.
 
 The Rust client, if it cannot reach a leader itself, also passes over the coordinators that name no leader for that group. During an election a slow call may then be resent once or twice more.
 
 **What it does not cover.** A link that is only slow or lossy is still used, and there is no way through two others. A coordinator that is cut off from a shard's leader [has another way](reads-take-no-detour.md).
 
-**Tests.** `scripted/detours.rs`, and `calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it` in `crates/client/src/routes.rs`. `rush` [no longer avoids](../corrected-checks.md#a-coordinator-that-is-cut-off-from-the-leader) such a coordinator.
+**Tests.** `scripted/detours.rs`, and `calls_for_a_leader_that_is_out_of_reach_go_through_someone_who_hears_from_it` in `crates/client/src/routes.rs`. `rush` [no longer avoids](../corrected-checks/31-a-coordinator-that-is-cut-off-from-the-leader.md) such a coordinator.
 
 **Cost.** A reminder has one more byte for each coordinator. A detour takes two hops, and the third coordinator's bandwidth. After a link is mended, it may go unused for half a second. The peer protocol has one more message.
 

@@ -4,7 +4,7 @@
 
 **Cause.** An offer carried the group's whole state, which has every commit that a shard has yet to log: 8 MB here. The request was repeated every 200 ms, and each repetition put another offer in the queue.
 
-**Fix.** See `crates/replica/src/pacing.rs`.
+**Fix.** See `crates/replica/src/catch_up/pacing.rs`.
 
 - A state of over 64 KiB is left out of the offer, and fetched in chunks like a run.
 - Every message says which of the receiver's ticks its sender has heard of, and links keep messages in order. So a source can tell a request that has crossed its answer from one whose answer was lost, and answers only the second.

@@ -6,7 +6,7 @@ and the operator had run each `vouch` that `status` offered, one replica stayed 
 **Cause.** A fork was known only by a mark of an *earlier* term at an index where a later one had begun. Here the marks were of the same term, or of later ones. So the old replicas kept a false entry that they had
 applied, which Raft cannot replace. If they had gone further than the third, their marks would even have accused it.
 
-**Fix.** Every message has an outline of its sender's history: the first and last entry that it has applied in each of its latest 16 terms (`crates/replica/src/terms.rs`). Two replicas whose outlines contradict each other
+**Fix.** Every message has an outline of its sender's history: the first and last entry that it has applied in each of its latest 16 terms (`crates/replica/src/rollback/history.rs`). Two replicas whose outlines contradict each other
 take nothing from each other's messages, marks and generations included. One that has served nobody since they parted gives up its log. If both have served, both stop for an operator.
 Once an operator has chosen a history, whoever has the other gives up its log, and its files are kept.
 

@@ -5,7 +5,7 @@ The same token could then have those connections cut after half a second, by ope
 
 **Cause.** Places went to whoever came first, and an idle connection that answers pings keeps its place for good.
 
-**Fix** (`crates/api/src/shares.rs`). While there are free places nothing has changed. Once they are full, a newcomer takes the newest place of the token that has most, if that has at least two more than its own.
+**Fix** (`crates/api/src/limits/shares.rs`). While there are free places nothing has changed. Once they are full, a newcomer takes the newest place of the token that has most, if that has at least two more than its own.
 The connection that loses it is asked to close, and has 5 s for what is under way, or half a second if a newcomer needs its room.
 
 **Tests.** `connections::a_token_that_hoards_connections_gives_way_to_another`, and `a_token_gives_up_its_newest_places_until_it_has_no_more_than_its_share`.

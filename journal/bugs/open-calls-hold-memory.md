@@ -8,7 +8,7 @@
 
 - A decoded call that waits for a thread is charged at its decoded size.
 - Every request is cut down to eight headers, and open requests are counted.
-- What the HTTP/2 library keeps for a stream that is not being read is charged, and has a deadline (`crates/api/src/unread.rs`).
+- What the HTTP/2 library keeps for a stream that is not being read is charged, and has a deadline (`crates/api/src/limits/unread.rs`).
 - Unanswered calls are counted over all streams, and a question to the reflection service may have 1 KiB.
 
 **Test.** `crates/api/src/tests/holding.rs`, `hostile::streams_that_last_keep_nothing_of_their_largest_messages` (780 MiB without the fix), and `hostile::what_is_sent_on_streams_that_cannot_be_read_shares_one_budget`.

@@ -12,7 +12,7 @@ that never finished its copy. Once its log had grown to 222 MB. The simulator's 
 
 Once the room was gone, there was [none to merge in](no-room-to-merge.md).
 
-**Fix.** The table at the top of `crates/replica/src/room.rs` says who may use which space. It has two new lines.
+**Fix.** The table at the top of `crates/replica/src/space/mod.rs` says who may use which space. It has two new lines.
 
 - The log is written again one file at a time, oldest entries first, so that needs little room however long it is. It begins once the waste is half of the free space, and merges wait for it. A damaged log is mended in the same way.
 - A replica whose log would take the room for its copy counts as short. If the group depends on it, the group refuses new work until the copy is complete.

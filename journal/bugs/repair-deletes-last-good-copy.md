@@ -5,7 +5,7 @@ The first two both deleted their files to make room for a copy from the third. T
 
 **Cause.** One offer was taken as proof that a better table existed. It proved only that its sender believed so.
 
-**Fix** (`crates/replica/src/replacing.rs`). A replica deletes for a copy only when all of these hold.
+**Fix** (`crates/replica/src/catch_up/replacing.rs`). A replica deletes for a copy only when all of these hold.
 
 - A majority of the group, without it, has just said that it keeps a table. For an intact table to go, those must be whole. For files that were set aside, an old
   table counts too. So of two that need room, the one with the damaged files goes first, and they cannot wait for each other.

@@ -4,7 +4,7 @@
 
 **Cause.** A version expired only once the *process* had watched it for `versions_s`, so with frequent restarts none ever did. Each restart also began a merge again, and had it keep every row until the next checkpoint.
 
-**Fix.** A checkpoint saves how old the recent commits are (`crates/participant/src/ageing.rs`). Time spent down does not count, so no wall clock is involved. Merges
+**Fix.** A checkpoint saves how old the recent commits are (`crates/participant/src/mvcc/ageing.rs`). Time spent down does not count, so no wall clock is involved. Merges
 [go on where they were](garbage-fills-a-follower.md), with what the checkpoint says may be dropped.
 
 **Tests.** `versions_expire_on_replicas_that_keep_restarting_and_a_copy_ends` in `testing/sim/tests/scripted/cramped.rs`, and `a_merge_goes_on_after_a_restart`. Both fail on the old code. The first report

@@ -8,7 +8,7 @@ A restored catalog had also forgotten the shards' fences, so a leader that had s
 **Cause.** A catalog whose machines have all rebooted [waits for the decision groups](restored-group-answers-too-soon.md) to name their newest commits. But a second after the first had, it went on without
 the rest, and one group's newest commit is no bound on another's. Their word was also unasked for, so it could be late, or a deposed leader's.
 
-**Fix.** The catalog's leader asks, with a nonce, and waits for every group (`crates/coordinator/src/confirmation.rs`). A decision leader answers once a majority has confirmed it. It names the highest timestamp that it has used or still holds,
+**Fix.** The catalog's leader asks, with a nonce, and waits for every group (`crates/coordinator/src/catalog/roll_call.rs`). A decision leader answers once a majority has confirmed it. It names the highest timestamp that it has used or still holds,
 drops any that are on their way to it, and adds the fences in its log. The catalog logs those that it lacks before it opens.
 
 Meanwhile `status` shows the catalog as waiting, and names the group. `vouch --rebooted --yes`, or `vouch --name LEADER --yes`, excuses the groups that are down. The catalog then goes on as it used to: after a second, if one group has answered and none has halted.

@@ -5,7 +5,7 @@ The next transaction was acknowledged, and the shard applied the earlier one's w
 
 **Cause.** An attempt is named by its group, term and sequence number, and each leader counted from one. The restored group had the same term again, so the shard took the new attempt for a repeat.
 
-**Fix.** A leader's sequence numbers begin with the date of its election (`first_sequence` in `crates/coordinator/src/driver/mod.rs`). The clock need not be right. If it has gone back, the shard ignores the new leader until the next election, as it could before.
+**Fix.** A leader's sequence numbers begin with the date of its election (`first_sequence` in `crates/coordinator/src/decision/leader/mod.rs`). The clock need not be right. If it has gone back, the shard ignores the new leader until the next election, as it could before.
 
 **Test.** `losses::a_decision_group_that_has_a_term_again_takes_no_vote_for_another_transaction`.
 

@@ -5,7 +5,7 @@ It was sent a copy of their table, set nothing aside, and a seat was sold again.
 
 **Cause.** One leader went on in one term, so both histories had [the same outline](two-histories-share-a-term.md). Only the checksums of entries differed, and those left with the log.
 
-**Fix** (`crates/replica/src/samples.rs` and `content.rs`).
+**Fix** (`crates/replica/src/rollback/samples.rs` and `content.rs`).
 
 - Each entry has the checksum of its leader's previous one. So two histories of a leader differ at every index after the fork, and any one will do to compare them.
 - A replica keeps the checksums of a few replicated entries for good: at each index, at every 16th, every 256th and so on. Of each scale it keeps the last, which every message carries, and the first 64 after each member's mark.

@@ -16,7 +16,7 @@
 1. On a [crowded](../../docs/api.md#grpc) node a window is a limit, and the excess is turned away before it is decoded (`crates/api/src/channel/window.rs`).
    A client that goes beyond its window is named half of it, which keeps its calls under the 400 ms after which every step sends them again.
 2. An attempt whose shards are answering others, and that waits for no key, has one more second. The same id, sent again, finds its outcome.
-3. While its calls are being turned away, a connection is served every 20 ms (`crates/api/src/batched.rs`).
+3. While its calls are being turned away, a connection is served every 20 ms (`crates/api/src/limits/batched.rs`).
 4. HTTP/1 has one call at a time on a connection, and is left to [admission](overload-is-noticed-late.md). HTTP/2 has 128, so a connection's commits and reads are held to a window too (`crates/api/src/channel/multiplexed.rs`).
    And a crowded node does not decode one that has waited 20 ms for a thread, since decoding a crowd's JSON kept every answer late.
 

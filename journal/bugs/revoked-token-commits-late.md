@@ -4,7 +4,7 @@
 
 **Cause.** [Only the coordinator that took it](revoked-token-keeps-calls.md) knew of the token, and a timeout is counted from the arrival.
 
-**Fix.** A commit carries a tag of its token's entry in the registry. The leader checks that against its own copy, which must be under ten seconds old (`crates/coordinator/src/tokens.rs`).
+**Fix.** A commit carries a tag of its token's entry in the registry. The leader checks that against its own copy, which must be under ten seconds old (`crates/coordinator/src/shared/tokens.rs`).
 If the check fails on arrival, the commit is dropped, and a good one is sent again. If it fails when the commit is about to be logged, its keys are freed and it [gets 504](reasons-wider-than-promised.md).
 
 **What it does not cover.** A commit that was logged in time may be replicated, and shown, later. It has its timestamp and its keys from before. A delayed `resolve` or revocation has [a check of its own](revoked-token-cancels-late.md).

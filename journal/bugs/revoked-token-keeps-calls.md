@@ -4,7 +4,7 @@
 
 **Cause.** The token was checked once, when the headers arrived. The same went for an HTTP body, and for a request that waited in the queue, or for a leader, for up to a minute.
 
-**Fix.** Each token has one *lease* on a coordinator (`crates/api/src/lease.rs`), which every fetch of the list renews or revokes, and which all its requests share. It is asked while a body arrives, when the request is planned,
+**Fix.** Each token has one *lease* on a coordinator (`crates/api/src/auth/lease.rs`), which every fetch of the list renews or revokes, and which all its requests share. It is asked while a body arrives, when the request is planned,
 and when it leaves the queue. When a lease ends, its requests are withdrawn from the gateway, so that nothing more is sent for them. They are told "unknown", never 401, since they may have had their effect.
 
 A copy that is already on its way to a leader is not called back, so [the leader checks it again](revoked-token-commits-late.md).

@@ -9,7 +9,7 @@
 
 **Cause.** A floor is a term and an index, and in one term the longer log wins. The checksum of the follower's last entry was in its answer, but was compared only by a replica that still led.
 
-**Fix** (`crates/replica/src/forks.rs`). A leader's tag now names its seat. A replica that sees another's last entry differ from one that it wrote itself, and does not know to be replicated, has had two lives in that term.
+**Fix** (`crates/replica/src/rollback/forks.rs`). A leader's tag now names its seat. A replica that sees another's last entry differ from one that it wrote itself, and does not know to be replicated, has had two lives in that term.
 A rejoining replica hears from a member of every quorum, so it sees that, or else gets a floor beyond its own log.
 
 - If so many others lack everything of its present life that none of it can have been acknowledged, it sets its files aside and is rebuilt.

@@ -6,7 +6,7 @@
 After a pause, tens of thousands are under way and commit in any order, so each insertion took time in proportion to the backlog. In a profile it was two thirds of the coordinators' own work, on leaders
 and followers alike. A coordinator has one thread for that, which is why other cores were idle. Decisions then took over a second, the shards asked about every attempt, and the backlog fed itself.
 
-**Fix.** The index is a tree (`crates/coordinator/src/feeds.rs`). [Attempts that are in line at a busy shard](retries-outlast-the-surge.md) are also no longer aborted at once.
+**Fix.** The index is a tree (`crates/coordinator/src/decision/feeds.rs`). [Attempts that are in line at a busy shard](retries-outlast-the-surge.md) are also no longer aborted at once.
 
 **Test.** `feeds::tests::a_backlog_costs_no_more_to_keep_for_committing_out_of_order`.
 

@@ -5,7 +5,7 @@
 **Cause.** What waits for a stream that is not being read [was charged](open-calls-hold-memory.md) up to the connection's window. But the window counts only data, and each frame that waits keeps the whole buffer that it
 was read into, which a caller can fill with frames of any other kind. Each also takes a slot in a table of the connection's, which never shrinks.
 
-**Fix** (`crates/api/src/unread.rs`). The node follows the frames' headers in a connection's input, and counts those that wait. A connection that is behind is charged for a buffer for each, up to all that has arrived.
+**Fix** (`crates/api/src/limits/unread.rs`). The node follows the frames' headers in a connection's input, and counts those that wait. A connection that is behind is charged for a buffer for each, up to all that has arrived.
 The most that have ever waited, beyond 256, are charged to a budget of their own for as long as the connection lasts (`frames.rs`). One that finds no room there is not read until fewer wait.
 
 **Tests.** `hostile::small_frames_on_a_stream_that_cannot_be_read_are_charged_for_what_lies_between_them`, and `frames_are_read_only_while_there_are_slots_and_a_stranger_takes_no_shared_ones`.

@@ -12,7 +12,7 @@ In each of these tests the true history sells a seat in that term, and the old d
 
 **Cause.** Replicas compare outlines, which had only each term's first and last index. The shorter of these two histories looked like a part of the longer.
 
-**Fix** (`crates/replica/src/content.rs` and `terms.rs`). A leader begins every entry that it proposes with a *tag* of four bytes, and the outline has each term's tag. It comes from the process's random incarnation
+**Fix** (`crates/replica/src/rollback/content.rs` and `terms.rs`). A leader begins every entry that it proposes with a *tag* of four bytes, and the outline has each term's tag. It comes from the process's random incarnation
 and the time of the election, so no disk has it. Replicas whose outlines differ take nothing from each other, so this covers appends, marks, floors, archived log and copies at once.
 
 Four siblings were fixed with it.

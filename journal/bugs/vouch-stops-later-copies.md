@@ -4,7 +4,7 @@
 
 **Cause.** The mark of an accepted loss was one flag, which was passed to every replica and never cleared.
 
-**Fix** (`crates/replica/src/set_aside.rs`). Each loss has a name, and protects only the files that a replica had before it caught up with the history that follows. The replica then notes
+**Fix** (`crates/replica/src/rollback/quarantine.rs`). Each loss has a name, and protects only the files that a replica had before it caught up with the history that follows. The replica then notes
 which those are, in the name of an empty file that outlives its log. Later files are removed as usual. The old flag also failed the other way: a copy that *did* fit deleted the table from before
 the loss. That table is now set aside.
 

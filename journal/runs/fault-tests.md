@@ -12,7 +12,7 @@ The nodes have not changed since `06bf9c3`. [The results for `714682b`](../../te
 | check | result |
 |---|---|
 | `repeat.sh quick`, by an independent check, on 16 cores of a shared machine | No wrong answer, lost commit or panic. Surface passed. **Runs 21 and 22 exit with 1**, on the same checks in the same faults as below: 34 and 14 faults, 3,817,610 calls, 520,971 commits. |
-| Simulator: 19,000 fresh routine seeds (102,600 runs), 3,600 of `rush` and 5,100 of `tangle` | One run failed, by [the simulator's own mistake](../corrected-checks.md#who-stays-broken-when-an-ambush-strikes-during-the-choice). |
+| Simulator: 19,000 fresh routine seeds (102,600 runs), 3,600 of `rush` and 5,100 of `tangle` | One run failed, by [the simulator's own mistake](../corrected-checks/76-who-stays-broken.md). |
 | 82 [scripts](../../testing/defects/README.md), eight at a time | All passed, and the three short starred ones ten times in a row. `jam-after-outage`, which needs a quiet machine, was not run. |
 | `cargo xtask known-issues`, on 16 cores | The surge passed. `shard-waits-for-unrelated-group` failed, and so did three of the search's four seeds. |
 | `testing/soak.py`, 15 minutes | Passed. No node had over 390 MB. |
@@ -21,9 +21,9 @@ The nodes have not changed since `06bf9c3`. [The results for `714682b`](../../te
 
 | check | result |
 |---|---|
-| Simulator, about 200,000 fresh routine runs on `04c09f2` and several later commits | **Seven failed.** One led to [a lost sale](../bugs/second-life-wins-an-election.md). Four were late or never answered: [two](../bugs/slightly-slow-reads-keep-leader.md), [one](../bugs/cut-off-leader-stays-in-its-roll-call.md), and [the one](../bugs/slow-reads-swap-leaders.md) of the table further down. Two were [the simulator's mistake](../corrected-checks.md#the-simulators-last-read-on-a-machine-that-is-slow-between-turns). All are fixed, and kept. So rarer failures are likely to remain. |
+| Simulator, about 200,000 fresh routine runs on `04c09f2` and several later commits | **Seven failed.** One led to [a lost sale](../bugs/second-life-wins-an-election.md). Four were late or never answered: [two](../bugs/slightly-slow-reads-keep-leader.md), [one](../bugs/cut-off-leader-stays-in-its-roll-call.md), and [the one](../bugs/slow-reads-swap-leaders.md) of the table further down. Two were [the simulator's mistake](../corrected-checks/74-the-simulators-last-read.md). All are fixed, and kept. So rarer failures are likely to remain. |
 | Independent attacks | They found replicas that were all sound with different tables, and coordinators that ignored a restored group for good. They also broke three new fixes, one of which lost an outcome. All of that is fixed. [One wait](../bugs/resumed-leader-leaves-no-leader.md) is new, and open. |
-| The planted bugs | 229 of 230 have now been seen caught, though on several commits, and most not on the final one. Two more had been hidden by later fixes, and [were mended](../corrected-checks.md#planted-bugs-that-had-fallen-out-of-step). **`unbounded-backlog-for-dead-peer` has no verdict**: its test was stopped after seven minutes. |
+| The planted bugs | 229 of 230 have now been seen caught, though on several commits, and most not on the final one. Two more had been hidden by later fixes, and [were mended](../corrected-checks/71-planted-bugs-that-had-fallen-out-of-step.md). **`unbounded-backlog-for-dead-peer` has no verdict**: its test was stopped after seven minutes. |
 
 ### The check of the promises, on `6f9ad01`
 
@@ -109,7 +109,7 @@ Both runs caught all 38 planted violations, every replica caught up, and no node
 | Simulator, `04c09f2`: 27,000 fresh routine runs, 1,620 of `rush` and 405 of `tangle` | **One of `cold` missed the 5 seconds**, by 24 s. [That has been fixed](../bugs/slow-reads-swap-leaders.md). |
 | `cargo xtask known-issues`, on a quiet machine (`04c09f2`) | The script of the surge passed, and so did the recorder's power cut at the peak. |
 | The script of `retries-outlast-the-surge`, on 20 cores of its own (`6b03311`) | Passed, once. |
-| The planted bugs, about 155 of 223 | **Eleven were not caught, or no longer compiled.** Nine [have been mended](../corrected-checks.md#planted-bugs-that-had-fallen-out-of-step). The two of `hand-back-on-*` were probably hidden by a fix that has since been undone. `unbounded-backlog-for-dead-peer` was stopped after five minutes, with no verdict. |
+| The planted bugs, about 155 of 223 | **Eleven were not caught, or no longer compiled.** Nine [have been mended](../corrected-checks/71-planted-bugs-that-had-fallen-out-of-step.md). The two of `hand-back-on-*` were probably hidden by a fix that has since been undone. `unbounded-backlog-for-dead-peer` was stopped after five minutes, with no verdict. |
 
 ### The check of the promises, on `c5db693`
 
@@ -280,7 +280,7 @@ Each of these is one run of `ONCE=true RATE=0.05 DISK=12G testing/promises/run.s
 | Simulator, once [scans could pause between layers](../bugs/new-leader-seeks-through-many-layers.md): 12,150 fresh runs of `slog` and `cold` | All passed. |
 | Eighteen scripts of full disks | Seventeen passed. `copy-fills-its-source` once reached no verdict, with 841 MB of files against its limit of 828. With a smaller ballast it passed four times of four. |
 | The script of `retries-outlast-the-surge`, on a crowded machine | It passed once, **failed twice**, and three times reached no verdict. |
-| The cluster tests, on crowded cores | Two had races of their own, [since corrected](../corrected-checks.md#a-write-that-belonged-to-the-sale-before). The demo's test failed once, on a lock of 5.7 s, while its nodes had a third of a core. |
+| The cluster tests, on crowded cores | Two had races of their own, [since corrected](../corrected-checks/42-a-write-that-belonged-to-the-sale-before.md). The demo's test failed once, on a lock of 5.7 s, while its nodes had a third of a core. |
 | The planted bugs | Not all were run again. **`lost-replica-lowers-its-floor` was not caught.** It [did no harm](../old-disks.md#the-rule), and has been replaced. |
 | [Groups of twelve at the peak](../../docs/benchmarks.md#what-the-fixes-cost) | **Two audits of nine failed**, on locks of 13 and 20 s. |
 
@@ -400,7 +400,7 @@ Each line names what it ran on.
 |---|---|
 | [The independent check](../../testing/independent/README.md#the-runs) on `8b13f67`: eight runs, 89 faults, a million calls, at up to 0.6 of the peak | Five passed. **In groups of five on `brambleway`, both runs missed the 5 seconds after a power cut** (5.1 to 5.5 s), and the benchmark beside them never recovered. The machine was overloaded. In the outages one `conflict` was needless, and 939,452 buyers gave up. |
 | The same on `31f1aea`, on `small` at a light load: 40 faults, 462,000 calls (`tables` with seed 511, and `failures` with seeds 512 to 514) | Passed. The slowest outcome took 3.0 s. The runs under heavy load were not repeated. |
-| Simulator, `97ab23f`: 5,000 fresh runs of `rush`, 2,000 of `cold`, and 5,336 routine ones | **Three failed.** Two were requests that starved on a cold cache, and are fixed (`1539767`, `31f1aea`); more such cases are likely. In one [the check was wrong](../corrected-checks.md#a-coordinator-that-is-cut-off-from-the-leader). An earlier 5,000 of `rush` had found [an id that expired early](../outcomes-after-an-outage.md), which is fixed too. |
+| Simulator, `97ab23f`: 5,000 fresh runs of `rush`, 2,000 of `cold`, and 5,336 routine ones | **Three failed.** Two were requests that starved on a cold cache, and are fixed (`1539767`, `31f1aea`); more such cases are likely. In one [the check was wrong](../corrected-checks/31-a-coordinator-that-is-cut-off-from-the-leader.md). An earlier 5,000 of `rush` had found [an id that expired early](../outcomes-after-an-outage.md), which is fixed too. |
 | `31f1aea`: the lints, all tests, 10,668 fresh routine runs of the simulator, and 5,000 of `rush` | Passed. The planted bugs were not all run again. |
 | A leader whose peer traffic shares 8 Mbit/s, twenty times, at 0.3 of the peak on 8 cores (`8b13f67`) | Passed. The longest wait was 2.5 s. |
 | A decision leader given a twelfth of a core, twenty times, at the peak on 54 machines with 11 groups (`8b13f67`) | Passed. The longest wait was 1.1 s, and the oldest lock 0.7 s. |
@@ -416,7 +416,7 @@ The attacks, the reviewer's scripts and the runs on 54 machines used outside too
 
 | check | result |
 |---|---|
-| `.ci/run`, which includes 1,000 fresh seeds and 200 of overload | Passed, but for two cluster tests, which [were corrected](../corrected-checks.md#two-cluster-tests-that-failed-after-the-new-commit-path) and then passed. |
+| `.ci/run`, which includes 1,000 fresh seeds and 200 of overload | Passed, but for two cluster tests, which [were corrected](../corrected-checks/25-two-cluster-tests-that-failed-after-the-new-commit-path.md) and then passed. |
 | Simulator: 5,000 fresh routine seeds (20,001 runs), and 5,000 of overload (`rush`, 6,667 runs) | Passed on `b729e21`, before the last change to the commit path. After it, 400 and 200 more passed. Overload has as little as 0.4 s to spare. |
 | Simulator: every seed that is known to have failed | Passed. |
 | 142 planted bugs | All were caught on `b729e21`, and the 18 nearest to the last change again after it. A script made the edits, in place of `cargo xtask plant`. |
@@ -493,9 +493,9 @@ The check's own page has the runs on earlier commits, the lesser promises, and w
 | [200 random workloads](../searching-for-collapses.md) with a burst beyond capacity | `deac78f` | Every audit was clean. **53 failed**: 11 had an election without a fault, and 46 did not recover within 5 s. Four did both. |
 | Fourteen reproductions of defects in `b30e4a1`, written by an outside reviewer. They are not in this repository, so you cannot repeat them. | `deac78f`, `801a3fe` | On `deac78f`, 13 passed on a busy machine, where the one for a jam after an outage twice gave no verdict. All 14 are also reported to have passed there three times of three. On `801a3fe`, seven were run and passed. The one for the jam passed three times of three on a quiet 32-core machine, and **failed its one run on 8 cores**, where it wants 12. |
 | Chaos: 20 minutes on `medium` (seed 411) and 10 on `brambleway` (412) | `d891d09` | Passed, on a machine shared with other tests: 722 faults, 11.3 million calls, slowest recovery 1.5 s. |
-| 100,000 fresh simulator seeds | `d891d09` | **One failed**, by [a mistake in the check](../corrected-checks.md#a-takeover-after-the-deadline): it held a shard to the five seconds while the catalog waited for an operator. |
+| 100,000 fresh simulator seeds | `d891d09` | **One failed**, by [a mistake in the check](../corrected-checks/10-a-takeover-after-the-deadline.md): it held a shard to the five seconds while the catalog waited for an operator. |
 | 100,000 more, with the check corrected | `5e7faaf`, the same nodes | Passed. |
 | 86 planted bugs | `5e7faaf` | 85 were caught. `roll-call-not-awaited` was missed, and is caught by a script that `f0c7faf` adds. |
 | [Power loss, partitions and wrong clocks at peak load](../../docs/scaling.md#faults-at-peak-load), on 9 and 54 virtual machines | earlier ones; see there | Every audit was clean. |
 
-[The journal](../corrected-checks.md) lists the changes to tests, and who reviewed them.
+[The journal](../corrected-checks/README.md) lists the changes to tests, and who reviewed them.
