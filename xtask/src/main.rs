@@ -2,6 +2,8 @@
 
 mod compare;
 mod documents;
+mod explore;
+mod models;
 mod plant;
 mod python;
 mod search;
@@ -20,10 +22,14 @@ enum Task {
     Pytest(Rest),
     /// Run the scripts of the open bugs, and expect them to fail. Needs root
     KnownIssues(Rest),
-    /// Install what those tests need in .venv, or bring it up to date
+    /// Run every script in testing/defects on a release build. Needs root, and about an hour
+    Defects,
+    /// Install what the tests in Python need in .venv, or bring it up to date
     Setup,
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
     Sim(Rest),
+    /// Look for new bugs: run the simulator and the property tests on many fresh seeds
+    Explore,
     /// Break real processes under load: --seed N, --seconds N, --shape S
     Chaos(Rest),
     /// Look for collapses: run random workloads, each with a burst, on real processes
@@ -62,8 +68,13 @@ fn main() -> Result<()> {
             cargo("build --release -p ledgerline", &[])?;
             python::run_scripts(&rest.arguments)
         }
+        Task::Defects => {
+            cargo("build --release -p ledgerline", &[])?;
+            python::run_defects()
+        }
         Task::Setup => python::set_up(),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
+        Task::Explore => explore::run(),
         Task::Chaos(rest) => {
             cargo("build --release -p ledgerline", &[])?;
             cargo("run --release -p ledgerline-chaos --", &rest.arguments)
@@ -75,7 +86,8 @@ fn main() -> Result<()> {
             documents::lint(root())?;
             plant::lint(root())?;
             cargo("fmt --all --check", &[])?;
-            cargo("clippy --workspace --all-targets -- -D warnings", &[])?;
+            cargo("clippy --locked --workspace --all-targets -- -D warnings", &[])?;
+            models::lint(root())?;
             python::lint()
         }
     }

@@ -33,10 +33,18 @@ pub fn run_scripts(arguments: &[String]) -> Result<()> {
     if !set_up_for("scripts of the known issues")? {
         return Ok(());
     }
-    let binary = env::current_exe()?.with_file_name("../release/ledgerline").canonicalize()?;
     let mut pytest = Command::new(python());
-    pytest.env("LEDGERLINE_BINARY", binary);
+    pytest.env("LEDGERLINE_BINARY", release_binary()?);
     run(pytest.args(["-m", "pytest", "-m", "script", "-v"]).args(arguments), "")
+}
+
+/// Runs every bug's script, whether the bug is open or fixed, with the Python of `.venv`.
+pub fn run_defects() -> Result<()> {
+    ensure!(set_up_for("scripts of the defects")?, "no script was run");
+    let others = env::var_os("PATH").unwrap_or_default();
+    let path = [root().join(".venv/bin")].into_iter().chain(env::split_paths(&others));
+    let mut all = Command::new(root().join("testing/defects/all.sh"));
+    run(all.env("PATH", env::join_paths(path)?).env("LEDGERLINE", release_binary()?), "")
 }
 
 pub fn lint() -> Result<()> {
@@ -66,6 +74,10 @@ fn set_up_for(what: &str) -> Result<bool> {
 /// A copy of the requirements that were last installed in full.
 fn receipt() -> PathBuf {
     root().join(".venv/installed.txt")
+}
+
+fn release_binary() -> Result<PathBuf> {
+    Ok(env::current_exe()?.with_file_name("../release/ledgerline").canonicalize()?)
 }
 
 fn python() -> PathBuf {
