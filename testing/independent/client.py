@@ -26,6 +26,14 @@ def new_id(age_s=0):
     return str(uuid.UUID(bytes=bytes(raw)))
 
 
+def without_digits(found):
+    """Drops a string that spells the number beside it. A wrong one stays, and fails the checks."""
+    for name in ("balance", "amount", "value"):
+        if type(found.get(name)) is int and found.get(f"{name}_text") == str(found[name]):
+            del found[f"{name}_text"]
+    return found
+
+
 def hash_of(txn_id):
     """XXH3-64 of an id's 16 bytes, which chooses its decision group."""
     raw, word = uuid.UUID(txn_id).bytes, 2**64
@@ -123,7 +131,9 @@ class Client:
         else:
             self.idle[url].append((reader, writer))
         is_json = "json" in headers.get("content-type", "")
-        return status, json.loads(text) if is_json else {"text": text.decode()}
+        if not is_json:
+            return status, {"text": text.decode()}
+        return status, json.loads(text, object_hook=without_digits)
 
     async def call(self, kind, url, method, path, request, timeout_ms, token=None, **notes):
         sent = time.monotonic()

@@ -1,7 +1,8 @@
 //! A node's public face: HTTP/JSON and gRPC on one port.
 //!
 //! A connection comes in through `accept`, as a `stranger`. The `guard` has the `keyring` say who is
-//! calling, and checks that against the rule that `routes` has for the path. Each front (`http`,
+//! calling, and checks that against the rule that `routes` has for the path. Whatever
+//! the route would not honour is rejected by `inputs`. Each front (`http`,
 //! `grpc`) decodes a request into the model. The `Caller` checks it and splits it by shard, still on
 //! the API's threads, and the `channel` carries the plan to the node's own thread and the response
 //! back. Nothing here decides anything about a transaction.
@@ -16,6 +17,7 @@ mod channel;
 mod grpc;
 mod http;
 mod ids;
+mod inputs;
 mod latest;
 mod limits;
 mod routes;
@@ -43,7 +45,7 @@ pub use limits::accept::Port;
 
 /// The HTTP API's JSON, for tools that take it and print it.
 pub mod json {
-    pub use crate::http::requests::{commit, reads};
+    pub use crate::http::requests::{Draft, commit, reads};
     pub use crate::http::responses::{Outcome, ReadResults};
 }
 

@@ -1,4 +1,4 @@
-//! Every route of both fronts, each with what its caller needs.
+//! Every route of both fronts, each with what its caller needs and what it takes.
 //!
 //! The router is built from this one list, so no route can exist without a rule. The rule is
 //! checked before the request's body is read. Which stores a request may touch is checked later,
@@ -9,6 +9,7 @@ use axum::{Router, routing::MethodRouter};
 
 use crate::auth::caller::Need;
 use crate::auth::guard;
+use crate::inputs::{self, Takes};
 use crate::limits::uploads::Framing;
 use crate::{Api, grpc, http};
 
@@ -17,20 +18,35 @@ pub struct Route {
     /// `None` if anyone may call it. Such a route tells nothing about anyone's data.
     need: Option<Need>,
     framing: Framing,
+    takes: Takes,
     methods: MethodRouter<Api>,
 }
 
 impl Route {
     pub fn new(need: Need, path: impl Into<String>, methods: MethodRouter<Api>) -> Self {
-        Self { path: path.into(), need: Some(need), framing: Framing::Plain, methods }
+        Self { need: Some(need), ..Self::open(path, methods) }
     }
 
     pub fn open(path: impl Into<String>, methods: MethodRouter<Api>) -> Self {
-        Self { path: path.into(), need: None, framing: Framing::Plain, methods }
+        let (framing, takes) = (Framing::Plain, Takes::default());
+        Self { path: path.into(), need: None, framing, takes, methods }
     }
 
     pub fn framed(self, framing: Framing) -> Self {
-        Self { framing, ..self }
+        Self { framing, ..self.with_body() }
+    }
+
+    pub fn with_body(self) -> Self {
+        Self { takes: Takes { body: true, ..self.takes }, ..self }
+    }
+
+    pub fn with_query(self, query: &'static [&'static str]) -> Self {
+        Self { takes: Takes { query, ..self.takes }, ..self }
+    }
+
+    /// The handler must honour its [`HeaderId`](inputs::HeaderId).
+    pub fn with_id(self) -> Self {
+        Self { takes: Takes { id: true, ..self.takes }, ..self }
     }
 }
 
@@ -39,7 +55,9 @@ pub fn all(api: &Api) -> impl Iterator<Item = Route> {
 }
 
 pub fn router(api: Api) -> Router {
-    let router = all(&api).fold(Router::new(), |router, Route { path, need, framing, methods }| {
+    let router = all(&api).fold(Router::new(), |router, route| {
+        let Route { path, need, framing, takes, methods } = route;
+        let methods = methods.route_layer(from_fn_with_state(takes, inputs::check));
         let guarded = match need {
             Some(need) => {
                 methods.route_layer(from_fn_with_state((api.clone(), need, framing), guard::admit))

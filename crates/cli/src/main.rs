@@ -36,6 +36,8 @@ enum Command {
     Demo(demo::Args),
     Bench(bench::Args),
     Dev(dev::Args),
+    /// Print a fresh transaction id. Sent again under the same id, a transaction commits only once
+    Id,
     Send(send::Args),
     Read(read::Args),
     /// Show an id's outcome, changing nothing
@@ -76,6 +78,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Lookup(args) => return send::lookup(args),
         Command::Resolve(args) => return send::resolve(args),
         Command::Status(args) => return status::run(args),
+        Command::Id => send::print_new_id(),
         Command::Read(args) => read::run(args),
         Command::Locks(args) => locks::run(args),
         Command::Demo(args) => demo::run(args),

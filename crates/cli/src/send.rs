@@ -4,11 +4,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{fs, process::ExitCode};
 
-use anyhow::{Context, Result};
-use ledgerline_api::json::{self, Outcome};
+use anyhow::{Context, Result, ensure};
+use ledgerline_api::json::{Draft, Outcome};
 use ledgerline_client::{Error, Verdict};
 use ledgerline_local::note;
-use ledgerline_model::{Rejection, TxnId};
+use ledgerline_model::{Rejection, TxnId, limits};
 
 use crate::cluster::ClusterArg;
 
@@ -23,8 +23,11 @@ const EXIT_CODES: &str = "Exit codes:
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
 pub struct Args {
-    /// A body for POST /v1/transactions, or - for standard input. Without an id, it is given one
+    /// A body for POST /v1/transactions, or - for standard input
     file: PathBuf,
+    /// From `ledgerline id`. With no id here or in the file, each run is a new transaction
+    #[arg(long)]
+    id: Option<TxnId>,
     #[command(flatten)]
     common: Common,
 }
@@ -47,9 +50,18 @@ struct Common {
     json: bool,
 }
 
-pub fn run(Args { file, common }: Args) -> Result<ExitCode> {
-    let (transaction, timeout) = json::commit(read_file(&file)?.as_bytes())?;
-    let id = transaction.id;
+pub fn print_new_id() -> Result<()> {
+    Ok(writeln!(io::stdout(), "{}", TxnId::generate())?)
+}
+
+pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
+    let draft = Draft::read(read_file(&file)?.as_bytes())?;
+    if let (Some(given), Some(in_file)) = (id, draft.id) {
+        ensure!(given == in_file, "--id differs from the file's id, {in_file}");
+    }
+    let id = id.or(draft.id).unwrap_or_else(TxnId::generate);
+    let timeout = draft.timeout.unwrap_or(limits::TIMEOUT_DEFAULT);
+    let transaction = draft.under(id);
     let verdict = crate::block_on(async {
         let client = common.cluster.client()?.with_timeout(timeout);
         // Whoever interrupts the wait needs the id to learn what happened.

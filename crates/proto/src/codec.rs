@@ -5,13 +5,15 @@
 
 use std::marker::PhantomData;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use ledgerline_model::Invalid;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 use prost::{DecodeError, Message};
 use tonic::Status;
 use tonic::codec::{self, DecodeBuf};
 use tonic_prost::ProstEncoder;
+
+use crate::{Call, pb, unknown};
 
 /// More than any valid message has. In a request, only the outermost message has lists.
 const FIELDS: usize = 128 << 10;
@@ -25,6 +27,28 @@ pub fn decode<M: Message + Default>(bytes: impl Buf) -> Result<M, Invalid> {
     M::decode(bytes).map_err(malformed)
 }
 
+/// As [`decode`], but a field that is not known here is an error.
+pub fn decode_request<M: Message + Default>(bytes: impl Buf) -> Result<M, Invalid> {
+    unknown::rejecting(|| decode(bytes))
+}
+
+/// One message of a stream. A call with an unknown field loses its request, so it alone is rejected.
+pub fn decode_calls(bytes: Bytes) -> Result<Vec<Call>, Invalid> {
+    #[derive(Message)]
+    #[prost(prost_path = "crate::inline")]
+    struct Apart {
+        #[prost(bytes = "bytes", repeated, tag = "1")]
+        calls: Vec<Bytes>,
+    }
+    let alone = |call: Bytes| {
+        decode_request(call.clone()).or_else(|_| Ok(Call { request: None, ..decode(call)? }))
+    };
+    match decode_request(bytes.clone()) {
+        Ok(pb::Calls { calls }) => Ok(calls),
+        Err(_) => decode_request::<Apart>(bytes)?.calls.into_iter().map(alone).collect(),
+    }
+}
+
 fn count_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
     let mut count = 0;
     while !bytes.is_empty() {
@@ -35,16 +59,24 @@ fn count_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
     Ok(count)
 }
 
-/// What the generated services use.
-pub struct Codec<T, U>(PhantomData<(T, U)>);
+/// What the generated client uses.
+pub type Codec<T, U> = Coding<T, U, false>;
+/// What the generated server uses.
+pub type ServerCodec<T, U> = Coding<T, U, true>;
 
-impl<T, U> Default for Codec<T, U> {
+pub struct Coding<T, U, const SERVES: bool>(PhantomData<(T, U)>);
+
+impl<T, U, const SERVES: bool> Default for Coding<T, U, SERVES> {
     fn default() -> Self {
         Self(PhantomData)
     }
 }
 
-impl<T: Message + 'static, U: Message + Default + 'static> codec::Codec for Codec<T, U> {
+impl<T, U, const SERVES: bool> codec::Codec for Coding<T, U, SERVES>
+where
+    T: Message + 'static,
+    U: Message + Default + 'static,
+{
     type Encode = T;
     type Decode = U;
     type Encoder = ProstEncoder<T>;
@@ -59,13 +91,14 @@ impl<T: Message + 'static, U: Message + Default + 'static> codec::Codec for Code
     }
 }
 
-impl<T, U: Message + Default> codec::Decoder for Codec<T, U> {
+impl<T, U: Message + Default, const SERVES: bool> codec::Decoder for Coding<T, U, SERVES> {
     type Item = U;
     type Error = Status;
 
     /// A stream's earlier calls are under way, so the status must not read as "nothing changed".
     fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<U>, Status> {
-        decode(buffer).map(Some).map_err(|invalid| Status::internal(invalid.to_string()))
+        let message = if SERVES { decode_request(buffer) } else { decode(buffer) };
+        message.map(Some).map_err(|invalid| Status::internal(invalid.to_string()))
     }
 }
 

@@ -1,7 +1,8 @@
 //! `prost`, with the model's [`Text`] wherever it has a `String`.
 //!
 //! The generated code reaches `prost` through this module (see `build.rs`), so that a short string
-//! goes from the wire into the model without an allocation.
+//! goes from the wire into the model without an allocation. It also gets its rule for
+//! [unknown fields](crate::unknown) here.
 
 use ledgerline_model::Text;
 pub use prost::*;
@@ -16,6 +17,8 @@ pub mod alloc {
 
 pub mod encoding {
     pub use prost::encoding::*;
+
+    pub(crate) use crate::unknown::skip_field;
 
     pub mod string {
         use bytes::{Buf, BufMut};

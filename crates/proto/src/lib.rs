@@ -9,6 +9,7 @@ mod outcome;
 pub mod page;
 mod read;
 mod transaction;
+mod unknown;
 
 use bytes::Bytes;
 use ledgerline_model::{Invalid, Json, Text, limits};
@@ -37,6 +38,7 @@ pub const FRAME_BYTES: u32 = 16 << 10;
 /// A client thus encodes a request once however often it is sent, and a server decodes one
 /// request at a time, rejecting a malformed one without failing its neighbours.
 #[derive(Clone, PartialEq, prost::Message)]
+#[prost(prost_path = "crate::inline")]
 pub struct Call {
     #[prost(uint64, tag = "1")]
     pub tag: u64,
@@ -60,7 +62,7 @@ pub enum Encoded {
     Leaders(pb::Empty),
 }
 
-/// Protobuf cannot require a field, and drops a choice that it does not know.
+/// Protobuf cannot require a field, and a client skips a choice that it does not know.
 fn required<T>(field: &str, value: Option<T>) -> Result<T, Invalid> {
     value.ok_or_else(|| Invalid::new(field, "is missing, or of a kind that is not known here"))
 }

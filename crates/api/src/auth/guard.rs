@@ -69,14 +69,14 @@ pub async fn limit(mut request: Request, next: Next) -> Response {
 
 /// To answer before the body has arrived resets an HTTP/2 stream, and some clients, `curl` among
 /// them, then lose the answer. A body of unknown length may never end, so it is not waited for.
-async fn discard_if_small(body: Body) {
+pub async fn discard_if_small(body: Body) {
     if body.size_hint().exact().is_some_and(|bytes| bytes <= OPEN_BODY_BYTES as u64) {
         let _ = tokio::time::timeout(OPEN_BODY_TIMEOUT, read_small(body)).await;
     }
 }
 
 /// It copies each frame, since even a short one may share its buffer with much else.
-async fn read_small(mut body: Body) -> Result<Vec<u8>, Invalid> {
+pub async fn read_small(mut body: Body) -> Result<Vec<u8>, Invalid> {
     let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| Invalid::new("body", error.to_string()))?;
@@ -126,7 +126,7 @@ fn is_unmistakable(host: &str) -> bool {
     })
 }
 
-fn deny(request: &Request, denial: Denial) -> Response {
+pub fn deny(request: &Request, denial: Denial) -> Response {
     if is_grpc(request) {
         tonic::Status::from(denial).into_http()
     } else {
@@ -135,7 +135,7 @@ fn deny(request: &Request, denial: Denial) -> Response {
 }
 
 /// A JSON route takes any content type, so the path has its say too.
-fn is_grpc(request: &Request) -> bool {
+pub fn is_grpc(request: &Request) -> bool {
     let media_type = request.headers().get(CONTENT_TYPE);
     media_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"))
         && !request.uri().path().starts_with("/v1/")

@@ -17,6 +17,7 @@ use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
 use crate::auth::caller::{self, Caller, Denial, Need};
+use crate::inputs::HeaderId;
 use crate::limits::uploads::Framing;
 use crate::routes::Route;
 use crate::{Api, UNDECIDED, ids};
@@ -44,10 +45,10 @@ pub fn routes(api: &Api) -> Vec<Route> {
     let reflect = |version| format!("/grpc.reflection.{version}.ServerReflection/{{method}}");
     let questions = Framing::Stream(REFLECTION_BYTES);
     vec![
-        rpc(Data, "Commit"),
+        rpc(Data, "Commit").with_id(),
         rpc(Data, "Read"),
-        rpc(Member, "Lookup"),
-        rpc(Resolve, "Resolve"),
+        rpc(Member, "Lookup").with_id(),
+        rpc(Resolve, "Resolve").with_id(),
         // Each call on it is checked like the method of the same name.
         Route::new(Member, path("Stream"), post(stream::open))
             .framed(Framing::Stream(MESSAGE_BYTES)),
@@ -57,7 +58,8 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::open(
             "/grpc.health.v1.Health/{method}",
             post_service(HealthServer::new(api.clone())),
-        ),
+        )
+        .with_body(),
     ]
 }
 
@@ -66,7 +68,9 @@ impl Ledgerline for Api {
     type StreamStream = Empty<Result<pb::Replies, Status>>;
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
+        let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
         let (api, caller, mut request) = self.admit(request)?;
+        request.id = id;
         let mut timeout = timeout(request.timeout_ms).map_err(rejected)?;
         if request.id.is_empty() {
             let Some((date_ms, left)) = ids::await_date(&self.node, timeout).await else {
@@ -129,10 +133,18 @@ impl Api {
         request: tonic::Request<pb::IdRequest>,
         question: fn(&Caller, TxnId) -> Result<Request, Denial>,
     ) -> Served<pb::Outcome> {
-        let (api, caller, pb::IdRequest { id, timeout_ms }) = self.admit(request)?;
+        let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
+        let (api, caller, pb::IdRequest { timeout_ms, .. }) = self.admit(request)?;
         let question = question(&caller, TxnId::from_bytes(&id).map_err(rejected)?);
         outcome(id, api.call(question, timeout(timeout_ms).map_err(rejected)?).await)
     }
+}
+
+/// The id that is `named` in the message, or else in the metadata. It is empty if neither has one.
+fn id_of<T>(request: &tonic::Request<T>, named: &[u8]) -> Result<Vec<u8>, Invalid> {
+    let named = (!named.is_empty()).then(|| TxnId::from_bytes(named)).transpose()?;
+    let id = request.extensions().get::<HeaderId>().expect("every route has one").or(named)?;
+    Ok(id.map(|id| id.to_bytes().into()).unwrap_or_default())
 }
 
 /// A request that cannot be decoded reaches no method. Tonic answers it with `INTERNAL` or

@@ -20,8 +20,9 @@ use axum::{Extension, response, response::IntoResponse};
 use bytes::Bytes;
 use hyper::body::Frame;
 use ledgerline_model::{Invalid, Topology, TxnId};
+use ledgerline_proto::codec::{decode_calls, decode_request};
 use ledgerline_proto::pb::{self, reply};
-use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded, codec::decode};
+use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
 use ledgerline_protocol::{Request, Response, Unavailable};
 use prost::Message;
 use tokio::task::JoinSet;
@@ -112,7 +113,7 @@ impl Session {
             return Err(Status::unimplemented("compression is not supported"));
         }
         let malformed = |invalid: Invalid| Status::internal(invalid.to_string());
-        let pb::Calls { calls } = decode(message.slice(PREFIX_BYTES..)).map_err(malformed)?;
+        let calls = decode_calls(message.slice(PREFIX_BYTES..)).map_err(malformed)?;
         if calls.len() > BATCH_CALLS {
             // Earlier calls are under way, so this must not read as "nothing was changed".
             let invalid = Invalid::too_large("calls", BATCH_CALLS, "elements");
@@ -286,22 +287,29 @@ fn trailers(status: &Status) -> Frame<Bytes> {
 }
 
 pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Denial> {
-    let id = |bytes: Bytes| TxnId::from_bytes(&decode::<pb::IdRequest>(&bytes[..])?.id);
-    let request = match call.request {
+    let ask = |bytes: Bytes, question: fn(&Caller, TxnId) -> Result<Request, Denial>| {
+        let pb::IdRequest { id, timeout_ms } = decode_request(&bytes[..])?;
+        Ok::<_, Denial>((timeout_ms, question(caller, TxnId::from_bytes(&id)?)?))
+    };
+    let (own_ms, request) = match call.request {
         Some(Encoded::Commit(bytes)) => {
-            caller.commit(topology, &decode::<pb::CommitRequest>(&bytes[..])?.try_into()?)
+            let commit: pb::CommitRequest = decode_request(&bytes[..])?;
+            (commit.timeout_ms, caller.commit(topology, &commit.try_into()?)?)
         }
         Some(Encoded::Read(bytes)) => {
-            caller.read(topology, &decode::<pb::ReadRequest>(&bytes[..])?.try_into()?)
+            let read: pb::ReadRequest = decode_request(&bytes[..])?;
+            (read.timeout_ms, caller.read(topology, &read.try_into()?)?)
         }
-        Some(Encoded::Lookup(bytes)) => caller.lookup(id(bytes)?),
-        Some(Encoded::Resolve(bytes)) => caller.resolve(id(bytes)?),
-        Some(Encoded::Leaders(_)) => Ok(Request::Leaders),
+        Some(Encoded::Lookup(bytes)) => ask(bytes, Caller::lookup)?,
+        Some(Encoded::Resolve(bytes)) => ask(bytes, Caller::resolve)?,
+        Some(Encoded::Leaders(_)) => (0, Request::Leaders),
         None => {
-            Err(Invalid::new("request", "is missing, or of a kind that is not known here").into())
+            let problem = "is missing, or its call has a field that is not known to this server";
+            return Err(Invalid::new("request", problem).into());
         }
     };
-    Ok(Letter::new(call.tag, request?, timeout(call.timeout_ms)?))
+    let timeout_ms = if call.timeout_ms > 0 { call.timeout_ms } else { own_ms };
+    Ok(Letter::new(call.tag, request, timeout(timeout_ms)?))
 }
 
 fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {

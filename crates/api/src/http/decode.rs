@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, convert::Infallible, fmt, iter, str::FromStr, time::Duration};
 
-use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
-use axum::http::{StatusCode, Uri, request::Parts};
+use axum::extract::{FromRequest, FromRequestParts, Path, Request};
+use axum::http::{HeaderMap, StatusCode, Uri, header::CONTENT_TYPE, request::Parts};
 use http_body_util::BodyExt;
-use ledgerline_model::{Invalid, Rejection, limits};
+use ledgerline_model::{Invalid, Rejection, TxnId, limits};
 use serde::de::value::{MapAccessDeserializer, MapDeserializer};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -19,10 +19,13 @@ use tonic::{Code, Status};
 use super::Problem;
 use crate::Api;
 use crate::auth::caller;
+use crate::inputs::{self, HeaderId};
 
 /// An oversized body is read up to this much and thrown away. Closing the connection on a client
 /// that is still writing would lose the response that tells it why.
 const DISCARDED_BYTES: usize = 8 * limits::REQUEST_BYTES;
+/// Windows puts it at the start of a file, which `curl -d @FILE` then sends.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// No object of the API has nearly as many.
 const FIELDS: usize = 32;
 /// An error quotes the input, which may be huge.
@@ -37,14 +40,15 @@ impl FromRequestParts<Api> for Api {
     }
 }
 
-/// A request's body, whatever its `Content-Type` claims.
+/// A request's body, which is in UTF-8. Its media type does not matter, since `curl -d` calls it a form.
 pub struct Body(pub Vec<u8>);
 
 impl<S: Sync> FromRequest<S> for Body {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        let (mut body, mut kept, mut length) = (request.into_body(), Vec::new(), 0);
+        let (Parts { headers, .. }, mut body) = request.into_parts();
+        let (mut kept, mut length) = (Vec::new(), 0);
         while length <= DISCARDED_BYTES
             && let Some(frame) = body.frame().await
         {
@@ -58,8 +62,27 @@ impl<S: Sync> FromRequest<S> for Body {
         if length > limits::REQUEST_BYTES {
             return Err(Invalid::too_large("body", limits::REQUEST_BYTES, "bytes").into());
         }
+        if kept.starts_with(BYTE_ORDER_MARK) {
+            kept.drain(..BYTE_ORDER_MARK.len());
+        }
+        if !is_utf_8(&kept, &headers) {
+            let problem = "must be JSON in UTF-8, and not compressed";
+            return Err(Problem::unreadable(Invalid::new("body", problem)));
+        }
         Ok(Self(kept))
     }
+}
+
+/// Some libraries declare Latin-1 unasked, which does no harm while the text is ASCII. JSON in UTF-16
+/// has a zero among its first two bytes.
+fn is_utf_8(body: &[u8], headers: &HeaderMap) -> bool {
+    let declares_another = || {
+        let media_type = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
+        let media_type = media_type.unwrap_or_default().to_ascii_lowercase().replace('-', "");
+        media_type.split_once("charset=").is_some_and(|(_, name)| !name.contains("utf8"))
+    };
+    let is_wide = body.iter().take(2).any(|&byte| byte == 0);
+    !is_wide && (body.is_ascii() || str::from_utf8(body).is_ok() && !declares_another())
 }
 
 fn interrupted(error: axum::Error) -> Problem {
@@ -84,6 +107,19 @@ impl<S: Send + Sync> FromRequestParts<S> for Segment {
     }
 }
 
+/// The transaction id in a path.
+pub struct PathId(pub TxnId);
+
+impl<S: Send + Sync> FromRequestParts<S> for PathId {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let id = Segment::from_request_parts(parts, state).await?.0.parse()?;
+        parts.extensions.get::<HeaderId>().expect("every route has one").or(Some(id))?;
+        Ok(Self(id))
+    }
+}
+
 /// From `?timeout_ms=`.
 pub struct Timeout(pub Duration);
 
@@ -103,16 +139,10 @@ pub fn flag_in_query(uri: &Uri, name: &str) -> Result<bool, Invalid> {
     Ok(in_query(uri, name, "must be true or false")?.unwrap_or(false))
 }
 
-fn in_query<T: FromStr>(uri: &Uri, name: &str, rule: &str) -> Result<Option<T>, Invalid> {
-    let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri)
-        .map_err(|error| Invalid::new("query", error.body_text()))?;
-    match &pairs[..] {
-        [] => Ok(None),
-        [(given, value)] if given == name => {
-            value.parse().map(Some).map_err(|_| Invalid::new(name, rule))
-        }
-        _ => Err(Invalid::new("query", format!("may have `{name}` once, and nothing else"))),
-    }
+/// The route must list the name, [with its others](crate::routes::Route::with_query).
+pub fn in_query<T: FromStr>(uri: &Uri, name: &str, rule: &str) -> Result<Option<T>, Invalid> {
+    let given = inputs::parameters(uri)?.into_iter().find(|(given, _)| given == name);
+    given.map(|(_, value)| value.parse().map_err(|_| Invalid::new(name, rule))).transpose()
 }
 
 /// Reads a body, which must be one JSON object.

@@ -2,6 +2,7 @@
 
 mod console;
 mod decode;
+mod integer;
 mod metrics;
 mod openapi;
 mod operate;
@@ -17,16 +18,18 @@ use axum::extract::{Extension, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router, http::StatusCode, response::IntoResponse};
 use axum::{body::Bytes, http::header::CONTENT_TYPE};
-use ledgerline_model::{Invalid, TxnId};
+use ledgerline_model::{Invalid, TxnId, limits};
 use ledgerline_protocol::Response;
 
 use crate::auth::caller::{Caller, Need};
+use crate::inputs::HeaderId;
 use crate::limits::answers;
 use crate::routes::Route;
 use crate::{Api, UNDECIDED, ids};
 pub use console::Console;
-use decode::{Body, Segment, Timeout};
+use decode::{Body, PathId, Timeout};
 pub use problem::Problem;
+use requests::Draft;
 use responses::{Outcome, ReadResults};
 
 pub fn routes(api: &Api) -> Vec<Route> {
@@ -36,10 +39,11 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::open("/readyz", get(operate::readyz)),
         Route::new(Metrics, "/metrics", get(metrics::metrics)),
         Route::new(Monitor, "/v1/node", get(operate::node)),
-        Route::new(Monitor, "/v1/node/locks", get(operate::node_locks)),
+        Route::new(Monitor, "/v1/node/locks", get(operate::node_locks)).with_query(&["limit"]),
         Route::new(Admin, "/v1/node/drain", post(operate::drain)),
         Route::new(Admin, "/v1/node/groups/{group}/bootstrap", post(operate::bootstrap)),
-        Route::new(Admin, "/v1/node/groups/{group}/vouch", post(operate::vouch)),
+        Route::new(Admin, "/v1/node/groups/{group}/vouch", post(operate::vouch))
+            .with_query(&["accept_loss"]),
         Route::new(Admin, "/v1/node/groups/{group}/vouch-rebooted", post(operate::vouch_rebooted)),
         Route::new(Admin, "/v1/node/groups/{group}/vouch-torn", post(operate::vouch_torn)),
         Route::new(Admin, "/v1/node/groups/{group}/digest", get(operate::digest)),
@@ -51,14 +55,18 @@ pub fn routes(api: &Api) -> Vec<Route> {
         routes.extend(console::page());
         routes.extend([
             Route::open("/openapi.json", get(async || document)),
-            Route::new(Data, "/v1/transactions", post(commit)),
-            Route::new(Member, "/v1/transactions/{id}", get(lookup)),
-            Route::new(Resolve, "/v1/transactions/{id}/resolve", post(resolve)),
-            Route::new(Data, "/v1/reads", post(read)),
+            Route::new(Data, "/v1/transactions", post(commit)).with_body().with_id(),
+            Route::new(Member, "/v1/transactions/{id}", get(lookup))
+                .with_query(&["timeout_ms"])
+                .with_id(),
+            Route::new(Resolve, "/v1/transactions/{id}/resolve", post(resolve))
+                .with_query(&["timeout_ms"])
+                .with_id(),
+            Route::new(Data, "/v1/reads", post(read)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
-            Route::new(Monitor, "/v1/locks", get(operate::locks)),
+            Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),
             Route::new(Monitor, "/v1/overview", get(console::overview)),
-            Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)),
+            Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),
             Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),
         ]);
     }
@@ -86,7 +94,8 @@ type Told = Result<(StatusCode, Json<Outcome>), Problem>;
 ///
 /// All of its operations take effect, in order, or none. The same id and content always get the
 /// same outcome. After `unknown`, send it again under the same id, or resolve the id.
-#[utoipa::path(post, path = "/v1/transactions", request_body = requests::Commit, responses(
+#[utoipa::path(post, path = "/v1/transactions", request_body = requests::Commit,
+    params(openapi::IdempotencyKey), responses(
     (status = 200, description = "Committed. Final.", body = Outcome),
     (status = 409, description = "Aborted. Final.", body = Outcome),
     (status = 503, description = "Unknown: too many requests are in flight.", body = Outcome),
@@ -95,6 +104,7 @@ type Told = Result<(StatusCode, Json<Outcome>), Problem>;
 async fn commit(
     api: Api,
     Extension(caller): Extension<Caller>,
+    Extension(header): Extension<HeaderId>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let (bytes, body, mut patience) = (body.0.len(), Arc::new(body), Duration::MAX);
@@ -102,12 +112,11 @@ async fn commit(
         let (topology, ids, date_ms) = (api.topology.clone(), api.ids.clone(), api.node.date_ms());
         let (text, caller) = (body.clone(), caller.clone());
         let decode = move || {
-            let new_id = || date_ms.map(|it| ids.draw(it));
-            let (transaction, timeout) = requests::commit_with(&text.0, new_id)?;
-            Ok::<_, Invalid>((
-                transaction.map(|it| (it.id, caller.commit(&topology, &it))),
-                timeout,
-            ))
+            let draft = Draft::read(&text.0)?;
+            let id = header.or(draft.id)?.or_else(|| date_ms.map(|it| ids.draw(it)));
+            let timeout = draft.timeout.unwrap_or(limits::TIMEOUT_DEFAULT);
+            let planned = id.map(|id| (id, caller.commit(&topology, &draft.under(id))));
+            Ok::<_, Invalid>((planned, timeout))
         };
         match api.costly.decode(bytes, decode).await?? {
             (Some((id, plan)), timeout) => {
@@ -133,8 +142,7 @@ async fn commit(
     (status = 503, description = "Too many requests are in flight.", body = Outcome),
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
 ))]
-async fn lookup(api: Api, caller: Extension<Caller>, id: Segment, timeout: Timeout) -> Told {
-    let id = id.0.parse()?;
+async fn lookup(api: Api, caller: Extension<Caller>, PathId(id): PathId, timeout: Timeout) -> Told {
     tell(id, api.call(caller.lookup(id), timeout.0).await, StatusCode::OK)
 }
 
@@ -147,8 +155,7 @@ async fn lookup(api: Api, caller: Extension<Caller>, id: Segment, timeout: Timeo
     (status = 503, description = "Too many requests are in flight.", body = Outcome),
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
 ))]
-async fn resolve(api: Api, caller: Extension<Caller>, id: Segment, wait: Timeout) -> Told {
-    let id = id.0.parse()?;
+async fn resolve(api: Api, caller: Extension<Caller>, PathId(id): PathId, wait: Timeout) -> Told {
     tell(id, api.call(caller.resolve(id), wait.0).await, StatusCode::OK)
 }
 

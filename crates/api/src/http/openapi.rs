@@ -39,15 +39,17 @@ use super::{metrics, operate, problem, tokens};
 struct Generated;
 
 /// What any call under `/v1` may answer, besides what its handler lists.
-const PROBLEMS: [(&str, &str); 10] = [
+const PROBLEMS: [(&str, &str); 12] = [
     ("400", "Bad input. `field` says where."),
     ("401", "The token is missing, revoked or unknown."),
     ("403", "The token lacks a permission, which `detail` names."),
     ("408", "The body took too long to arrive. Send it again."),
     ("410", "The id or the snapshot has expired."),
     ("413", "The request, or its `field`, is too large."),
+    ("414", "The path and the query are too long."),
+    ("415", "The body is compressed, or is not in UTF-8."),
     ("422", "The id was already used for a transaction with other content."),
-    ("429", "There is no room for so large a request just now. Send it again."),
+    ("429", "There is no room for the request just now. Send it again."),
     ("503", "Too many requests are in flight."),
     ("504", "No answer came before the timeout."),
 ];
@@ -87,7 +89,7 @@ fn add_problems(path: &str, responses: &mut Value) {
     for (status, description) in PROBLEMS {
         let possible = match status {
             "410" => path.starts_with("/v1/transactions") || path == "/v1/reads",
-            "408" | "413" | "429" => path == "/v1/transactions" || path == "/v1/reads",
+            "408" | "413" => path == "/v1/transactions" || path == "/v1/reads",
             "422" => path == "/v1/transactions",
             _ => true,
         };
@@ -111,6 +113,15 @@ fn members(object: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
 #[expect(dead_code, reason = "only described")]
 pub struct Timeout {
     timeout_ms: Option<schemas::TimeoutMs>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "only described")]
+pub struct IdempotencyKey {
+    /// Another place for the transaction's `id`. If both are given, they must be equal.
+    #[param(rename = "Idempotency-Key", nullable = false)]
+    key: Option<String>,
 }
 
 /// Descriptions of the model's types, which know nothing of OpenAPI.

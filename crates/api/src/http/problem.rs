@@ -30,6 +30,12 @@ impl Problem {
         let (title, detail) = (status.canonical_reason().unwrap_or_default(), detail.to_string());
         Self { r#type: "about:blank", title, status: status.as_u16(), detail, field: None }
     }
+
+    /// The body is in an encoding that the server does not read.
+    pub fn unreadable(invalid: Invalid) -> Self {
+        let problem = Self::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, &invalid);
+        Self { field: Some(invalid.field), ..problem }
+    }
 }
 
 pub fn status_of(cause: Unavailable) -> StatusCode {

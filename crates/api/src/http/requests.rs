@@ -11,27 +11,41 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{decode, openapi::schemas};
+use super::{decode, integer::Integer, openapi::schemas};
 use crate::auth::caller;
 
 const OPS: (&str, usize) = ("ops", limits::OPS);
 const READS: (&str, usize) = ("reads", limits::READS);
 
+/// A request without an id is given a new one.
 pub fn commit(body: &[u8]) -> Result<(Transaction, Duration), Invalid> {
-    let (transaction, timeout) = commit_with(body, || Some(TxnId::generate()))?;
-    Ok((transaction.expect("it has been given an id"), timeout))
+    let draft = Draft::read(body)?;
+    let (id, timeout) = (draft.id.unwrap_or_else(TxnId::generate), draft.timeout);
+    Ok((draft.under(id), timeout.unwrap_or(limits::TIMEOUT_DEFAULT)))
 }
 
-/// `new_id` is for a request that has none. If that gives none either, there is no transaction.
-pub fn commit_with(
-    body: &[u8],
-    new_id: impl FnOnce() -> Option<TxnId>,
-) -> Result<(Option<Transaction>, Duration), Invalid> {
-    let Commit { id, timeout_ms, ops, snapshot, reads, conditions_first } = decode::object(body)?;
-    let ops = decode::list(OPS, &ops, Op::into_model)?;
-    let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
-    let basis = Basis::of(snapshot, reads, conditions_first.unwrap_or(false))?;
-    Ok((id.or_else(new_id).map(|id| Transaction { id, ops, basis }), caller::timeout(timeout_ms)?))
+/// A transaction as its JSON has it. The id and the timeout may come from elsewhere.
+pub struct Draft {
+    pub id: Option<TxnId>,
+    pub timeout: Option<Duration>,
+    ops: Vec<model::Op>,
+    basis: Option<Basis>,
+}
+
+impl Draft {
+    pub fn read(body: &[u8]) -> Result<Self, Invalid> {
+        let Commit { id, timeout_ms, ops, snapshot, reads, conditions_first } =
+            decode::object(body)?;
+        let ops = decode::list(OPS, &ops, Op::into_model)?;
+        let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
+        let basis = Basis::of(snapshot, reads, conditions_first.unwrap_or(false))?;
+        let timeout = timeout_ms.map(|ms| caller::timeout(Some(ms))).transpose()?;
+        Ok(Self { id, timeout, ops, basis })
+    }
+
+    pub fn under(self, id: TxnId) -> Transaction {
+        Transaction { id, ops: self.ops, basis: self.basis }
+    }
 }
 
 pub fn reads(body: &[u8]) -> Result<(ReadRequest, Duration), Invalid> {
@@ -43,7 +57,7 @@ pub fn reads(body: &[u8]) -> Result<(ReadRequest, Duration), Invalid> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Commit<'a> {
-    /// Without one the server makes it, and the request is not safe to send again.
+    /// Without one, here or in `Idempotency-Key`, the server makes it, and a resend would commit again.
     #[schema(value_type = Option<schemas::Id>)]
     id: Option<TxnId>,
     #[schema(value_type = Option<schemas::TimeoutMs>)]
@@ -92,24 +106,17 @@ pub enum Op {
         store: String,
         partition: Name,
         key: Name,
-        delta: i64,
-        min: Option<i64>,
-        max: Option<i64>,
+        delta: Integer,
+        min: Option<Integer>,
+        max: Option<Integer>,
         r#if: Option<Condition>,
     },
     /// Money enters the ledger from accounts that may overdraw.
     #[serde(rename = "ledger.open")]
     LedgerOpen { store: String, account: Name, overdraft: Option<bool> },
-    /// Appends one entry to each account.
+    /// Appends one entry to each account. The amount is positive.
     #[serde(rename = "ledger.transfer")]
-    LedgerTransfer {
-        store: String,
-        from: Name,
-        to: Name,
-        #[schema(minimum = 1)]
-        amount: i64,
-        memo: Option<String>,
-    },
+    LedgerTransfer { store: String, from: Name, to: Name, amount: Integer, memo: Option<String> },
     #[serde(rename = "doc.put")]
     DocPut { store: String, partition: Name, key: Name, body: Document, r#if: Option<Condition> },
     /// Applies an RFC 7396 merge patch. Patching a missing document creates it.
@@ -158,6 +165,8 @@ pub enum Condition {
     Present,
     /// A string or a counter in a key-value store, any value in a document store.
     Equals(Document),
+    /// As `equals` with a number, but a string too means a counter.
+    EqualsCounter(Integer),
     #[schema(value_type = schemas::Timestamp)]
     Version(Timestamp),
 }
@@ -189,14 +198,21 @@ impl Op {
             Self::KvCheck { store, partition, key, r#if } => {
                 (store, kv_op(partition, key, kv::Change::Check, r#if)?)
             }
-            Self::KvAdd { store, partition, key, delta, min, max, r#if } => {
+            Self::KvAdd { store, partition, key, delta: Integer(delta), min, max, r#if } => {
+                let [min, max] = [min, max].map(|bound| bound.map(|it| it.0));
                 (store, kv_op(partition, key, kv::Change::Add { delta, min, max }, r#if)?)
             }
             Self::LedgerOpen { store, account: Name(account), overdraft } => {
                 let overdraft = overdraft.unwrap_or(false);
                 (store, Action::Ledger(ledger::Op::Open { account, overdraft }))
             }
-            Self::LedgerTransfer { store, from: Name(from), to: Name(to), amount, memo } => {
+            Self::LedgerTransfer {
+                store,
+                from: Name(from),
+                to: Name(to),
+                amount: Integer(amount),
+                memo,
+            } => {
                 let memo = memo.map(Text::from);
                 (store, Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }))
             }
@@ -223,7 +239,8 @@ fn kv_op(
     change: kv::Change,
     condition: Option<Condition>,
 ) -> Result<Action, Invalid> {
-    let condition = condition.map(|given| given.into_model(Document::kv_value)).transpose()?;
+    let convert = |given: Condition| given.into_model(Document::kv_value, Some(kv::Value::Counter));
+    let condition = condition.map(convert).transpose()?;
     Ok(Action::Kv(kv::Op { partition, key, change, condition }))
 }
 
@@ -234,7 +251,7 @@ fn doc_op(
     condition: Option<Condition>,
 ) -> Result<Action, Invalid> {
     let condition =
-        condition.map(|given| given.into_model(|body, _| Ok(body.into()))).transpose()?;
+        condition.map(|given| given.into_model(|body, _| Ok(body.into()), None)).transpose()?;
     Ok(Action::Doc(doc::Op { partition, key, change, condition }))
 }
 
@@ -275,11 +292,16 @@ impl Condition {
     fn into_model<V>(
         self,
         value_of: fn(Document, &str) -> Result<V, Invalid>,
+        counter: Option<fn(i64) -> V>,
     ) -> Result<model::Condition<V>, Invalid> {
         Ok(match self {
             Self::Absent => model::Condition::Absent,
             Self::Present => model::Condition::Present,
             Self::Equals(value) => model::Condition::Equals(value_of(value, "if.equals")?),
+            Self::EqualsCounter(Integer(count)) => {
+                let no_counters = || Invalid::new("if.equals_counter", "is only for keys");
+                model::Condition::Equals(counter.ok_or_else(no_counters)?(count))
+            }
             Self::Version(version) => model::Condition::Version(version),
         })
     }

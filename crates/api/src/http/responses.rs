@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{openapi::schemas, requests::Document};
+use super::{integer::Digits, openapi::schemas, requests::Document};
 
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
@@ -53,6 +53,9 @@ enum ReadResult {
     Value {
         #[schema(required)]
         value: Option<KvValue>,
+        /// Only for a counter.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        value_text: Option<Digits>,
         #[schema(value_type = Option<schemas::Timestamp>, required)]
         version: Option<Timestamp>,
     },
@@ -67,6 +70,8 @@ enum ReadResult {
     Balance {
         #[schema(required)]
         balance: Option<i64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        balance_text: Option<Digits>,
     },
     /// Of `kv.scan`, `doc.scan` and `ledger.entries`.
     Page {
@@ -83,6 +88,9 @@ enum Item {
     Value {
         key: String,
         value: KvValue,
+        /// Only for a counter.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        value_text: Option<Digits>,
         #[schema(value_type = schemas::Timestamp)]
         version: Timestamp,
     },
@@ -99,6 +107,7 @@ enum Item {
         timestamp: Timestamp,
         /// Negative for a debit.
         amount: i64,
+        amount_text: Digits,
         counterparty: String,
         memo: Option<String>,
     },
@@ -121,14 +130,17 @@ impl From<Answer> for ReadResult {
     fn from(answer: Answer) -> Self {
         match answer {
             Answer::Value(found) => {
+                let value_text = found.as_ref().and_then(|it| digits(&it.value));
                 let (value, version) = found.map(|it| (it.value.into(), it.version)).unzip();
-                Self::Value { value, version }
+                Self::Value { value, value_text, version }
             }
             Answer::Document(found) => {
                 let (body, version) = found.map(|it| (it.value.into(), it.version)).unzip();
                 Self::Document { body, version }
             }
-            Answer::Balance(balance) => Self::Balance { balance },
+            Answer::Balance(balance) => {
+                Self::Balance { balance, balance_text: balance.map(Digits) }
+            }
             Answer::Values(page) => page.into(),
             Answer::Documents(page) => page.into(),
             Answer::Entries(page) => page.into(),
@@ -145,7 +157,7 @@ impl<T: Into<Item>> From<Page<T>> for ReadResult {
 
 impl From<kv::Item> for Item {
     fn from(kv::Item { key, value, version }: kv::Item) -> Self {
-        Self::Value { key: key.into(), value: value.into(), version }
+        Self::Value { key: key.into(), value_text: digits(&value), value: value.into(), version }
     }
 }
 
@@ -159,8 +171,19 @@ impl From<ledger::Entry> for Item {
     fn from(entry: ledger::Entry) -> Self {
         let ledger::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
         let (counterparty, memo) = (counterparty.into(), memo.map(Into::into));
-        Self::Entry { transaction, timestamp, amount, counterparty, memo }
+        Self::Entry {
+            transaction,
+            timestamp,
+            amount,
+            amount_text: Digits(amount),
+            counterparty,
+            memo,
+        }
     }
+}
+
+fn digits(value: &kv::Value) -> Option<Digits> {
+    if let kv::Value::Counter(count) = *value { Some(Digits(count)) } else { None }
 }
 
 impl From<kv::Value> for KvValue {

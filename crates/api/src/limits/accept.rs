@@ -32,7 +32,7 @@ use crate::limits::batched::Batched;
 use crate::limits::frames::SLOTS;
 use crate::limits::held::holding;
 use crate::limits::shares::Shares;
-use crate::limits::stranger::{Sipped, Standing};
+use crate::limits::stranger::{Sipped, Standing, refusal};
 use crate::limits::unread::{Received, UNREAD_BYTES};
 use crate::{Api, router};
 
@@ -275,7 +275,7 @@ impl Door {
         };
         let place = match standing.admit(&mut request, &self.calls) {
             Ok(place) => Arc::new(place),
-            Err(status) => return ready(status.into_response()).boxed(),
+            Err(status) => return ready(refusal(status).into_response()).boxed(),
         };
         request.extensions_mut().insert(standing.inflow.clone());
         request.extensions_mut().insert(standing.excess.clone());

@@ -11,13 +11,14 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::{io, io::IoSlice, mem, pin::Pin};
 
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Request, StatusCode};
-use ledgerline_security::APP_HEADER;
+use axum::http::{Request, StatusCode};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use crate::auth::lease::Lease;
+use crate::http::Problem;
+use crate::inputs;
 use crate::limits::batched::Excess;
 use crate::limits::frames::{Frames, LOAN, Slots, are_ample};
 use crate::limits::shares::Place;
@@ -29,17 +30,6 @@ const OPEN_REQUESTS: usize = 8;
 const SIP_BYTES: usize = 1_024;
 /// The longest URI, and the most that is kept of a header's value. A host name has up to 253 bytes.
 const FIELD_BYTES: usize = 512;
-/// All that the guards and the routes look at.
-const KEPT_HEADERS: [&str; 8] = [
-    "authorization",
-    "content-type",
-    "grpc-encoding",
-    "host",
-    "origin",
-    "sec-fetch-dest",
-    "sec-fetch-site",
-    APP_HEADER,
-];
 
 /// Whether one connection is still a stranger, and what it has open as one.
 pub struct Standing {
@@ -113,16 +103,21 @@ impl Standing {
             place = place.or_else(|_| shared.clone().try_acquire_owned());
         }
         let place = place.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-        // Copies, since even a short value may share its buffer with a whole frame.
+        // A copy, since even a short one may share its buffer with a whole frame.
         let uri = Some(request.uri().to_string()).filter(|uri| uri.len() <= FIELD_BYTES);
         *request.uri_mut() = uri.and_then(|it| it.parse().ok()).ok_or(StatusCode::URI_TOO_LONG)?;
-        let kept = KEPT_HEADERS.into_iter().filter_map(|name| {
-            let value = request.headers().get(name)?.as_bytes();
-            let value = HeaderValue::from_bytes(&value[..value.len().min(FIELD_BYTES)]).ok()?;
-            Some((HeaderName::from_static(name), value))
-        });
-        *request.headers_mut() = HeaderMap::from_iter(kept);
+        inputs::sift(request, FIELD_BYTES);
         Ok(place)
+    }
+}
+
+/// Says what to change, for a status that [`Standing::admit`] gave.
+pub fn refusal(status: StatusCode) -> Problem {
+    match status {
+        StatusCode::URI_TOO_LONG => {
+            Problem::new(status, format!("the path and the query may have {FIELD_BYTES} bytes"))
+        }
+        _ => Problem::new(status, "too many requests are open at once: send it again"),
     }
 }
 

@@ -157,6 +157,10 @@ impl Metered {
         match self.framing {
             _ if kept.is_empty() => Ok(None),
             Framing::Stream(_) => Err(Status::internal("the stream ends within a message")),
+            // The gRPC library would act on the first, and drop the rest.
+            Framing::Call if length_of(&kept).is_some_and(|first| first < kept.len()) => {
+                Err(Status::invalid_argument("request: this call takes only one message"))
+            }
             _ => Ok(Some(kept.into())),
         }
     }

@@ -4,6 +4,7 @@ mod access;
 mod content;
 mod crowds;
 mod holding;
+mod inputs;
 mod revocation;
 mod trust;
 

@@ -89,7 +89,7 @@ async fn read_shows_each_type_of_store_and_no_control_characters() {
 
     let reads = json!({"reads": [{"op": "ledger.balance", "store": "payments", "account": "ada"}]});
     let results = parsed(ledgerline(&cluster, "read --file - --json", &reads, 0));
-    assert_eq!(results["results"], json!([{"balance": 70}]));
+    assert_eq!(results["results"], json!([{"balance": 70, "balance_text": "70"}]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -179,16 +179,16 @@ async fn accounts_and_transfers() {
     http.aborts(&[pay("nobody", "ann", 1)], "unknown_account");
     http.aborts(&[pay("bank", "ann", i64::MAX)], "out_of_bounds");
     assert_eq!(http.read(get("seat"))["value"], Value::Null);
-    let balances = [json!(-100), json!(50), json!(50), json!(null)];
     assert_eq!(
-        ["bank", "ann", "bob", "nobody"].map(balance),
-        balances.map(|b| json!({"balance": b}))
+        ["bank", "ann", "bob"].map(balance),
+        [-100, 50, 50].map(|b| json!({"balance": b, "balance_text": b.to_string()}))
     );
+    assert_eq!(balance("nobody"), json!({"balance": null}));
 
     let entries = op("ledger.entries", json!({"account": "ann", "limit": 1}));
     let first = json!({
         "transaction": funded["id"], "timestamp": funded["timestamp"],
-        "amount": 100, "counterparty": "bank", "memo": "why",
+        "amount": 100, "amount_text": "100", "counterparty": "bank", "memo": "why",
     });
     assert_eq!(http.read(entries.clone())["items"], json!([first]));
     assert_eq!(http.all(entries, "amount"), json!([100, -30, -20]));

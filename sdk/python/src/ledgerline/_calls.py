@@ -130,7 +130,8 @@ class Cluster:
         ca_file: str | os.PathLike[str] | None,
         timeout: float,
     ) -> None:
-        urls = urls or os.environ.get("LEDGERLINE_URLS") or os.environ.get("LEDGERLINE_URL")
+        if urls is None:
+            urls = os.environ.get("LEDGERLINE_URLS") or os.environ.get("LEDGERLINE_URL")
         if not urls:
             raise ValueError(
                 "pass the coordinators' URLs, or set LEDGERLINE_URLS. "
@@ -333,10 +334,12 @@ class Interactive:
         self._reads: list[Read[Any]] = []
         self._ops: list[Op] = []
         self._options: dict[str, Json] = {}
-        self._doomed = False
+        self._doomed = self._has_ended = False
 
     def write(self, *ops: Op) -> None:
         """Nothing is sent until the commit, so this transaction's own reads do not see them."""
+        if self._has_ended:
+            raise RuntimeError("the transaction has ended, so this write would never be sent")
         self._ops += ops
 
     def put_conditions_first(self) -> None:
@@ -360,6 +363,7 @@ class Interactive:
 
     def _commit(self, id: str | None) -> Call[bool]:
         """Returns whether there was anything to commit."""
+        self._has_ended = True
         # The body may have caught the abort, and gone on without the answer.
         if self._doomed:
             self._stop()

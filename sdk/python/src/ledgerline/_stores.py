@@ -127,9 +127,11 @@ class Kv(_Store):
         *,
         min: int | None = None,
         max: int | None = None,
+        if_: Condition | None = None,
     ) -> Op:
         """Adds to a counter, within bounds on the result. A missing key counts as 0."""
-        return Op(self._json("kv.add", partition=partition, key=key, delta=delta, min=min, max=max))
+        bounds = {name: it for name, it in [("min", min), ("max", max)] if it is not None}
+        return self._change("kv.add", partition, key, if_, delta=delta, **bounds)
 
     def get(self, partition: str, key: str) -> Read[Item[str | int] | None]:
         return Read(self._json("kv.get", partition=partition, key=key), _item(key, "value"))

@@ -1,5 +1,6 @@
 """The blocking client."""
 
+import inspect
 import os
 import threading
 import time
@@ -67,6 +68,8 @@ class Client:
         value, and any other that finds the id committed returns None. An id has one outcome, so
         `conflict` is raised and not tried again, and a call that writes nothing uses the id up too.
         """
+        if inspect.iscoroutinefunction(body):
+            raise TypeError("an async body would never be run: use an AsyncClient")
         try:
             value, has_written = self._transact(body, id)
         except Exception as failure:
