@@ -1,5 +1,7 @@
 //! `ledgerline node`: one node, as one process.
 
+mod generation_id;
+
 use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
 use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Duration};
@@ -9,6 +11,7 @@ use ledgerline_security::Keys;
 use ledgerline_server::{Config, Fault};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
+use self::generation_id::GenerationIdArgs;
 use crate::cluster::{load, node_named};
 
 /// Run one node. Set LEDGERLINE_LOG (like RUST_LOG) for more or less logging
@@ -43,6 +46,8 @@ pub struct Args {
     /// to half of the machine or container]
     #[arg(long, env = "LEDGERLINE_MEMORY_MIB", value_name = "MIB")]
     memory_mib: Option<NonZeroU32>,
+    #[command(flatten)]
+    generation_id: GenerationIdArgs,
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -57,11 +62,15 @@ enum LogFormat {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { cluster, name, data_dir, listen_peer, listen_api, keys, insecure, .. } = args;
+    start_logging(args.log_format);
+    let hypervisor = args.generation_id.watch()?;
+    let had_raw_access =
+        ledgerline_server::give_up_raw_access().context("dropping capabilities")?;
+    let could_lose_the_id = had_raw_access && hypervisor.source().is_some();
     let keys = keys.map_or_else(|| Keys::beside(&cluster), Keys);
     let topology = load(&cluster)?;
     let me = node_named(&topology, &name)?;
     ensure!(topology.groups_of(me).next().is_some(), "the cluster file puts {name} in no group");
-    start_logging(args.log_format);
     let memory_bytes = args.memory_mib.map(|mib| (mib.get() as usize) << 20);
     abort_on_panic();
     if args.exit_with_stdin {
@@ -79,13 +88,18 @@ pub fn run(args: Args) -> Result<()> {
         keys,
         insecure,
         memory_bytes,
+        hypervisor,
     });
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+        // Only the supervisor can grant the capabilities again.
+        _ if could_lose_the_id => result,
         Some(fault @ Fault::Damaged(_)) => {
             tracing::error!(%fault, "restarting, to rebuild the replica from the others");
+            // A disk that damages everything written to it must not keep a core busy.
+            thread::sleep(Duration::from_millis(100));
             restart()
         }
-        Some(fault @ Fault::GoneBack) => {
+        Some(fault @ (Fault::GoneBack | Fault::Resumed)) => {
             tracing::error!(%fault, "restarting, to catch up with the others");
             restart()
         }
@@ -116,8 +130,6 @@ fn abort_on_panic() {
 
 /// Keeps the process id, so that whatever supervises the node need not notice.
 fn restart() -> Result<()> {
-    // A disk that damages everything written to it must not keep a core busy.
-    thread::sleep(Duration::from_millis(100));
     let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
     Err(error).context("restarting")
 }

@@ -1,5 +1,7 @@
 //! `ledgerline status`: who leads, who lags, and what each waiting group is waiting for.
 
+mod generation_ids;
+
 use std::{io::Write, process::ExitCode, time::Duration};
 
 use anyhow::{Result, bail};
@@ -85,6 +87,7 @@ impl View<'_> {
         let ClusterStatus { nodes, in_doubt, .. } = self.status;
         let up = nodes.iter().filter(|node| node.status.is_some()).count();
         lines.push(format!("\n{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
+        lines.push(generation_ids::summary(self.status));
         for (group, status) in self.groups() {
             let why = self.why_waiting(group, status);
             lines.extend(why.map(|why| format!("{} waits: {why}", group.name)));
@@ -388,8 +391,14 @@ mod tests {
                 work: Work::Shard(Box::default()),
             }];
             let (reads, turns) = Default::default();
-            nodes[usize::from(node.0)] =
-                Some(NodeStatus { node, ready: false, replicas, reads, turns });
+            nodes[usize::from(node.0)] = Some(NodeStatus {
+                node,
+                ready: false,
+                replicas,
+                reads,
+                turns,
+                generation_id_source: None,
+            });
         }
         View { topology: &topology, status: &ClusterStatus::new(&topology, nodes) }
             .why_no_election(group)

@@ -18,6 +18,20 @@ pub struct NodeStatus {
     pub reads: Histogram,
     #[serde(default)]
     pub turns: TurnStats,
+    /// Without one, the hypervisor cannot tell the node that it was resumed from a snapshot.
+    pub generation_id_source: Option<GenerationIdSource>,
+}
+
+/// Where a node reads the id that its hypervisor changes when it resumes a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GenerationIdSource {
+    /// The counter in `/dev/vmclock0`.
+    Vmclock,
+    /// QEMU's VM Generation ID, through `/dev/mem`.
+    Vmgenid,
+    /// A file that stands in for a hypervisor.
+    File,
 }
 
 /// How long the node's core thread worked each time that it woke. It answers nobody meanwhile.

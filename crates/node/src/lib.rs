@@ -6,6 +6,7 @@
 
 mod admin;
 mod digests;
+mod hypervisor;
 mod placement;
 mod resumption;
 mod role;
@@ -25,6 +26,7 @@ use ledgerline_storage::{Disk, Fault, Job};
 use serde::{Deserialize, Serialize};
 
 use self::digests::{Asker, Digests};
+pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
 use self::{placement::Placement, resumption::ClockWatch, role::Role, turns::TurnLog};
 
 /// Encoded with `ledgerline_protocol::codec`.
@@ -59,6 +61,7 @@ pub struct Node {
     turns: TurnLog,
     digests: Digests,
     clock_watch: ClockWatch,
+    hypervisor: HypervisorWatch,
     wants_new_connections: bool,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
@@ -72,6 +75,7 @@ impl Node {
         tuning: Tuning,
         seed: u64,
         clock: Clock,
+        hypervisor: HypervisorWatch,
         mut disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
     ) -> Result<Self, Fault> {
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -110,6 +114,7 @@ impl Node {
             turns,
             digests,
             clock_watch: ClockWatch::new(clock),
+            hypervisor,
             wants_new_connections: false,
             outbox,
             responses,
@@ -221,6 +226,8 @@ impl Node {
             next_turn = next_turn.min(due);
         }
         self.placement.expect_turn(next_turn);
+        // Last of all, so that it covers every input on which the output depends.
+        self.hypervisor.check()?;
         Ok(next_turn)
     }
 

@@ -1,4 +1,5 @@
 //! A machine that is resumed from a snapshot of its memory has forgotten what it promised since.
+//! These are the defences that remain where the [hypervisor](crate::hypervisor) does not say so.
 //!
 //! Whoever has heard from it since can prove that, and does before it tells it anything else: see
 //! `receipts` in the server's network. But the first nodes that it talks to may have heard nothing.
@@ -43,6 +44,10 @@ impl Node {
     /// A peer has proved that this process has gone back. Nothing in its memory can be relied on, so
     /// it must stop. Its next start will catch up before it takes part.
     pub fn handle_gone_back(&mut self) -> Fault {
+        // An operator must be able to see whether the hypervisor tells. The witness is void if it does.
+        if let Err(resumed) = self.hypervisor.check() {
+            return resumed;
+        }
         probe!("a peer proves that a process has gone back");
         let disowned = self.role.replicas().try_for_each(|replica| replica.disown_disk());
         disowned.map_or_else(Fault::Io, |()| Fault::GoneBack)

@@ -3,9 +3,12 @@
 //! The network and the API's inbox each give a turn a bounded amount. If either has more, the next
 //! turn follows without a sleep.
 
+use std::mem;
+
 use anyhow::Result;
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
+use ledgerline_storage::Fault;
 
 use crate::network::{Arrival, Network, Urgency, is_bulk};
 use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper, stopwatch::Stopwatch};
@@ -36,7 +39,15 @@ impl CoreThread {
     pub fn run(mut self) -> Result<()> {
         let mut due = Moment::default();
         while !self.edge.has_ended()? {
-            due = self.turn(due)?;
+            due = match self.turn(due) {
+                Err(error) if matches!(error.downcast_ref(), Some(Fault::Resumed)) => {
+                    // A closed inbox would have the API answer "unknown", with ids that it drew from
+                    // the snapshot's dice. Other transactions may have had those since.
+                    mem::forget(self.edge);
+                    return Err(error);
+                }
+                result => result?,
+            };
         }
         Ok(())
     }
@@ -65,6 +76,8 @@ impl CoreThread {
             taken += 1;
         }
 
+        // It ends by asking the hypervisor whether this machine was resumed from a snapshot. So all
+        // input must come before this line, and all output after it.
         let due = node.turn(output)?;
 
         // The disk is the slowest, so it starts first.

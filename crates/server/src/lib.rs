@@ -14,6 +14,7 @@ mod core_thread;
 mod disk;
 mod edge;
 mod files;
+mod generation_id;
 mod lanes;
 mod memory;
 mod network;
@@ -34,7 +35,10 @@ use socket2::{Domain, Socket, Type};
 use tracing::info;
 
 pub use disk::witness_directory;
+pub use generation_id::MappedId;
+pub use ledgerline_node::HypervisorWatch;
 pub use ledgerline_storage::Fault;
+pub use os::give_up_raw_access;
 
 use crate::{
     core_thread::CoreThread, disk::DataDir, files::Files, lanes::Lanes, network::Network,
@@ -54,6 +58,7 @@ pub struct Config {
     pub insecure: bool,
     /// For the whole node, apart from the page cache, if not the default.
     pub memory_bytes: Option<usize>,
+    pub hypervisor: HypervisorWatch,
 }
 
 /// Runs the node on this thread until SIGTERM or SIGINT, or until an error, which may be a
@@ -81,7 +86,7 @@ pub fn run(config: Config) -> Result<()> {
     }
     let files = Files::share(os::raise_open_file_limit(), topology.nodes().len())?;
     seed_hash_maps_at_random();
-    let data = DataDir::open(&data_dir, &topology, me, files.stored)
+    let data = DataDir::open(&data_dir, &topology, me, files.stored, &config.hypervisor)
         .with_context(|| format!("data directory {}", data_dir.display()))?;
     let peers = listen(&listen_peer)?;
     let clients = listen(&listen_api)?;
@@ -91,7 +96,9 @@ pub fn run(config: Config) -> Result<()> {
     let replicas = topology.groups_of(me).count().max(1);
     let tuning = memory::tuning(config.memory_bytes, replicas);
     let connections = files.clients.min(memory::connections(&tuning, replicas));
-    let node = Node::open(topology.clone(), me, tuning, seed, clock, |group| data.disk(group.id))?;
+    let node = Node::open(topology.clone(), me, tuning, seed, clock, config.hypervisor, |group| {
+        data.disk(group.id)
+    })?;
     data.warm()?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");

@@ -144,6 +144,23 @@ mod linux {
         fs::read("/proc/sys/kernel/random/boot_id")
     }
 
+    /// Drops for good the two capabilities that the systemd unit grants for mapping the generation id,
+    /// and returns whether it had either. Root keeps them, since it could take them back anyway.
+    /// Each thread has its own, so this must come before any other thread starts.
+    pub fn give_up_raw_access() -> io::Result<bool> {
+        use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+        let raw = CapabilitySet::SYS_RAWIO | CapabilitySet::DAC_READ_SEARCH;
+        let mut sets = capabilities(None)?;
+        if rustix::process::geteuid().is_root() || !sets.permitted.intersects(raw) {
+            return Ok(false);
+        }
+        for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
+            set.remove(raw);
+        }
+        set_capabilities(None, sets)?;
+        Ok(true)
+    }
+
     /// A file system that cannot do it goes on buffering, which is as safe.
     pub fn bypass_page_cache(file: &fs::File) -> io::Result<()> {
         match fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT) {
@@ -239,6 +256,10 @@ mod portable {
     pub fn boot_id() -> io::Result<Vec<u8>> {
         let id = Command::new("/usr/sbin/sysctl").args(["-n", "kern.bootsessionuuid"]).output()?;
         if id.stdout.is_empty() { Err(io::Error::other("no boot id")) } else { Ok(id.stdout) }
+    }
+
+    pub fn give_up_raw_access() -> io::Result<bool> {
+        Ok(false)
     }
 
     pub fn bypass_page_cache(_: &fs::File) -> io::Result<()> {

@@ -123,6 +123,9 @@ pub enum Fault {
     /// The machine was resumed from a snapshot. On its next start each replica catches up first.
     #[error("this machine has gone back to an earlier state")]
     GoneBack,
+    /// The hypervisor has changed the machine's generation id. The next start counts as a reboot.
+    #[error("the hypervisor reports that this machine was resumed from a snapshot")]
+    Resumed,
 }
 
 impl From<io::Error> for Fault {

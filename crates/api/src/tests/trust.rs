@@ -120,7 +120,17 @@ async fn no_answer_from_a_store_node_stops_a_coordinator() {
                     work: Work::Shard(told.lock().unwrap().clone().into()),
                 };
                 let (replicas, (reads, turns)) = (vec![replica], Default::default());
-                Response::Status(NodeStatus { node, ready: true, replicas, reads, turns }.into())
+                Response::Status(
+                    NodeStatus {
+                        node,
+                        ready: true,
+                        replicas,
+                        reads,
+                        turns,
+                        generation_id_source: None,
+                    }
+                    .into(),
+                )
             }
             _ => reading("{\"unclosed"),
         });

@@ -11,6 +11,7 @@ mod content;
 mod directories;
 mod faults;
 mod full_disks;
+mod generation_id;
 mod grpc;
 mod harness;
 mod hostile;

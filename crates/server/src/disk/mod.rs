@@ -15,6 +15,7 @@ use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_node::HypervisorWatch;
 use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory};
 
 pub use file::stand_back_as;
@@ -31,7 +32,13 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    pub fn open(path: &Path, topology: &Topology, me: NodeId, most_files: usize) -> Result<Self> {
+    pub fn open(
+        path: &Path,
+        topology: &Topology,
+        me: NodeId,
+        most_files: usize,
+        hypervisor: &HypervisorWatch,
+    ) -> Result<Self> {
         let path = path::absolute(path)?;
         create_durably(&path)?;
         let lock = fs::File::open(&path)?;
@@ -66,8 +73,8 @@ impl DataDir {
         let mut replicas = BTreeMap::new();
         for group in topology.groups_of(me) {
             let witness = witnesses.join(format!("{}.{}", topology.node(me).name, group.name));
-            let witness =
-                Witness::open(&witness).with_context(|| format!("opening {witness:?}"))?;
+            let witness = Witness::open(&witness, hypervisor)
+                .with_context(|| format!("opening {witness:?}"))?;
             let replica = ReplicaDir { path: path.join(&group.name), witness };
             if replica.path.exists() {
                 directory::check_owner(&replica, &topology.describe_replica(group, me))?;
@@ -218,7 +225,10 @@ mod tests {
     fn replica_in(dir: &Path) -> ReplicaDir {
         let path = dir.join("data/replica");
         create_durably(&path).unwrap();
-        ReplicaDir { path, witness: Witness::open(&dir.join("witness")).unwrap() }
+        ReplicaDir {
+            path,
+            witness: Witness::open(&dir.join("witness"), &Default::default()).unwrap(),
+        }
     }
 
     #[test]

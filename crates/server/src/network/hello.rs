@@ -5,7 +5,7 @@ use ledgerline_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever the encoding of any message changes.
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 /// All that a stranger can make us buffer.
 pub const HELLO_BYTES: usize = 16 << 10;
 /// How many moves one hello passes on, and the longest `host:port` that there is.

@@ -2,8 +2,8 @@
 
 use std::{io::ErrorKind, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId};
-use ledgerline_node::Node;
+use ledgerline_model::{Group, GroupId, NodeId};
+use ledgerline_node::{Hypervisor, HypervisorWatch, Node};
 use ledgerline_protocol::Admin;
 use ledgerline_storage::{Fault, Lane};
 
@@ -29,9 +29,13 @@ impl Cluster {
         host.clocks.offset_us = uptime_us - self.now.as_micros() as i64;
         let (topology, tuning) = (self.topology.clone(), self.tuning.clone());
         let (seed, clock) = (self.dice.u64(..), host.clocks.read(self.now));
-        match Node::open(topology, node, tuning, seed, clock, |group| host.drive.mount(group.id)) {
+        let id = host.id_page.generation_id();
+        let watch = HypervisorWatch::start(host.id_page.clone());
+        host.id_page.show();
+        let mount = |group: &Group| host.drive.mount(group.id, watch.clone());
+        match Node::open(topology, node, tuning, seed, clock, watch.clone(), mount) {
             Ok(opened) => {
-                host.process = Some(Process::new(opened, Inbox::new(self.pace.slowdown)));
+                host.process = Some(Process::new(opened, id, Inbox::new(self.pace.slowdown)));
                 self.turn(node);
             }
             Err(fault) => self.stop(node, Some(fault)),
@@ -205,6 +209,7 @@ impl Cluster {
                 self.beheaded.extend(led.iter().map(|&group| (group, self.now)));
             }
             Some(Fault::GoneBack) => assert!(self.note_exposed(node), "{node} has not gone back"),
+            Some(Fault::Resumed) => assert!(host.was_resumed(), "{node} was not resumed"),
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
         }
         self.bounce(node, cuts_power);
@@ -231,7 +236,7 @@ impl Cluster {
         self.schedule(node, at, Local::Start);
     }
 
-    fn move_lanes(&mut self, node: NodeId) {
+    pub(super) fn move_lanes(&mut self, node: NodeId) {
         let Some(process) = self.process(node) else { return };
         for (group, lane) in process.lanes.keys().copied().collect::<Vec<_>>() {
             self.move_lane(node, group, lane);

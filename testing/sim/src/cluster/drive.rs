@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ledgerline_model::GroupId;
+use ledgerline_node::HypervisorWatch;
 use ledgerline_storage::{Access, Disk, File, PAGE_BYTES, Space};
 
 use super::page_cache::PageCache;
@@ -64,8 +65,8 @@ impl Drive {
         self.0.lock().expect("a run ends at its first panic")
     }
 
-    pub fn mount(&self, group: GroupId) -> Arc<dyn Disk> {
-        Arc::new(Mount { drive: self.clone(), group })
+    pub fn mount(&self, group: GroupId, hypervisor: HypervisorWatch) -> Arc<dyn Disk> {
+        Arc::new(Mount { drive: self.clone(), group, hypervisor })
     }
 }
 
@@ -126,6 +127,7 @@ impl DriveState {
 struct Mount {
     drive: Drive,
     group: GroupId,
+    hypervisor: HypervisorWatch,
 }
 
 impl Mount {
@@ -193,7 +195,9 @@ impl Disk for Mount {
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.begin(Operation::Read)?.witnesses.get(&self.group).cloned())
+        let (drive, boot_id) = (self.begin(Operation::Read)?, self.hypervisor.extend_boot_id(&[]));
+        let witness = drive.witnesses.get(&self.group);
+        Ok(witness.and_then(|it| it.strip_prefix(&*boot_id)).map(Vec::from))
     }
 
     fn is_witness_a_copy(&self) -> io::Result<bool> {
@@ -203,8 +207,9 @@ impl Disk for Mount {
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
         let mut drive = self.begin(Operation::Witness)?;
         drive.copied_witnesses.remove(&self.group);
+        let boot_id = self.hypervisor.extend_boot_id(&[]);
         match witness {
-            Some(witness) => drive.witnesses.insert(self.group, witness.into()),
+            Some(witness) => drive.witnesses.insert(self.group, [&boot_id, witness].concat()),
             None => drive.witnesses.remove(&self.group),
         };
         Ok(())

@@ -7,6 +7,7 @@
 mod control;
 pub mod drive;
 mod host;
+mod hypervisor;
 mod idleness;
 mod inbox;
 mod inspect;
@@ -255,7 +256,7 @@ impl Cluster {
             cache.evict_if_due(self.now);
         }
         let (probes, spent) = (probe::count(), work::spent());
-        let result = process.turn(self.now, host.clocks.read(self.now), &mut output);
+        let result = process.turn(self.now, host.clocks.read(self.now), &host.id_page, &mut output);
         let work = work::spent() - spent;
         if self.checks_turns {
             let (intake, now) = (process.intake, self.now);

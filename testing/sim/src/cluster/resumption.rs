@@ -5,6 +5,8 @@
 //! The server's receipts (`crates/server/src/network/receipts.rs`) are modelled here. A node that has
 //! heard from the machine since the snapshot is a *witness*. No message passes between the two, and the
 //! machine finds out from the first that the witness sends, or when it makes its connections anew.
+//!
+//! A machine whose [`Hypervisor`] tells gets no such help, so that the generation id must be enough.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +24,27 @@ pub struct Frozen {
     node: NodeId,
     host: Host,
     at: Time,
+    hypervisor: Hypervisor,
+}
+
+/// Whether a resumed machine gets a new generation id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hypervisor {
+    Silent,
+    Tells(Caught),
+}
+
+/// Where the snapshot has caught the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caught {
+    /// Its next turn has read the clocks already, or its next start the generation id.
+    pub is_mid_step: bool,
+    /// For so long after the resumption only its disk threads run, and its input piles up.
+    pub sleeps_for: Time,
+}
+
+impl Hypervisor {
+    pub const TELLS: Self = Self::Tells(Caught { is_mid_step: false, sleeps_for: Time::ZERO });
 }
 
 /// What the wall clock of a resumed machine says.
@@ -45,6 +68,8 @@ pub(super) struct Resumptions {
     /// When the latest message that has arrived by each link was sent.
     heard: BTreeMap<Link, Time>,
     unaware: BTreeMap<NodeId, Unaware>,
+    /// How many generation ids have been given out.
+    ids: u64,
 }
 
 thread_local! {
@@ -62,12 +87,18 @@ impl Frozen {
         TRACING.set(was_tracing);
         FROZEN.take().expect("a second run goes the same way")
     }
+
+    /// The one that will resume it. Otherwise that is a silent one.
+    pub fn under(self, hypervisor: Hypervisor) -> Self {
+        Self { hypervisor, ..self }
+    }
 }
 
 impl Cluster {
     pub fn freeze(&mut self, node: NodeId) -> Frozen {
         self.pause(node);
-        Frozen { node, host: std::mem::take(self.host(node)), at: self.now }
+        let host = std::mem::take(self.host(node));
+        Frozen { node, host, at: self.now, hypervisor: Hypervisor::Silent }
     }
 
     /// Ends the run, if it is a second one.
@@ -86,7 +117,7 @@ impl Cluster {
     }
 
     /// What the machine has sent, and has yet to arrive, is lost with its connections.
-    pub fn thaw(&mut self, Frozen { node, host, at }: Frozen, clock: WallClock) {
+    pub fn thaw(&mut self, Frozen { node, host, at, hypervisor }: Frozen, clock: WallClock) {
         trace!(self.now, "FAULT: {node} goes back to {at:?}, with its wall clock {clock:?}");
         let replicas = self.status(node).into_iter().flat_map(|it| it.replicas);
         let generations = Vec::from_iter(replicas.map(|it| (it.group, it.storage.generation)));
@@ -96,17 +127,44 @@ impl Cluster {
         for (group, generation) in generations {
             self.harmed_groups.insert(group);
             self.host(node).doubt(group, Doubt::Harmed);
-            self.host(node).gone_back.insert(group, generation);
+            if hypervisor == Hypervisor::Silent {
+                self.host(node).gone_back.insert(group, generation);
+            }
         }
         let (age, host) = (self.now - at, self.host(node));
         host.process.iter_mut().for_each(|it| it.lose_clients());
         host.clocks.offset_us -= age.as_micros() as i64;
         host.clocks.jump_ms -=
             if let WallClock::Right = clock { 0 } else { age.as_millis() as i64 };
+        if let Hypervisor::Tells(caught) = hypervisor {
+            return self.tell_of_resumption(node, caught);
+        }
         self.resumptions
             .unaware
             .insert(node, Unaware { frozen: at, resumed: self.now, is_isolated: false });
         self.resume(node, Time::ZERO);
+    }
+
+    /// The machine is saved and goes on from there, under a new generation id. It has lost nothing.
+    pub fn save_and_restore(&mut self, node: NodeId) {
+        self.tell_of_resumption(node, Caught { is_mid_step: false, sleeps_for: Time::ZERO });
+    }
+
+    fn tell_of_resumption(&mut self, node: NodeId, caught: Caught) {
+        trace!(self.now, "{node} gets a new generation id: {caught:?}");
+        self.resumptions.ids += 1;
+        let host = &mut self.hosts[usize::from(node.0)];
+        host.id_page.change(self.resumptions.ids);
+        if !caught.is_mid_step {
+            host.id_page.show();
+        }
+        self.topology.groups_of(node).for_each(|group| host.doubt(group.id, Doubt::Rebooted));
+        host.paused = false;
+        let Some(process) = &mut host.process else { return };
+        let wakes_at = self.now + caught.sleeps_for;
+        (process.busy_until, process.wake_at) = (wakes_at, Time::MAX);
+        self.wake(node, wakes_at);
+        self.move_lanes(node);
     }
 
     /// Until it finds out, it exchanges no messages with those who are not witnesses either.

@@ -1,5 +1,6 @@
 //! Promises that were only in a machine's memory, when that goes back by a moment. No log or mark has
 //! moved, so the proof is in the receipts of those who heard them, and a hint in the machine's clocks.
+//! Each case that neither covers is an expected failure, with a twin in which the hypervisor tells.
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
@@ -8,6 +9,7 @@ use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::Doubt;
 use ledgerline_sim::cluster::network::both_ways;
+use ledgerline_sim::cluster::resumption::Hypervisor::{self, Silent};
 use ledgerline_sim::cluster::resumption::WallClock::{self, Behind, Right};
 use ledgerline_sim::{Time, ms, us};
 
@@ -29,7 +31,7 @@ impl Script {
 
     /// The shard's leader votes for a sale, and goes back to before that. It has yet to hear the outcome,
     /// and hears no follower for a while.
-    fn forget_a_vote(after: Time, clock: WallClock) -> Result<Self> {
+    fn forget_a_vote(after: Time, clock: WallClock, hypervisor: Hypervisor) -> Result<Self> {
         let (mut script, leader) = (settled(), SEATS[0]);
         let is_outcome = |text: &str| text.contains("Finish(") || text.contains("Page(");
         script.hold(move |(_, to), text| to == leader && is_outcome(text));
@@ -38,7 +40,7 @@ impl Script {
         script.lose_held();
         let until = script.now() + ms(150);
         script.cluster.network.clog(&both_ways(&SEATS[..1], &SEATS[1..]), until);
-        script.cluster.thaw(settled().cluster.freeze(leader), clock);
+        script.cluster.thaw(settled().cluster.freeze(leader).under(hypervisor), clock);
         Ok(script)
     }
 }
@@ -47,7 +49,7 @@ impl Script {
 fn a_shards_leader_whose_vote_was_heard_sells_no_seat_again_however_little_it_goes_back()
 -> Result<()> {
     for after in [us(1), ms(20), ms(100), ms(400)] {
-        let mut script = Script::forget_a_vote(after, Behind)?;
+        let mut script = Script::forget_a_vote(after, Behind, Silent)?;
         ensure!(!script.buy(C2, "eve"), "it is sold again, {after:?} later");
         script.finish()?;
     }
@@ -55,8 +57,11 @@ fn a_shards_leader_whose_vote_was_heard_sells_no_seat_again_however_little_it_go
 }
 
 /// That coordinator has heard nothing from it since the snapshot, and the one that has is slow.
-fn sells_no_seat_again_through_another_group(clock: WallClock) -> Result<()> {
-    let mut script = Script::forget_a_vote(ms(5), clock)?;
+fn sells_no_seat_again_through_another_group(
+    clock: WallClock,
+    hypervisor: Hypervisor,
+) -> Result<()> {
+    let mut script = Script::forget_a_vote(ms(5), clock, hypervisor)?;
     let until = script.now() + ms(150);
     script.cluster.network.clog(&both_ways(&SEATS[..1], &[C1, C2]), until);
     ensure!(!script.buy(C0, "eve"), "it is sold again");
@@ -66,20 +71,26 @@ fn sells_no_seat_again_through_another_group(clock: WallClock) -> Result<()> {
 #[test]
 fn a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_another_group()
 -> Result<()> {
-    sells_no_seat_again_through_another_group(Right)
+    sells_no_seat_again_through_another_group(Right, Silent)
 }
 
 // Known issue: unseen-snapshot
 #[test]
 #[should_panic(expected = "it is sold again")]
 fn a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group() {
-    sells_no_seat_again_through_another_group(Behind).unwrap();
+    sells_no_seat_again_through_another_group(Behind, Silent).unwrap();
+}
+
+#[test]
+fn a_shards_leader_whose_hypervisor_tells_sells_no_seat_again_through_another_group() -> Result<()>
+{
+    sells_no_seat_again_through_another_group(Behind, Hypervisor::TELLS)
 }
 
 #[test]
 fn a_shards_leader_that_is_resumed_just_after_a_vote_answers_no_read_without_it() -> Result<()> {
     for (via, clock) in [(C2, Behind), (C1, Right)] {
-        let mut script = Script::forget_a_vote(ms(5), clock)?;
+        let mut script = Script::forget_a_vote(ms(5), clock, Silent)?;
         let read = ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] };
         script.call(via, Ask::Read(read), ms(3_000));
         script.finish().with_context(|| format!("{clock:?}"))?;
@@ -120,7 +131,7 @@ fn a_catalog_leader_whose_clock_shows_a_resumption_repeats_no_timestamp() -> Res
 }
 
 /// `C0` is down. `C1` goes back to before a sale, which only it and the dead `C2` had.
-fn helps_nobody_to_forget_a_sale(is_heard_by_a_store: bool) -> Result<()> {
+fn helps_nobody_to_forget_a_sale(is_heard_by_a_store: bool, hypervisor: Hypervisor) -> Result<()> {
     let without_c0 = || {
         let mut script = Script::new();
         script.cluster.crash(C0);
@@ -134,7 +145,7 @@ fn helps_nobody_to_forget_a_sale(is_heard_by_a_store: bool) -> Result<()> {
         script.call(C1, Ask::Read(ReadRequest { snapshot: None, reads }), ms(100));
     }
     let id = script.sell_and_die()?;
-    script.cluster.thaw(without_c0().cluster.freeze(C1), Right);
+    script.cluster.thaw(without_c0().cluster.freeze(C1).under(hypervisor), Right);
     script.cluster.start(C0);
     script.does_not_deny(C0, id)?;
     script.finish()
@@ -142,14 +153,19 @@ fn helps_nobody_to_forget_a_sale(is_heard_by_a_store: bool) -> Result<()> {
 
 #[test]
 fn a_snapshot_that_only_other_groups_saw_go_further_helps_nobody_to_forget_a_sale() -> Result<()> {
-    helps_nobody_to_forget_a_sale(true)
+    helps_nobody_to_forget_a_sale(true, Silent)
 }
 
 // Known issue: unseen-snapshot
 #[test]
 #[should_panic(expected = "the sale was acknowledged")]
 fn a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale() {
-    helps_nobody_to_forget_a_sale(false).unwrap();
+    helps_nobody_to_forget_a_sale(false, Silent).unwrap();
+}
+
+#[test]
+fn a_snapshot_that_only_its_hypervisor_tells_of_helps_nobody_to_forget_a_sale() -> Result<()> {
+    helps_nobody_to_forget_a_sale(false, Hypervisor::TELLS)
 }
 
 /// The stores have voted, and the commit record is on its way to the followers. Of those only `C1` will
@@ -163,19 +179,19 @@ fn about_to_decide() -> (Script, RequestId) {
 }
 
 /// Returns whether the seat is sold to a second buyer. `C1` stands still from the same moment either way.
-fn sells_after_a_snapshot(is_resumed: bool) -> Result<bool> {
+fn sells_after_a_snapshot(resumed_by: Option<Hypervisor>) -> Result<bool> {
     let (mut script, sale) = about_to_decide();
     let appends = script.lose_held();
     let others = [&[C0], &SEATS[..], &PAYMENTS, &ORDERS].concat();
     script.cut(&[C1, C2], &others);
-    if is_resumed {
+    if let Some(hypervisor) = resumed_by {
         let to_c1 = appends.into_iter().filter(|(link, _)| link.1 == C1);
         to_c1.for_each(|(link, bytes)| script.cluster.release(link, bytes));
         script.run_for(ms(15));
         let answer = script.response(sale);
         ensure!(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
         script.cut(&[C2], &[C1]);
-        script.cluster.thaw(about_to_decide().0.cluster.freeze(C1), Behind);
+        script.cluster.thaw(about_to_decide().0.cluster.freeze(C1).under(hypervisor), Behind);
     } else {
         script.cut(&[C2], &[C1]);
         script.cluster.pause(C1);
@@ -191,7 +207,7 @@ fn sells_after_a_snapshot(is_resumed: bool) -> Result<bool> {
 /// No machine is harmed and a majority is in touch, so the seat must be on sale again within five seconds.
 #[test]
 fn a_seat_is_sold_if_the_first_buyers_commit_record_reached_no_follower() -> Result<()> {
-    ensure!(sells_after_a_snapshot(false)?, "it is not sold");
+    ensure!(sells_after_a_snapshot(None)?, "it is not sold");
     Ok(())
 }
 
@@ -200,7 +216,13 @@ fn a_seat_is_sold_if_the_first_buyers_commit_record_reached_no_follower() -> Res
 #[test]
 #[should_panic(expected = "it is sold again")]
 fn but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot() {
-    assert!(!sells_after_a_snapshot(true).unwrap(), "it is sold again");
+    assert!(!sells_after_a_snapshot(Some(Silent)).unwrap(), "it is sold again");
+}
+
+#[test]
+fn nor_if_it_reached_one_whose_hypervisor_then_told_of_a_resumption() -> Result<()> {
+    ensure!(!sells_after_a_snapshot(Some(Hypervisor::TELLS))?, "it is sold again");
+    Ok(())
 }
 
 /// `C2` leads, and goes back to before a sale that `C0` has, but does not know to be replicated. `C1` lacks it.
@@ -360,4 +382,41 @@ fn a_group_elects_a_leader_though_each_follower_has_entries_of_another_life() {
     script.run_for(ms(6_000));
     let again = script.call(C2, Ask::Lookup(id), ms(3_000));
     assert!(matches!(again, Some(Response::Decided(_))), "the outcome is now {again:?}");
+}
+
+/// There is no second life: the leader stops before it logs anything, and waits to hear from `C0`.
+#[test]
+fn a_group_elects_a_leader_if_the_hypervisor_ends_the_resumed_leaders_life() -> Result<()> {
+    let before = || {
+        let mut script = Script::new();
+        script.run_for(ms(1_000));
+        script
+    };
+    let propose_two = |script: &mut Script| {
+        [(); 2].map(|()| {
+            let id = script.new_id(0);
+            let call = script.send(C2, Ask::Resolve(id), ms(200));
+            script.run_for(ms(8));
+            assert!(!matches!(script.response(call), Some(Response::Decided(_))), "it decides");
+            id
+        })
+    };
+    let mut script = before();
+    script.cut(&[C2], &[&[C1], &SEATS[..], &PAYMENTS, &ORDERS].concat());
+    script.cluster.network.cut(&[(C0, C1), (C0, C2)]);
+    let first = propose_two(&mut script);
+    script.cluster.pause(C0);
+    script.cluster.thaw(before().cluster.freeze(C2).under(Hypervisor::TELLS), Behind);
+    script.cluster.network.heal();
+    script.cut(&[C0], &[C1, C2]);
+    let second = propose_two(&mut script);
+
+    script.cluster.crash(C2);
+    script.cluster.start(C2);
+    script.cluster.network.heal();
+    script.cluster.resume_unaware(C0, ms(0));
+    for id in first.into_iter().chain(second) {
+        script.must_resolve_in_time(id, &[C2])?;
+    }
+    script.finish()
 }

@@ -39,6 +39,18 @@ impl Script {
         self.run_for(ms(3_000));
     }
 
+    /// Every machine but the third is a snapshot, and is told so. The shard waits for the third.
+    fn resume_and_tell(&mut self) -> Result<()> {
+        self.cluster.cut_power(THIRD);
+        for node in self.setup.topology.nodes().filter(|&it| it != THIRD) {
+            self.cluster.save_and_restore(node);
+        }
+        self.run_for(ms(3_000));
+        let sale = self.commit_unlogged(C0, vec![ops::take("block", "bob0", "bob")]);
+        ensure!(sale.is_err(), "the snapshots have begun another history");
+        Ok(())
+    }
+
     fn keep_the_history_of(&mut self, node: NodeId) -> Result<()> {
         self.cluster.admin(node, Admin::Vouch(SHARD));
         for _ in 0..4 {
@@ -126,6 +138,22 @@ fn a_third_is_kept_though_it_never_heard_that_its_sale_was_replicated() {
     assert!(sale.is_err(), "the seat is sold twice");
 }
 
+#[test]
+fn a_third_that_never_heard_that_its_sale_was_replicated_is_kept_if_the_hypervisors_tell()
+-> Result<()> {
+    let [mut first, mut resumed] = [(); 2].map(|()| Script::forgetful(3_600));
+    first.commit_unlogged(C0, vec![ops::take("block", "2", "ann")])?;
+    first.await_entry(THIRD)?;
+    first.cluster.crash(THIRD);
+    let files = first.cluster.swap_files(THIRD, SHARD, Directory::default());
+
+    resumed.resume_and_tell()?;
+    resumed.meet_the_third(files);
+    let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "2", "bob")]);
+    ensure!(sale.is_err(), "the seat is sold twice");
+    Ok(())
+}
+
 /// The others keep every 16th sample that far beyond its mark, and it stops short of the next.
 // Known issue: unseen-snapshot
 #[test]
@@ -148,6 +176,26 @@ fn a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyo
     resumed.meet_the_third(files);
     let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "ann0", "bob")]);
     assert!(sale.is_err(), "the seat is sold twice");
+}
+
+#[test]
+fn a_third_that_was_far_behind_at_the_snapshot_is_kept_if_the_hypervisors_tell() -> Result<()> {
+    let [mut first, mut resumed] = [(); 2].map(|()| Script::forgetful(3_600));
+    for script in [&mut first, &mut resumed] {
+        script.cluster.crash(THIRD);
+        script.sell_in_turn("eve", 80)?;
+        script.sell_until_a_16th_entry(SEATS[0], SHARD)?;
+    }
+    first.cluster.start(THIRD);
+    first.run_for(ms(2_000));
+    first.sell_in_turn("ann", 1)?;
+    let [.., files] = first.back_up(SHARD);
+
+    resumed.resume_and_tell()?;
+    resumed.meet_the_third(files);
+    let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "ann0", "bob")]);
+    ensure!(sale.is_err(), "the seat is sold twice");
+    Ok(())
 }
 
 /// The laggard has no entry from after the snapshot, but has heard how far the fifth went.

@@ -74,8 +74,15 @@ impl Rig {
         let (topology, clock) = (topology(), clock_at(Moment(0)));
         let host = |&me: &NodeId| {
             let disk = |_: &_| Arc::new(MemoryDisk::default()) as _;
-            let node =
-                Node::open(topology.clone(), me, Tuning::default(), me.0.into(), clock, disk);
+            let node = Node::open(
+                topology.clone(),
+                me,
+                Tuning::default(),
+                me.0.into(),
+                clock,
+                Default::default(),
+                disk,
+            );
             let bootstrap = [Topology::CATALOG, DECISIONS].map(|group| {
                 Input::Request(RequestId(0), Request::Admin(me, Admin::Bootstrap(group)))
             });

@@ -74,7 +74,15 @@ impl Rig {
         let host = |me: NodeId| {
             let (disk, due) = (|_: &_| Arc::new(MemoryDisk::default()) as _, Moment(0));
             let (tuning, seed) = (Tuning::default(), me.0.into());
-            let node = Node::open(topology.clone(), me, tuning, seed, clock_at(due), disk);
+            let node = Node::open(
+                topology.clone(),
+                me,
+                tuning,
+                seed,
+                clock_at(due),
+                Default::default(),
+                disk,
+            );
             let inputs = [Input::Admin(Admin::Bootstrap(SHARD))].into();
             Host { me, node: node.expect("its disk is new"), inputs, due }
         };

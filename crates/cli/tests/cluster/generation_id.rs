@@ -1,0 +1,102 @@
+//! A file stands in for the hypervisor. `testing/drills/resume.py` uses a real one.
+
+use std::os::unix::fs::FileExt;
+use std::{fs, path::PathBuf};
+
+use ledgerline_local::{LocalCluster, Shape};
+use ledgerline_model::NodeId;
+use ledgerline_model::status::Standing;
+
+use crate::harness::*;
+use crate::sales::Load;
+
+struct IdFile(PathBuf);
+
+impl IdFile {
+    fn new(cluster: &Cluster) -> Self {
+        let path = cluster.dir().join("generation-id");
+        fs::write(&path, [0; 16]).unwrap();
+        Self(path)
+    }
+
+    fn change(&self, last_byte: u8) {
+        let file = fs::File::options().write(true).open(&self.0).unwrap();
+        file.write_all_at(&[last_byte], 15).unwrap();
+    }
+
+    fn restart(&self, cluster: &Cluster, node: NodeId) {
+        cluster.kill(node);
+        let arguments = ["--require-generation-id", "--generation-id", self.0.to_str().unwrap()];
+        cluster.start_node_with(node, &cluster.cluster_file(), &arguments).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_generation_id_counts_as_a_reboot_and_a_restart_under_the_same_does_not() {
+    let cluster = Cluster::small().await;
+    let (id, shard) = (IdFile::new(&cluster), cluster.group("seats-0"));
+    let [node, _, away] = shard.members.three();
+    id.restart(&cluster, node);
+    cluster.until_sound(shard, node).await;
+    let status = eventually("every node to answer", async || {
+        cluster.run(&["status"]).ok().filter(|it| !it.contains("does not answer"))
+    })
+    .await;
+    let sources = format!("generation id: file on {}; none on coordinator-0", cluster.name(node));
+    assert!(status.contains(&sources), "{status}");
+
+    cluster.kill(away);
+    id.restart(&cluster, node);
+    cluster.until_sound(shard, node).await;
+
+    id.change(1);
+    until("the node to wait for the replica that is away", async || {
+        let standing = cluster.replica(shard, node).await.map(|it| it.standing);
+        standing == Some(Standing::Suspect { lost: false, silent: vec![away] })
+    })
+    .await;
+    cluster.start_node(away).unwrap();
+    cluster.until_sound(shard, node).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sales_go_on_by_themselves_after_every_machine_gets_a_new_generation_id_at_once() {
+    let cluster = Cluster::small().await;
+    let id = IdFile::new(&cluster);
+    cluster.kill_all();
+    cluster.topology().nodes().for_each(|node| id.restart(&cluster, node));
+    cluster.wait_ready().unwrap();
+    let load = Load::start(&cluster).await;
+    for round in 1..=2 {
+        id.change(round);
+        for node in cluster.topology().nodes() {
+            until("the node to stop itself", async || {
+                let log = fs::read_to_string(cluster.log_file(node)).unwrap();
+                log.matches("the hypervisor reports").count() == usize::from(round)
+            })
+            .await;
+        }
+        cluster.wait_ready().unwrap();
+        load.sell(500).await;
+    }
+    load.finish(&cluster).await;
+}
+
+#[test]
+fn a_node_refuses_to_start_without_the_generation_id_that_it_was_told_to_use() {
+    let cluster = LocalCluster::prepare(BINARY.as_ref(), None, &Shape::Small).unwrap();
+    let path = |name| cluster.dir().join(name).display().to_string();
+    let [data, short, missing] = ["unused", "short", "missing"].map(path);
+    fs::write(&short, [0; 15]).unwrap();
+    let cases: [(&[&str], _); 3] = [
+        (&["none", "--require-generation-id"], "finds none on this machine"),
+        (&[&short], "at least 16 bytes"),
+        (&[&missing], "cannot read"),
+    ];
+    for (arguments, expected) in cases {
+        let node = ["node", "--name", "seats-0a", "--data-dir", &data, "--generation-id"];
+        let error = cluster.run(&[&node, arguments].concat()).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    assert!(!fs::exists(data).unwrap());
+}
