@@ -1,5 +1,6 @@
 //! The project's own chores, as `cargo xtask NAME`.
 
+mod audit;
 mod compare;
 mod documents;
 mod explore;
@@ -41,6 +42,8 @@ enum Task {
     },
     /// Run a workload on PostgreSQL and then on Ledgerline, and print both side by side
     Compare(compare::Args),
+    /// Check the dependencies against the RustSec advisories, with `cargo audit`, which it installs
+    Audit(Rest),
     /// Check formatting and lints, the documents' links and cited commits, and the planted edits
     Lint,
 }
@@ -81,6 +84,7 @@ fn main() -> Result<()> {
         }
         Task::Search(args) => search::run(&args),
         Task::Plant { names } => plant::run(root(), &names),
+        Task::Audit(rest) => audit::run(&rest.arguments),
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {
             documents::lint(root())?;
