@@ -1,14 +1,17 @@
 //! `ledgerline init`: a cluster file and keys for real hosts.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use ledgerline_local::{Host, Layout, StoreLayout, say};
+use ledgerline_local::{Host, Plan, StoreLayout, Wishes, say};
 use ledgerline_model::TxnId;
 
 use crate::{cluster::group_size, rekey::AuthorityArg};
 
-/// Write a cluster file and keys, spreading replicas and leaders evenly over hosts and zones
+/// Write a cluster file and keys for the safest layout that the hosts allow, and say what it survives
+///
+/// No host gets two replicas of a group. Of three zones or more, none is indispensable. Options that
+/// would break either rule are refused. Of two zones, one gets every majority, so that the other may fail.
 #[derive(clap::Args)]
 pub struct Args {
     /// At least three, each `name` or `name@zone`. A host gets as many nodes as it takes
@@ -20,13 +23,13 @@ pub struct Args {
     /// A store; repeat for each. The types are kv, ledger and documents
     #[arg(long = "store", required = true, value_name = "NAME:TYPE:SHARDS")]
     stores: Vec<StoreLayout>,
-    /// Coordinator nodes: a multiple of three, or with five replicas or more any number from that
-    /// [default: as many as one group has replicas]
+    /// Coordinator nodes: at least as many as a group has replicas [default: that many, or one for each
+    /// of --coordinator-hosts]
     #[arg(long)]
     coordinators: Option<usize>,
     /// Replicas of the catalog and of each decision group. With five, any two coordinators may fail.
     /// With as many as there are coordinators, any majority is enough. Shards always have three
-    /// [default: 5 if there are five coordinators on five hosts, else 3]
+    /// [default: 5 if the hosts allow it without depending more on a zone, else 3]
     #[arg(long, value_name = "3|5..12", value_parser = group_size)]
     coordinator_replicas: Option<usize>,
     /// Groups that decide transactions [default: enough that each of the coordinators' hosts leads
@@ -47,20 +50,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { hosts, coordinator_hosts, stores, out, authority, insecure, .. } = args;
-    let coordinators = args.coordinators.or(args.coordinator_replicas).unwrap_or(3);
-    let machines = if coordinator_hosts.is_empty() { hosts.len() } else { coordinator_hosts.len() };
-    let usual = Layout::usual(coordinators, machines, args.coordinator_replicas, stores);
-    let decision_groups = args.decision_groups.unwrap_or(usual.decision_groups);
-    let layout = Layout { decision_groups, ..usual };
-    let (id, mut ports) = (TxnId::generate().to_string(), BTreeMap::new());
-    let mut file = layout.cluster_file(id, &hosts, &coordinator_hosts, |host| {
-        let next = ports.entry(host.name.clone()).or_insert(u32::from(args.base_port));
-        *next += 1;
-        format!("{}:{}", host.name, *next - 1)
-    })?;
-    ensure!(ports.values().all(|&next| next <= 1 << 16), "--base-port leaves too few ports");
-    file.check_addresses()?;
+    let Args { out, authority, insecure, .. } = args;
+    let wishes = Wishes {
+        hosts: args.hosts,
+        coordinator_hosts: args.coordinator_hosts,
+        stores: args.stores,
+        coordinators: args.coordinators,
+        coordinator_replicas: args.coordinator_replicas,
+        decision_groups: args.decision_groups,
+        base_port: args.base_port,
+    };
+    let Plan { mut file, survival } = wishes.plan(&TxnId::generate().to_string())?;
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());
@@ -72,11 +72,12 @@ pub fn run(args: Args) -> Result<()> {
     say!(
         "  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME{flag}\n"
     );
-    for Host { name: host, .. } in coordinator_hosts.iter().chain(&hosts) {
-        let here = file.nodes.iter().filter(|node| node.peer.starts_with(&format!("{host}:")));
+    for Host { name: host, .. } in wishes.coordinator_hosts.iter().chain(&wishes.hosts) {
+        let here = file.nodes.iter().filter(|node| node.host() == host);
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
-        say!("  {host}: {}", names.join(" "));
+        say!("  {host}: {}", if names.is_empty() { "(not used)".into() } else { names.join(" ") });
     }
+    say!("\nWhile the other hosts stay up:\n\n{survival}");
     if let Some(advice) = advice {
         say!("\n{advice}");
     }

@@ -160,7 +160,12 @@ pub mod tests {
 
     /// Four coordinators, the first three of them a decision group.
     pub fn topology() -> Arc<Topology> {
-        let node = |name: &str| NodeEntry { name: name.into(), peer: "".into(), api: "".into() };
+        let node = |name: &str| NodeEntry {
+            name: name.into(),
+            peer: "".into(),
+            api: "".into(),
+            zone: None,
+        };
         let file = ClusterFile {
             security: None,
             id: "test".into(),

@@ -1,6 +1,6 @@
 //! Which host gets which replica. Pure, so that `init` and local clusters share it.
 
-use std::str::FromStr;
+use std::{net::Ipv6Addr, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
@@ -16,12 +16,14 @@ const MOST_OF_A_KIND: usize = 1 << 14;
 /// How many of everything a cluster has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    /// A multiple of three for groups of three, and otherwise at least as many as a group has.
+    /// At least as many as a group has.
     pub coordinators: usize,
     /// Of the catalog and of each decision group: three, or five to twelve.
     pub coordinator_replicas: usize,
     pub decision_groups: usize,
     pub stores: Vec<StoreLayout>,
+    /// The one of two zones that gets each group's majority, as far as its hosts allow.
+    pub main_zone: Option<String>,
 }
 
 /// Written `name:type:shards`.
@@ -54,7 +56,7 @@ impl Layout {
         // Each further wide group would give most coordinators another log to sync.
         let is_wide = coordinator_replicas > 5;
         let decision_groups = if is_wide { fewest } else { leaders.saturating_sub(1).max(fewest) };
-        Self { coordinators, coordinator_replicas, decision_groups, stores }
+        Self { coordinators, coordinator_replicas, decision_groups, stores, main_zone: None }
     }
 
     pub fn nodes(&self) -> usize {
@@ -71,13 +73,10 @@ impl Layout {
         mut next_address: impl FnMut(&Host) -> String,
     ) -> Result<ClusterFile> {
         self.check()?;
-        ensure!(
-            hosts.iter().chain(coordinator_hosts).map(|host| &host.name).all_unique(),
-            "a host is listed twice"
-        );
+        check_hosts(&hosts.iter().chain(coordinator_hosts).collect_vec())?;
         let homes = self.homes(hosts, coordinator_hosts)?;
         let mut coordinator_groups = match self.coordinator_replicas {
-            3 => self.groups_of_three(),
+            _ if self.has_triples() => self.groups_of_three(),
             all if all == self.coordinators && all > 5 => self.groups_of_all(),
             _ => self.overlapping_groups(&homes[..self.coordinators])?,
         }
@@ -89,7 +88,7 @@ impl Layout {
         let mut add = |names: Members| {
             for (name, host) in names.iter().zip(&mut homes) {
                 let (peer, api) = (next_address(host), next_address(host));
-                nodes.push(NodeEntry { name: name.clone(), peer, api });
+                nodes.push(NodeEntry { name: name.clone(), peer, api, zone: host.zone.clone() });
             }
             names
         };
@@ -115,18 +114,22 @@ impl Layout {
 
     /// Each node's host: the coordinators', and then those of each shard's three replicas.
     fn homes<'a>(&self, hosts: &'a [Host], own: &'a [Host]) -> Result<Vec<&'a Host>> {
-        // Groups of three are placed like shards. Larger groups overlap, so their nodes are dealt
+        // Triples are placed like shards. Other groups overlap, so their nodes are dealt
         // out singly, and the groups are then chosen from among them.
-        let (singles, triples) = match self.coordinator_replicas {
-            3 => (0, self.coordinators / 3),
-            _ => (self.coordinators, 0),
-        };
+        let (singles, triples) =
+            if self.has_triples() { (0, self.coordinators / 3) } else { (self.coordinators, 0) };
+        let main_zone = &self.main_zone;
         let shards = (self.nodes() - self.coordinators) / 3;
         if own.is_empty() {
-            return place(hosts, singles, triples + shards);
+            return place(hosts, singles, triples + shards, main_zone);
         }
-        let coordinators = place(own, singles, triples).context("the coordinators")?;
-        Ok([coordinators, place(hosts, 0, shards)?].concat())
+        let coordinators = place(own, singles, triples, main_zone).context("the coordinators")?;
+        Ok([coordinators, place(hosts, 0, shards, main_zone)?].concat())
+    }
+
+    /// Whether the coordinators divide into sets of three, each of which holds whole groups.
+    fn has_triples(&self) -> bool {
+        self.coordinator_replicas == 3 && self.coordinators.is_multiple_of(3)
     }
 
     /// The decision groups and then the catalog, each as the numbers of its coordinators. Groups
@@ -152,7 +155,7 @@ impl Layout {
         (0..=self.decision_groups).map(group).collect()
     }
 
-    /// The same for groups of five or more, given each coordinator's host. A group's replicas are on
+    /// The same for any other groups, given each coordinator's host. A group's replicas are on
     /// different hosts and in as many zones as there are. Within that rule the coordinators are
     /// loaded evenly, and none leads twice until all lead once.
     fn overlapping_groups(&self, homes: &[&Host]) -> Result<Vec<Vec<usize>>> {
@@ -166,7 +169,7 @@ impl Layout {
             while group.len() < size {
                 let is_apart = |&node: &usize| group.iter().all(|&it| homes[it] != homes[node]);
                 let in_zone = |node: usize| {
-                    group.iter().filter(|&&it| homes[it].zone == homes[node].zone).count()
+                    homes[node].crowding(group.iter().map(|&it| homes[it]), &self.main_zone)
                 };
                 let free = (0..count).map(|step| (group[0] + step) % count).filter(is_apart);
                 let best = free.min_by_key(|&node| (in_zone(node), load[node]));
@@ -186,17 +189,12 @@ impl Layout {
             shards.chain([self.coordinators, self.decision_groups]).all(|it| it <= MOST_OF_A_KIND),
             "there can be at most {MOST_OF_A_KIND} coordinators, decision groups, or shards of a store"
         );
-        match self.coordinator_replicas {
-            3 => ensure!(
-                self.coordinators > 0 && self.coordinators.is_multiple_of(3),
-                "the number of coordinators must be a multiple of three"
-            ),
-            size if Membership::is_size(size) => ensure!(
-                self.coordinators >= size,
-                "groups of {size} need at least {size} coordinators"
-            ),
-            _ => bail!("a group of coordinators has three replicas, or five to twelve"),
-        }
+        let size = self.coordinator_replicas;
+        ensure!(
+            Membership::is_size(size),
+            "a group of coordinators has three replicas, or five to twelve"
+        );
+        ensure!(self.coordinators >= size, "groups of {size} need at least {size} coordinators");
         ensure!(
             self.coordinators <= self.coordinator_replicas * (self.decision_groups + 1),
             "{} decision groups and the catalog cannot occupy {} coordinators",
@@ -214,17 +212,16 @@ fn coordinator_name(number: usize) -> String {
 /// A host for each of `singles` nodes, and then three different hosts for each of `groups` groups,
 /// the preferred leader's first. A group's are in as many different zones as there are, and within
 /// that rule the hosts are loaded evenly.
-fn place(hosts: &[Host], singles: usize, groups: usize) -> Result<Vec<&Host>> {
+fn place<'a>(
+    hosts: &'a [Host],
+    singles: usize,
+    groups: usize,
+    main_zone: &Option<String>,
+) -> Result<Vec<&'a Host>> {
     ensure!(hosts.len() >= 3, "three replicas need at least three hosts");
-    ensure!(
-        hosts.iter().map(|host| host.zone.is_some()).all_equal(),
-        "give every host a zone, or none"
-    );
     // Single nodes and leaders are dealt like cards, to one zone after another.
-    let rank_in_zone =
-        |host: usize| hosts[..host].iter().filter(move |h| h.zone == hosts[host].zone);
     let mut order: Vec<_> = (0..hosts.len()).collect();
-    order.sort_by_key(|&host| rank_in_zone(host).count());
+    order.sort_by_cached_key(|&host| hosts[host].crowding(hosts[..host].iter(), main_zone));
     let mut dealt = order.iter().copied().cycle();
     let singles: Vec<_> = dealt.by_ref().take(singles).collect();
     let mut placed: Vec<_> = dealt.take(groups).map(|host| [host; 3]).collect();
@@ -237,16 +234,52 @@ fn place(hosts: &[Host], singles: usize, groups: usize) -> Result<Vec<&Host>> {
         for seat in 1..3 {
             let taken = &group[..seat];
             let in_zone =
-                |host: usize| taken.iter().filter(move |&&t| hosts[t].zone == hosts[host].zone);
+                |host: usize| hosts[host].crowding(taken.iter().map(|&it| &hosts[it]), main_zone);
             // Ties go to the hosts that follow the leader's, so that no host is always the last.
             let after_leader = order.iter().cycle().skip_while(|&&host| host != group[0]);
             let free = after_leader.take(hosts.len()).copied().filter(|host| !taken.contains(host));
-            let best = free.min_by_key(|&host| (in_zone(host).count(), replicas[host]));
+            let best = free.min_by_key(|&host| (in_zone(host), replicas[host]));
             group[seat] = best.expect("there are three hosts");
             replicas[group[seat]] += 1;
         }
     }
     Ok(singles.iter().chain(placed.as_flattened()).map(|&host| &hosts[host]).collect())
+}
+
+/// One host or zone that passed for two would be given a majority of some group.
+fn check_hosts(hosts: &[&Host]) -> Result<()> {
+    if let Some(host) = hosts.iter().duplicates_by(|host| host.canonical_name()).next() {
+        bail!("a host is listed twice: {}", host.name);
+    }
+    ensure!(
+        hosts.iter().map(|host| host.zone.is_some()).all_equal(),
+        "give every host a zone, or none"
+    );
+    let zones = hosts.iter().flat_map(|host| &host.zone).unique();
+    if let Some(zone) = zones.duplicates_by(|zone| zone.to_lowercase()).next() {
+        bail!("zone {zone} is spelled in two ways");
+    }
+    Ok(())
+}
+
+impl Host {
+    /// The next replica goes where this is lowest. That fills the zones evenly, but for a main zone,
+    /// which stays one or two replicas ahead and so has the majority of a group of any size.
+    fn crowding<'a>(
+        &self,
+        taken: impl Iterator<Item = &'a Self>,
+        main_zone: &Option<String>,
+    ) -> usize {
+        let in_zone = taken.filter(|host| host.zone == self.zone).count();
+        2 * in_zone + if self.zone == *main_zone { 0 } else { 3 }
+    }
+
+    fn canonical_name(&self) -> String {
+        match self.name.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
+            Ok(address) => address.to_canonical().to_string(),
+            Err(_) => self.name.trim_end_matches('.').to_lowercase(),
+        }
+    }
 }
 
 impl FromStr for StoreLayout {
@@ -270,6 +303,11 @@ impl FromStr for Host {
     fn from_str(text: &str) -> Result<Self> {
         let (name, zone) = text.split_once('@').map_or((text, None), |(a, b)| (a, Some(b)));
         ensure!(!name.is_empty() && zone != Some(""), "write a host as name or name@zone");
+        let is_stray = |it: char| it == '@' || it.is_whitespace() || it.is_control();
+        ensure!(
+            zone.is_none_or(|it| !it.contains(is_stray)),
+            "a zone's name has no space and no @"
+        );
         Ok(Self { name: name.into(), zone: zone.map(Into::into) })
     }
 }
@@ -312,7 +350,7 @@ mod tests {
         for (count, zones) in [(3, 1), (4, 1), (7, 1), (54, 1), (6, 2), (3, 3), (54, 3), (20, 5)] {
             let hosts = hosts(count, zones);
             for groups in 1..=120 {
-                let placed = place(&hosts, 0, groups).unwrap();
+                let placed = place(&hosts, 0, groups, &None).unwrap();
                 let (placed, _) = placed.as_chunks::<3>();
                 for group in placed {
                     assert_eq!(BTreeSet::from(group.map(|host| &host.name)).len(), 3);

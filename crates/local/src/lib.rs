@@ -16,10 +16,14 @@ mod cores;
 mod health;
 mod layout;
 mod narration;
+mod plan;
 mod ports;
 mod shape;
+mod survival;
 
 pub use cluster::LocalCluster;
 pub use cores::{Cores, GeneratorShare};
 pub use layout::{Host, Layout, StoreLayout};
+pub use plan::{Plan, Wishes};
 pub use shape::Shape;
+pub use survival::Survival;

@@ -52,7 +52,13 @@ impl Shape {
 }
 
 fn layout(coordinators: usize, decision_groups: usize, shards: [usize; 3]) -> Layout {
-    Layout { coordinators, coordinator_replicas: 3, decision_groups, stores: stores(shards) }
+    Layout {
+        coordinators,
+        coordinator_replicas: 3,
+        decision_groups,
+        stores: stores(shards),
+        main_zone: None,
+    }
 }
 
 fn stores(shards: [usize; 3]) -> Vec<StoreLayout> {

@@ -1,7 +1,8 @@
 //! The cluster file: which nodes exist, where they listen, and which groups they form.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{net::SocketAddr, num::NonZeroU16};
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
 
@@ -82,7 +83,7 @@ pub struct StoreEntry {
     pub shards: Vec<Members>,
 }
 
-/// Addresses are `host:port`. They may change; names and their order may not.
+/// Addresses are `host:port`. They and zones may change; names and their order may not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
@@ -91,6 +92,25 @@ pub struct NodeEntry {
     pub peer: String,
     /// Where clients connect, with HTTP or gRPC.
     pub api: String,
+    /// The hosts of one zone may all fail together.
+    pub zone: Option<String>,
+}
+
+impl NodeEntry {
+    /// The host at which other nodes reach it.
+    pub fn host(&self) -> &str {
+        self.peer.rsplit_once(':').map_or(&self.peer, |(host, _)| host)
+    }
+
+    pub fn is_on_loopback(&self) -> bool {
+        let host = self.host().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+
+    /// As far as their addresses show.
+    pub fn shares_a_machine_with(&self, other: &Self) -> bool {
+        self.host() == other.host() || (self.is_on_loopback() && other.is_on_loopback())
+    }
 }
 
 impl ClusterFile {

@@ -173,7 +173,7 @@ impl Shape {
             names.extend(shards.iter().flatten().cloned());
             stores.extend((count > 0).then(|| StoreEntry { name: (*name).into(), kind, shards }));
         }
-        let entry = |name| NodeEntry { name, peer: String::new(), api: String::new() };
+        let entry = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
         let file = ClusterFile {
             id: "simulated".into(),
             security: None,

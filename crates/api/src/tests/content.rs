@@ -34,7 +34,7 @@ fn a_digest_is_the_same_in_a_cluster_of_another_shape() {
     file.stores.reverse();
     for (store, shard) in (0..3).flat_map(|store| (1..8).map(move |shard| (store, shard))) {
         let members = [0, 1, 2].map(|seat| format!("n{store}-{shard}-{seat}"));
-        let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
+        let node = |name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None };
         file.nodes.extend(members.clone().map(node));
         file.stores[store].shards.push(members.into());
     }

@@ -45,7 +45,9 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
             store("payments", StoreKind::Ledger),
             store("orders", StoreKind::Documents),
         ],
-        nodes: names.map(|name| NodeEntry { name, peer: "".into(), api: "".into() }).collect(),
+        nodes: names
+            .map(|name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None })
+            .collect(),
     };
     Arc::new(Topology::new(file).unwrap())
 });

@@ -175,7 +175,7 @@ mod tests {
     /// The first of three coordinators, which has just started under a slow clock.
     fn started() -> Dates {
         let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
-        let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
+        let node = |name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None };
         let store =
             StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
         let file = ClusterFile {

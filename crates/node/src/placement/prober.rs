@@ -180,7 +180,7 @@ mod tests {
     /// Nodes 0 to 2 have the catalog and two decision groups, and 3 to 5 a shard.
     fn topology() -> Topology {
         let names = |names: &str| Vec::from_iter(names.chars().map(String::from));
-        let node = |name| NodeEntry { name, peer: "".into(), api: "".into() };
+        let node = |name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None };
         let (name, kind) = ("seats".into(), ledgerline_model::StoreKind::Kv);
         let file = ClusterFile {
             id: "test".into(),

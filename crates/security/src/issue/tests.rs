@@ -13,7 +13,7 @@ use crate::tls::NodeTls;
 fn topology() -> Topology {
     let members = |group: &str| Vec::from([0, 1, 2].map(|seat| format!("{group}{seat}")));
     let names = ["c", "s"].into_iter().flat_map(members);
-    let node = |name| NodeEntry { name, peer: "host:1".into(), api: "host:2".into() };
+    let node = |name| NodeEntry { name, peer: "host:1".into(), api: "host:2".into(), zone: None };
     let store = StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
     let file = ClusterFile {
         id: "test".into(),

@@ -245,7 +245,7 @@ fn topology() -> Arc<Topology> {
         kind: StoreKind::Kv,
         shards: vec![three(name)],
     };
-    let node = |name| NodeEntry { name, peer: String::new(), api: String::new() };
+    let node = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
     let file = ClusterFile {
         id: "steps".into(),
         security: None,

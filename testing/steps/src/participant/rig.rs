@@ -285,7 +285,7 @@ fn txn(branch: Branch) -> TxnId {
 
 fn topology() -> Arc<Topology> {
     let three = |prefix: &str| ["0", "1", "2"].map(|member| format!("{prefix}{member}"));
-    let node = |name| NodeEntry { name, peer: String::new(), api: String::new() };
+    let node = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
     let shards = vec![three("s").into()];
     let file = ClusterFile {
         id: "steps".into(),

@@ -30,6 +30,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         name: name.clone(),
         peer: address(listener),
         api: String::new(),
+        zone: None,
     };
     let file = ClusterFile {
         id: "test".into(),

@@ -17,8 +17,12 @@ fn pair(other: NodeId) -> (End, ClusterFile, TcpListener) {
     let (mut file, _) = cluster();
     for store in ["s", "t"] {
         let members = Vec::from([0, 1, 2].map(|seat| format!("{store}{seat}")));
-        let node =
-            |name: &String| NodeEntry { name: name.clone(), peer: "".into(), api: "".into() };
+        let node = |name: &String| NodeEntry {
+            name: name.clone(),
+            peer: "".into(),
+            api: "".into(),
+            zone: None,
+        };
         file.nodes.extend(members.iter().map(node));
         file.stores.push(StoreEntry {
             name: store.into(),

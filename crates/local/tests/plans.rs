@@ -1,0 +1,177 @@
+//! What `init` chooses and says, judged by taking hosts and zones away from the file that it writes.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use ledgerline_local::{Host, Plan, Wishes};
+use ledgerline_model::{Topology, cluster::ClusterFile};
+
+fn hosts(text: &str) -> Vec<Host> {
+    text.split_terminator(',').map(|host| host.parse().unwrap()).collect()
+}
+
+/// A host for each letter, which is its zone.
+fn in_zones(prefix: &str, zones: &str) -> Vec<Host> {
+    hosts(&zones.chars().enumerate().map(|(i, zone)| format!("{prefix}{i}@{zone}")).join(","))
+}
+
+fn wishes(zones: &str, coordinator_zones: &str) -> Wishes {
+    Wishes {
+        hosts: in_zones("h", zones),
+        coordinator_hosts: in_zones("c", coordinator_zones),
+        stores: vec!["seats:kv:5".parse().unwrap()],
+        base_port: 7400,
+        ..Wishes::default()
+    }
+}
+
+fn refusal(wishes: Wishes) -> String {
+    format!("{:#}", wishes.plan("id").unwrap_err())
+}
+
+/// The groups that have no majority without these hosts.
+fn stopped(file: &ClusterFile, lost: &[&str]) -> Vec<String> {
+    let host: BTreeMap<_, _> =
+        file.nodes.iter().map(|it| (&it.name, it.peer.split(':').next().unwrap())).collect();
+    let mut groups = vec![("catalog".to_owned(), &file.catalog)];
+    for (name, all) in [("decision", &file.decision_groups), ("seats", &file.stores[0].shards)] {
+        groups.extend(all.iter().enumerate().map(|(i, members)| (format!("{name}-{i}"), members)));
+    }
+    groups.retain(|(_, members)| {
+        members.iter().filter(|it| !lost.contains(&host[it])).count() <= members.len() / 2
+    });
+    groups.into_iter().map(|(name, _)| name).collect()
+}
+
+fn by_zone<'a>(hosts: impl IntoIterator<Item = &'a Host>) -> BTreeMap<&'a str, Vec<&'a str>> {
+    let pairs = hosts.into_iter().map(|it| (it.zone.as_deref().unwrap(), it.name.as_str()));
+    pairs.into_group_map().into_iter().collect()
+}
+
+/// Checks each sentence, and returns the zones that the cluster survives.
+fn check_claims<'a>(wishes: &'a Wishes, Plan { file, survival }: &Plan) -> Vec<&'a str> {
+    let said = survival.to_string();
+    for (subject, is_store) in [("The coordinators", false), ("The stores", true)] {
+        let claim = said.split(&format!("{subject} survive the loss of any ")).nth(1).unwrap();
+        let claim = claim.lines().next().unwrap().replace([',', '.'], "").replace(" and", "");
+        let [any, _, "Losing", ref example @ .., "stops", group] =
+            claim.split(' ').collect_vec()[..]
+        else {
+            panic!("{said}")
+        };
+        let any: usize = any.parse().unwrap();
+        assert_eq!(any, if is_store { 1 } else { (file.catalog.len() - 1) / 2 });
+        assert!(example.len() == any + 1 && stopped(file, example).contains(&group.into()));
+        let nodes = file.nodes.iter().filter(|it| it.name.starts_with("seats") == is_store);
+        for lost in nodes.map(|it| it.host()).unique().combinations(any) {
+            assert!(stopped(file, &lost).iter().all(|it| it.starts_with("seats") != is_store));
+        }
+    }
+    let mut zones = by_zone(wishes.hosts.iter().chain(&wishes.coordinator_hosts));
+    zones.retain(|zone, hosts| {
+        let here = file.nodes.iter().filter(|it| hosts.contains(&it.host())).collect_vec();
+        assert!(here.iter().all(|it| it.zone.as_deref() == Some(zone)));
+        let survives = stopped(file, hosts).is_empty();
+        let is_promised = said.contains(&format!("survives the loss of zone {zone}."));
+        assert_eq!(is_promised, survives && !here.is_empty(), "{said}");
+        assert_eq!(said.contains(&format!("losing zone {zone} stops")), !survives, "{said}");
+        survives
+    });
+    zones.into_keys().collect()
+}
+
+/// Whether any placement of a group on these hosts outlasts each of `zones`.
+fn is_possible(hosts: &[Host], size: usize, zones: &[&str]) -> bool {
+    let most = |zone| if zones.contains(&zone) { (size - 1) / 2 } else { size };
+    by_zone(hosts).iter().map(|(zone, hosts)| hosts.len().min(most(zone))).sum::<usize>() >= size
+}
+
+#[test]
+fn any_hosts_get_the_safest_layout_that_they_allow_and_a_true_account_of_it() {
+    let mut seen = BTreeMap::new();
+    for seed in 0..1_500 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let letters = rng.choice(["a", "ab", "aaab", "abc", "aaaabc", "aabbc", "aabcde"]).unwrap();
+        let [count, own] = [rng.usize(3..=12), rng.usize(3..=12) * rng.usize(..2)];
+        let mut draw = |count| {
+            String::from_iter((0..count).map(|_| rng.choice(letters.bytes()).unwrap() as char))
+        };
+        let mut wishes = wishes(&draw(count), &draw(own));
+        wishes.coordinator_replicas = rng.choice([3, 5, 6, 7, 12]).filter(|_| rng.u8(..3) == 0);
+        let least = wishes.coordinator_replicas.unwrap_or(3);
+        wishes.coordinators = rng.bool().then(|| rng.usize(least..=13));
+
+        let zones = by_zone(wishes.hosts.iter().chain(&wishes.coordinator_hosts));
+        let zones = zones.into_keys().collect_vec();
+        let homes = if own == 0 { &wishes.hosts } else { &wishes.coordinator_hosts };
+        let aims = match zones.len() {
+            1 | 2 => zones.iter().copied().powerset().collect(),
+            _ => vec![zones.clone()],
+        };
+        let sizes = wishes.coordinator_replicas.map_or(vec![3, 5], |size| vec![size]);
+        let possible = aims.iter().cartesian_product(sizes).filter(|&(aim, size)| {
+            let are_enough = wishes.coordinators.is_none_or(|count| count >= size);
+            are_enough && is_possible(homes, size, aim) && is_possible(&wishes.hosts, 3, aim)
+        });
+        let best = possible.map(|(aim, size)| (aim.len(), size)).max();
+
+        let plan = wishes.plan("id");
+        let got =
+            plan.as_ref().ok().map(|it| (check_claims(&wishes, it).len(), it.file.catalog.len()));
+        assert_eq!(got, best, "seed {seed}: {wishes:?} {:?}", plan.err());
+        *seen.entry(got).or_insert(0) += 1;
+    }
+    for kind in [None, Some((0, 5)), Some((1, 3)), Some((1, 5)), Some((3, 3)), Some((3, 5))] {
+        assert!(seen[&kind] >= 20, "{seen:?}");
+    }
+}
+
+#[test]
+fn the_defaults_are_five_where_that_is_safe_and_a_coordinator_for_each_host_of_theirs() {
+    for (zones, coordinator_zones, coordinators, replicas) in [
+        ("abc", "", 3, 3),
+        ("aabc", "", 3, 3),
+        ("aabbc", "", 5, 5),
+        ("aaaaaaaa", "", 5, 5),
+        ("aaabc", "", 3, 3),
+        ("abc", "aabbc", 5, 5),
+        ("abc", "aaabc", 5, 3),
+        ("abc", "aaaabbbbcccc", 12, 5),
+    ] {
+        let file = wishes(zones, coordinator_zones).plan("id").unwrap().file;
+        assert_eq!((file.nodes.len() - 15, file.catalog.len()), (coordinators, replicas));
+    }
+}
+
+#[test]
+fn wishes_that_would_break_a_promise_are_refused() {
+    let of = |size, wishes| Wishes { coordinator_replicas: Some(size), ..wishes };
+    let named = |text| Wishes { hosts: hosts(text), ..wishes("", "") };
+    for (wishes, why) in [
+        (of(5, wishes("aaabc", "")), "losing zone a would stop catalog"),
+        (of(6, wishes("aaabbc", "")), "losing zone a would stop catalog"),
+        (wishes("abc", "aaaaa"), "losing zone a would stop catalog"),
+        (wishes("bbc", "abc"), "losing zone b would stop seats-0"),
+        (of(12, wishes("abc", "")), "12 replicas need at least 12 hosts"),
+        (Wishes { hosts: hosts("x,y,z"), ..wishes("", "abc") }, "every host a zone"),
+        (named("db1,DB1,db2"), "listed twice"),
+        (named("db1,db1.,db2"), "listed twice"),
+        (named("[fd00::1],[fd00:0::1],db2"), "listed twice"),
+        (named("db1@east,db2@East,db3@west"), "spelled in two ways"),
+    ] {
+        let said = refusal(wishes);
+        assert!(said.contains(why), "{said}");
+    }
+    assert!(["a@east ", "a@b@c", "a@", "@b"].iter().all(|it| it.parse::<Host>().is_err()));
+}
+
+#[test]
+fn zones_are_kept_in_the_file_and_are_no_part_of_its_fingerprint() {
+    let mut file = wishes("abc", "").plan("id").unwrap().file;
+    assert_eq!(ClusterFile::parse(&file.to_toml()).unwrap(), file);
+    let fingerprint = Topology::new(file.clone()).unwrap().fingerprint();
+    assert!(file.nodes.iter_mut().all(|node| node.zone.take().is_some()));
+    assert!(!file.to_toml().contains("zone"));
+    let without = Topology::new(ClusterFile::parse(&file.to_toml()).unwrap()).unwrap();
+    assert_eq!(without.fingerprint(), fingerprint);
+}
