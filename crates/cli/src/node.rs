@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// The node's memory budget, apart from the page cache [default: 2048 for each of its replicas, up
-    /// to half of the machine or container]
+    /// to its share, among the host's nodes, of half of the machine or container]
     #[arg(long, env = "LEDGERLINE_MEMORY_MIB", value_name = "MIB")]
     memory_mib: Option<NonZeroU32>,
     #[command(flatten)]

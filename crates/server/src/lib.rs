@@ -96,6 +96,8 @@ pub fn run(config: Config) -> Result<()> {
     let replicas = topology.groups_of(me).count().max(1);
     let tuning = memory::tuning(config.memory_bytes, replicas);
     let connections = files.clients.min(memory::connections(&tuning, replicas));
+    let is_default = config.memory_bytes.is_none();
+    let tuning = if is_default { memory::shared(tuning, &topology, me) } else { tuning };
     let node = Node::open(topology.clone(), me, tuning, seed, clock, config.hypervisor, |group| {
         data.disk(group.id)
     })?;

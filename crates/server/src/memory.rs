@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::Tuning;
 
 /// What the HTTP and TLS libraries can keep for one client, which they do not report: a frame, a request's
@@ -19,6 +20,28 @@ pub fn tuning(budget_bytes: Option<usize>, replicas: usize) -> Tuning {
         tracing::warn!(budget_bytes, least_bytes, "a backlog could exceed the memory budget");
     }
     Tuning::within(budget_bytes / replicas)
+}
+
+/// The default for each of a node's replicas, when the nodes of its machine share it. `alone` is what
+/// they would have on a machine of their own.
+pub fn shared(alone: Tuning, topology: &Topology, me: NodeId) -> Tuning {
+    let Some(machine_bytes) = available(Path::new("/")) else { return alone };
+    let (share_bytes, least_bytes) =
+        (share(machine_bytes, topology, me), Tuning::LEAST_MEMORY_BYTES);
+    if share_bytes < least_bytes && alone.memory_bytes >= least_bytes {
+        tracing::warn!(
+            share_bytes,
+            least_bytes,
+            "this host's nodes could take over half of its memory"
+        );
+    }
+    Tuning::within(share_bytes.max(least_bytes).min(alone.memory_bytes))
+}
+
+fn share(machine_bytes: usize, topology: &Topology, me: NodeId) -> usize {
+    let replicas = topology.groups().iter().flat_map(|group| group.members);
+    let is_here = |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(me));
+    machine_bytes / 2 / replicas.filter(is_here).count().max(1)
 }
 
 /// How many clients' connections fit, at their worst, in half as much again as the replicas have.
@@ -52,6 +75,29 @@ mod tests {
     fn a_smaller_budget_allows_fewer_connections_but_never_too_few_for_ordinary_pools() {
         let within = |mib: usize| connections(&tuning(Some(mib << 20), 2), 2);
         assert_eq!([256, 2_048, 4_096].map(within), [3_328, 4_096, 8_192]);
+    }
+
+    #[test]
+    fn half_of_a_machine_is_divided_among_the_replicas_of_all_its_nodes() {
+        let shares = |hosts: [&str; 6]| {
+            let mut text =
+                "id = 'i'\ncatalog = ['0', '1', '2']\ndecision_groups = [['0', '1', '2']]\n\
+                [[store]]\nname = 's'\ntype = 'kv'\nshards = [['3', '4', '5']]\n"
+                    .to_owned();
+            for (node, host) in hosts.iter().enumerate() {
+                text += &format!("[[node]]\nname = '{node}'\npeer = '{host}:7{node}'\napi = ''\n");
+            }
+            let file = ledgerline_model::cluster::ClusterFile::parse(&text).unwrap();
+            let topology = Topology::new(file).unwrap();
+            Vec::from_iter(topology.nodes().map(|node| share(72, &topology, node)))
+        };
+        assert_eq!(shares(["a", "b", "c", "d", "e", "f"]), [18, 18, 18, 36, 36, 36]);
+        assert_eq!(
+            shares(["a", "b", "[fd00::1]", "a", "[fd00::1]", "[fd00::2]"]),
+            [12, 18, 12, 12, 12, 36]
+        );
+        let loopback = ["127.0.0.1", "127.0.0.2", "127.0.0.3", "[::1]", "localhost", "127.0.0.1"];
+        assert_eq!(shares(loopback), [4; 6]);
     }
 
     #[test]
