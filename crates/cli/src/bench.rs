@@ -41,6 +41,10 @@ pub struct Args {
     /// Drive the running cluster of this cluster file
     #[arg(long, value_name = "FILE", conflicts_with = "coordinator_replicas")]
     cluster: Option<PathBuf>,
+    /// Go on even if that cluster may hold real data. The run can overload it, and its ledger entries
+    /// can never be deleted
+    #[arg(long, conflicts_with = "shape")]
+    yes: bool,
     #[command(flatten)]
     identity: IdentityArg,
     #[command(flatten)]
@@ -79,8 +83,10 @@ pub fn run(args: Args) -> Result<()> {
     let report = if let Some(file) = &args.cluster {
         let topology = crate::cluster::load(file)?;
         let credentials = args.identity.credentials(file, &topology)?;
-        let mut cluster =
-            Cluster::running(topology).with_credentials(credentials).with_callers(args.callers);
+        let mut cluster = Cluster::running(topology)
+            .with_credentials(credentials)
+            .with_callers(args.callers)
+            .with_consent(args.yes);
         if let (Some(run), Some(part)) = (args.run, args.part) {
             cluster = cluster.shared(run, part);
         }

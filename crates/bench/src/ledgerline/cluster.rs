@@ -11,7 +11,7 @@ use ledgerline_model::{StoreKind, Topology};
 
 use super::fault::{Fault, Saboteur, stopped};
 use super::watcher::{self, Watcher};
-use super::{Address, Callers, Connection, meeting, schema};
+use super::{Address, Callers, Connection, consent, meeting, schema};
 use crate::crew::block_on;
 use crate::{Bench, Clock, Look, Overrides, Part, Process, Report, Servers, Workload, bytes_under};
 
@@ -24,6 +24,7 @@ pub struct Cluster<'a> {
     /// Of the run, once it is claimed.
     run: Option<String>,
     part: Part,
+    has_consent: bool,
 }
 
 impl<'a> Cluster<'a> {
@@ -42,6 +43,7 @@ impl<'a> Cluster<'a> {
             faults: Vec::new(),
             run: None,
             part: Part::WHOLE,
+            has_consent: false,
         }
     }
 
@@ -52,6 +54,11 @@ impl<'a> Cluster<'a> {
 
     pub fn with_callers(self, callers: Callers) -> Self {
         Self { callers, ..self }
+    }
+
+    /// Whether to run even if the cluster may hold real data.
+    pub fn with_consent(self, has_consent: bool) -> Self {
+        Self { has_consent, ..self }
     }
 
     /// Drives it as one part of the run of this name.
@@ -74,6 +81,9 @@ impl<'a> Cluster<'a> {
             ensure!(found, "the benchmark needs a {kind} store named `{name}`");
         }
         self.faults.iter().try_for_each(|fault| fault.check(&self.topology, workload.length()))?;
+        if !self.has_consent {
+            block_on(async { consent::check_harmless(&self.address().client()).await })?;
+        }
         let run = block_on(self.claim_run()).context("naming the run")?;
         self.run = Some(run.clone());
         let bench = Bench { title, workload, overrides, run, part: self.part };

@@ -13,6 +13,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{schema::ORDERS, target::insist};
 use crate::{Part, crew::patiently};
 
+const RUNS: &str = "bench-runs";
+const FOUND_EMPTY: &str = "found-empty";
 /// Fits a document once it is in base 64.
 const PIECE_BYTES: usize = limits::VALUE_BYTES / 4 * 3 - 16;
 const PIECES_AT_ONCE: usize = 16;
@@ -22,7 +24,16 @@ const PATIENCE: Duration = Duration::from_secs(30 * 60);
 
 /// False if this part of that run has been here before.
 pub async fn claim(client: &Client, run: &str, part: Part) -> Result<bool> {
-    put(client, "bench-runs", &format!("{run}/{}", part.index), &part.count).await
+    put(client, RUNS, &format!("{run}/{}", part.index), &part.count).await
+}
+
+/// Records that the cluster was empty when a generator first came to it.
+pub async fn note_found_empty(client: &Client) -> Result<()> {
+    put(client, RUNS, FOUND_EMPTY, &true).await.map(drop)
+}
+
+pub async fn was_found_empty(client: &Client) -> Result<bool> {
+    Ok(get(client, RUNS, FOUND_EMPTY).await? == Some(true))
 }
 
 pub async fn gather(

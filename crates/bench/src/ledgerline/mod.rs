@@ -2,6 +2,7 @@
 
 mod callers;
 mod cluster;
+mod consent;
 mod fault;
 mod meeting;
 mod schema;
