@@ -9,7 +9,7 @@ A follower whose memtable is larger than any leader's ignores new entries, as on
 *Argued, not built:* counting allocations and refusing work at the budget. It would be a second mechanism over bounds that exist, and the simulator could not repeat it.
 Shrinking memtables with the budget would make more layers, which cost more than they save (see below).
 
-**The fixed part** is 512 MiB for each replica: two memtables of up to 96, 64 of recent log, 64 on its way to an archive, and 160 of a leader's queues. [In practice](../docs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away)
+**The fixed part** is 512 MiB for each replica: two memtables of up to 96, 64 of recent log, 64 on its way to an archive, and 160 of a leader's queues. [In practice](runs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away)
 a follower under full load took 155 to 320 MB, and a leader 260 to 280 with its cache nearly empty.
 
 ## What growing a shard showed

@@ -4,7 +4,7 @@ This is now one case of [the placement policy](one-placement-policy.md), which a
 
 **Problem.** A leader that is dead, cut off or on a slow disk is replaced. One that runs only in snatches was not: it is
 never silent for long enough, and its whole group goes at its pace. On nine virtual machines, one that lost half its cores
-to its host [made 540,000 and 917,000 buyers give up](../docs/scaling.md#bad-runs). Then an independent check ran every leader for
+to its host [made 540,000 and 917,000 buyers give up](runs/many-machines.md#bad-runs). Then an independent check ran every leader for
 10 ms at a time, with pauses of 50 to 350 ms. No answer was wrong, but for 7.1 s nothing could commit to all 50 shards.
 
 **Options** (the first two argued, not built).

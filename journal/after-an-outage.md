@@ -50,7 +50,7 @@ witness and its page cache, and was started 2 s later. Each run had two such cut
 | Elections won in 55 groups | 85 to 93 | 55 or 56 |
 | Most MB a second into one machine | 205 to 239 | 95 to 106 |
 
-These hosts were quiet. [scaling.md](../docs/scaling.md) has real power cuts, on noisier ones.
+These hosts were quiet. [many-machines.md](runs/many-machines.md) has real power cuts, on noisier ones.
 
 **The price.** While a backlog is worked off, fresh buyers wait a few hundred milliseconds. An overload within
 10 s of an election or a stall is treated likewise. Which old id gets a place is still chance, not age.

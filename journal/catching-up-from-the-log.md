@@ -27,7 +27,7 @@ was missed. It is also given up before the disk's space becomes [low](giving-roo
 **Whole copies** remain for a lost or damaged disk. The log now records their progress, and a silent source is waited for as long as the copy has taken so far.
 We first recorded every run. A hollow replica cannot reuse its log, and in a script with tiny runs those records filled a sixth of its disk. It is now every sixteenth of the table.
 
-**Measured.** After a minute away under load, a replica fetched 346 MiB for 342 missed. The build before fetched 1,219: see [the benchmarks](../docs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away).
+**Measured.** After a minute away under load, a replica fetched 346 MiB for 342 missed. The build before fetched 1,219: see [the benchmarks](runs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away).
 
 **What is left.**
 

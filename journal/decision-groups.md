@@ -3,7 +3,7 @@
 More groups spread the coordinators' work. They also split every batch, so there are more syncs,
 messages and wake-ups for the same checkouts.
 
-We ran `peak.toml` at `be6a027` on [the usual machine](../docs/benchmarks.md), in turns, with
+We ran `peak.toml` at `be6a027` on [the usual machine](runs/benchmarks.md), in turns, with
 `--rate-scale 0.5 --time-scale 0.1 --accounts 100000` and the shape
 `coordinators=12,groups=N,seats=2,payments=2,orders=2` (9 coordinators for two groups, which cannot
 occupy 12). Every run bought 40,500 to 40,600 a second and passed its audit. Times are in ms.

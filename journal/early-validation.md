@@ -7,7 +7,7 @@ not logged, and [one later run](waves.md) shows no difference in waits.)
 
 Commit `f25c775` has both: `LEDGERLINE_TRIAL=all-at-once` sends every branch together. We ran
 `hot-section.toml` on `medium` with `--accounts 1000000 --time-scale 0.2`, in turns, on
-[the usual machine](../docs/benchmarks.md). Every run bought 52,000 a second, refused 80,000 in all,
+[the usual machine](runs/benchmarks.md). Every run bought 52,000 a second, refused 80,000 in all,
 and passed its audit. Cells have the three runs in order, and times are in ms.
 
 | | seats first | all at once |

@@ -7,7 +7,7 @@ each other.
 
 Commit `f25c775` has both: with `LEDGERLINE_TRIAL=lock-counters` an addition waits for any other.
 We ran `peak.toml` on `medium` with `--accounts 100000 --time-scale 0.1`, in turns, on
-[the usual machine](../docs/benchmarks.md), at a hundredth and a twentieth of the rate. All audits
+[the usual machine](runs/benchmarks.md), at a hundredth and a twentieth of the rate. All audits
 passed. Cells have the three runs in order.
 
 | offered/s | | bought/s | p99 bought, ms | gave up | branches queued |

@@ -4,8 +4,8 @@
 Groups of five survive any pair. But a rebooted replica used to ask *all* the others before it voted again, and with that
 rule one absent machine would still keep every rebooted one waiting.
 
-**Decision.** `--coordinator-replicas 5`, chosen when a cluster is made. A replica that doubts its disk goes on after three answers
-of four. Each replica numbers the rejoining lives that it has answered, and a higher number on any message makes the receiver
+**Decision.** `--coordinator-replicas 5`, chosen when a cluster is made. A replica that doubts its disk goes on after three verified answers
+of four, or after all four. At first any three counted, which [lost commits](bugs/two-old-disks-of-five.md). Each replica numbers the rejoining lives that it has answered, and a higher number on any message makes the receiver
 forget what the others have told it: `crates/replica/src/rollback/hearsay.rs` has the argument.
 
 ## The rule
@@ -16,7 +16,7 @@ forget what the others have told it: `crates/replica/src/rollback/hearsay.rs` ha
 | Two answer | Loses a commit that is on the two who are away. Planted as `rejoin-on-two-answers`. So a reboot while two are away must wait. |
 | Three answer, and nothing else | The fourth may still count a vote or an acknowledgment from the previous life. Planted as `rejoin-unknown-to-the-fourth`: a candidate wins with two votes that anybody remembers. |
 | Three answer. The rejoining replica picks a number for its life, and the others log it and pass it on (crash vectors) | Safe in an exhaustive model of one election. Not built. A replica with no disk must ask which number to take, and a life that dies half way can leave a higher number behind than its successor's, who is then ignored. |
-| Three answer. **Those who answer** do the numbering | Chosen. Nobody has to agree on an order of lives, and nothing is logged. It is argued, scripted and simulated, but not modelled exhaustively. |
+| Three answer. **Those who answer** do the numbering | Chosen. Nobody has to agree on an order of lives, and nothing is logged. It was argued, scripted and simulated, and [modelled](old-disks.md) only later. |
 
 The last works because the links already had a way to become deaf to every dead process: renaming one's own end. So the news
 need not say *who* rejoined, or in which life. Its price is that one restart makes the others renew all their links, which is a round trip.
@@ -33,8 +33,8 @@ Raft's check that a leader still has a majority counts heartbeats, which a follo
 that is harmless. With five, a leader that heard only that follower and one other kept its group for ever and replicated nothing, while three
 healthy replicas could reach each other. A simulator seed found it. [The placement policy](one-placement-policy.md) now counts the disks of the majority that a leader reaches.
 
-A bad disk is still promised for only one replica of a group at a time. Two that are *known* to be lost are survived, but a rebooted replica
-answers, and nobody can tell if its disk is old.
+At first a bad disk was promised for only one replica at a time, because a rebooted replica answered and nobody could tell if its disk was old. With verified answers
+[two bad disks of five are survived](old-disks.md). The price is that after a power cut [four wait for the fifth](bugs/four-of-five-stuck.md), which is the wait that this design had set out to avoid.
 
 ## What it costs
 
@@ -52,4 +52,4 @@ At 800 a second, the catalog's leader and a decision leader were paused and then
 no second fell short of its rate, and the longest wait was 0.6 s. With three replicas and one decision group killed for 16 s, 34 buyers gave up,
 and the rate was back in the next second, because new ids went to the other groups.
 
-Five had not been measured at peak, so three stayed the default. It [has been since](../docs/benchmarks.md#current-figures), and `init` now chooses five where it can.
+Five had not been measured at peak, so three stayed the default. It [has been since](runs/benchmarks.md#97ab23f-and-the-fixes-after-it), and `init` now chooses five where it can.

@@ -19,4 +19,4 @@ nothing, and any coordinator can take the next request.
 
 **The price.** A conflict is found only at the commit, so a read at an old snapshot says whether it is `stale` already. The
 reads are done twice. And a buyer who conflicts must read again: at peak, it is they who
-[set the p99 of the refused](../docs/benchmarks.md#peak-full-size).
+[set the p99 of the refused](runs/benchmarks.md#peak-full-size).

@@ -118,7 +118,7 @@ as is what it found on a rerun: the generations of a restored group counted agai
 
 One finding was fixed only later: a shard's leader that had just been deposed could [end a roll call with an answer that was too low](bugs/stale-answer-ends-roll-call.md).
 
-**The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](../docs/benchmarks.md#what-the-fixes-cost).
+**The peak**, with this and the other fixes, has the same rate and CPU time as on `714682b`. Its p99 was 63, 50 and 43 ms, against 41, 41 and 37. See [the benchmarks](runs/benchmarks.md#what-the-fixes-cost).
 
 A third independent check combined partitions with one old, empty or rebooted disk at a time, on groups of three and five. In 57 rounds and 18,000 sales nothing was lost or wrong.
 It found two recoveries that stuck, both since fixed: [a term that is used again](bugs/old-majority-reuses-a-term.md), and [newer disks that count as lost](bugs/newer-disks-count-as-lost.md).

@@ -16,7 +16,7 @@ travel in the commit record. The commit point does not move. Three ideas made it
   same bytes. That removed an overlay of unlogged versions, the intents in the log, and all of a follower's
   work but a copy.
 
-**Numbers.** Full size, three runs each, in turns: [benchmarks.md](../docs/benchmarks.md). The last commit
+**Numbers.** Full size, three runs each, in turns: [benchmarks.md](runs/benchmarks.md). The last commit
 with two writes is `7757998`, and `e85a2c5` removed that design.
 
 | | two writes (`967770a`) | one (`92f2eb6`) |

@@ -28,7 +28,7 @@ The core threads' CPU was the same in all four, within 2%.
 **What it costs.** A refusal that nobody predicted has about three other branches to undo. At the peak, where refusals are
 scattered over 20,000 blocks, that took the undone branches from 0.66 to 2.93 for each refusal, and the branches staged up by 6%.
 Four refusals in ten also start twice, because the seat was still held when they arrived. During `hot-section.toml`'s races it is 1.53 against 0.81, which misses the goal of 1.0.
-On one machine, where a round trip is cheap, [the design gains nothing](../docs/benchmarks.md#the-peak-on-one-machine).
+On one machine, where a round trip is cheap, [the design gains nothing](runs/benchmarks.md#the-peak-on-one-machine).
 
 **Options that were argued and not built.**
 

@@ -2,7 +2,7 @@
 
 These runs were on 3 to 39 virtual machines, mostly 2 to 6 ms apart. Every figure is from one run, and
 the hosts were noisy. The first two sections are from when a commit took two forced writes.
-[scaling.md](../docs/scaling.md) has the conditions and the final figures.
+[many-machines.md](runs/many-machines.md) has the conditions and the final figures.
 
 ## An outage that outlasted its cause
 

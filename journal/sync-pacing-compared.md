@@ -6,7 +6,7 @@ once. Is each worth having?
 
 In commit `f25c775`, `LEDGERLINE_TRIAL` turns them off: `no-rest`, `both-followers`, or `no-pacing`
 for both and the rest between a node's turns as well. We ran `peak.toml` on `brambleway` with
-`--accounts 1000000 --time-scale 0.15`, in turns, on [the usual machine](../docs/benchmarks.md).
+`--accounts 1000000 --time-scale 0.15`, in turns, on [the usual machine](runs/benchmarks.md).
 All audits passed. Cells have the runs in order, and times are in ms.
 
 At half the rate, 40,600 bought a second. The three rounds had 6, 185 and 25 s of host wait.

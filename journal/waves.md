@@ -56,6 +56,6 @@ against 18 to 27 for `b30e4a1`. But that of the refused was 47 to 49 against 35 
 | 100 µs, likewise | 22 | 40 | 4.6, 11.3 | 207 |
 
 **Decision.** A rest of 110 µs, and 24 early writes for reads, contended branches, and the aborts that free a guarded key such as a seat. Other aborts wait for the wave. That exact setting was chosen between the
-measured ones, and timed only in [the final runs](../docs/benchmarks.md#current-figures).
+measured ones, and timed only in [the final runs](runs/benchmarks.md#97ab23f-and-the-fixes-after-it).
 
 **Wrong guess.** We expected wake-ups to be most of a shard's CPU. A third as many waves saved 11%.

@@ -1,7 +1,7 @@
 # Where a checkout's CPU goes, and what did not shrink it
 
 **Problem.** The goal was 0.65 times the servers' CPU of `b30e4a1`, which is about 205 µs a checkout at the peak, and 0.75 times its bytes. **Both are missed by far**:
-[at full size](../docs/benchmarks.md#current-figures) the CPU is 1.03 times that of `b30e4a1`, and so are the bytes. Short runs had suggested 0.9 to 0.95, which was a wrong guess: some had longer waves than were kept.
+[at full size](runs/benchmarks.md#97ab23f-and-the-fixes-after-it) the CPU is 1.03 times that of `b30e4a1`, and so are the bytes. Short runs had suggested 0.9 to 0.95, which was a wrong guess: some had longer waves than were kept.
 
 **The profile is flat.** On 54 virtual machines with TLS, in µs a checkout, on `aed9ee7`:
 

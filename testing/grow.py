@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Grows one shard of a local cluster, and prints its memory, rate and writes at each gigabyte.
 
-    testing/grow.py run target/release/ledgerline --gb 30 > docs/growth.csv
-    testing/grow.py plot < docs/growth.csv > docs/growth.svg
+    testing/grow.py run target/release/ledgerline --gb 30 > growth.csv
+    testing/grow.py plot < growth.csv > growth.svg
 
 Each order is text that hardly compresses, under a random key that must be absent. So every write
 asks every layer's filter, and every merge interleaves all of its inputs. Only Linux.

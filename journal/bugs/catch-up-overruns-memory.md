@@ -11,7 +11,7 @@ apply takes no more. A start no longer keeps the padding of the log's frames in 
 
 **Cost.** A follower catches up no faster than it can flush, and one that is elected meanwhile serves later.
 
-**Does a leader's memory have a bound as its data grows?** All but one part does. It rose from 259 to 434 MB [over 13 GB](../../docs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away) because its
+**Does a leader's memory have a bound as its data grows?** All but one part does. It rose from 259 to 434 MB [over 13 GB](../runs/benchmarks.md#a-shard-that-grows-and-a-replica-that-was-away) because its
 cache of indexes was still filling. That stops at its share of the budget, as the third test shows with a small one, and as the run with 832 MiB suggests. The exception is each file's summary, at about a
 thousandth of the data, or 1 GB for each TB. The budget does not count it. This is from reading the code and those runs: no larger run was made.
 

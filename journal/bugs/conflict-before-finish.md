@@ -31,6 +31,6 @@ wait for a commit or two, and holds up new payments to that account for as long.
 never got `busy`, and waited for 0.32 s at most. That account's payments fell by 13%, in one run on a crowded machine, while its readers committed six times as often.
 
 **In a race** (`hot-section.toml`), the racers' p99 was 19, 19 and 16 ms with this and the other fixes, against 15, 17 and 15 on `714682b`. As many branches were undone
-for each refusal as before, 1.50. See [the benchmarks](../../docs/benchmarks.md#what-the-fixes-cost).
+for each refusal as before, 1.50. See [the benchmarks](../runs/benchmarks.md#what-the-fixes-cost).
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -25,7 +25,7 @@ size up to twelve, but seldom reach the five bad disks that a mistake would need
 **Cost.** A decision leader sends each entry to eleven followers, not four, and waits for the seventh sync. Every coordinator keeps every outcome: 2.4 times the disk of
 groups of five. A batch of timestamps needs seven answers, not three. Messages and log frames now carry a list of marks as long as the group, in place of five.
 
-**Why it is not the default.** One machine cannot carry the peak with it. [In nine runs](../../docs/benchmarks.md#what-the-fixes-cost), with four groups or eight, the p99 was never under 148 ms, against 65 to 72 with groups of five.
+**Why it is not the default.** One machine cannot carry the peak with it. [In nine runs](../runs/benchmarks.md#what-the-fixes-cost), with four groups or eight, the p99 was never under 148 ms, against 65 to 72 with groups of five.
 In three of them, on a disturbed host, tens of thousands of buyers or more gave up, and in two [locks were held for over 13 s](inquiries-bury-an-overload.md). The logs write over twice as much. It may do better on twelve machines, which were not tried.
 
 **Expected to fail:** `known_issues::any_majority_of_the_coordinators_gives_outcomes_with_groups_of_five`, in the simulator.

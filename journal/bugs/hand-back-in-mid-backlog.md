@@ -1,7 +1,7 @@
 # A group was handed back to its preferred leader in the middle of a backlog
 
 **How it showed.** After a power cut, a group's first leader is often not the preferred one. It handed the group back 2 s later, while the calls that piled up during the outage still waited.
-[At the peak](../../docs/benchmarks.md#failures-at-the-peak), one shard had its last new leader after 6.6 s.
+[At the peak](../runs/benchmarks.md#failures-at-the-peak), one shard had its last new leader after 6.6 s.
 
 **Cause.** The hand-back was due once the preferred leader had been well for ten rounds (`crates/node/src/placement/policy.rs`). Nothing asked how much work was waiting.
 

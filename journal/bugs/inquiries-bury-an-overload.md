@@ -1,6 +1,6 @@
 # Shards' inquiries buried an overloaded cluster
 
-**How it showed.** With groups of twelve at the peak, on one disturbed machine, [locks were held for 13 and 20 s](../../docs/benchmarks.md#what-the-fixes-cost). Those runs' logs were not kept. The simulator does the same
+**How it showed.** With groups of twelve at the peak, on one disturbed machine, [locks were held for 13 and 20 s](../runs/benchmarks.md#what-the-fixes-cost). Those runs' logs were not kept. The simulator does the same
 when every node shares its core and its disk: within ten seconds nothing commits, and the oldest lock is as old as the overload. Groups of three held locks for 8 s.
 
 **Cause.** A shard asks about whatever it has held for 500 ms, and under overload that is every attempt. It asked every member of the decision group, up to twenty times a second, and after a second so did its two followers.

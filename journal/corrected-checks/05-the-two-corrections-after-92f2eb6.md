@@ -1,7 +1,7 @@
 # The two corrections after `92f2eb6`
 
 An independent check of `70b4572`, by a reviewer who wrote neither it nor the system. The records and
-logs of [both failed runs](../../testing/independent/README.md#earlier-rounds) were read afresh.
+logs of [both failed runs](../runs/independent-check.md#earlier-rounds) were read afresh.
 Nothing was run again. Neither change can hide a lost, torn or misordered commit.
 
 | change | was the test wrong? | as strict as the promise allows? |

@@ -1,11 +1,11 @@
-# Test records
+# Runs of the fault tests, up to `06bf9c3`
 
 What was run, on which commit, and what it found, failures included. [The guarantees](../../docs/guarantees.md) are the
 promises under test, and [the testing page](../../docs/testing.md) describes the suites.
 
 ## The latest results
 
-The nodes have not changed since `06bf9c3`. [The results for `714682b`](../../testing/promises/promises.md#results-for-714682b), before the fixes, are kept with the list of promises.
+The release `f7c2f21` has the nodes of `06bf9c3`. [The results for `714682b`](../../testing/promises/promises.md#results-for-714682b), before the fixes, are kept with the list of promises.
 
 ### The final nodes, `06bf9c3`
 
@@ -282,7 +282,7 @@ Each of these is one run of `ONCE=true RATE=0.05 DISK=12G testing/promises/run.s
 | The script of `retries-outlast-the-surge`, on a crowded machine | It passed once, **failed twice**, and three times reached no verdict. |
 | The cluster tests, on crowded cores | Two had races of their own, [since corrected](../corrected-checks/42-a-write-that-belonged-to-the-sale-before.md). The demo's test failed once, on a lock of 5.7 s, while its nodes had a third of a core. |
 | The planted bugs | Not all were run again. **`lost-replica-lowers-its-floor` was not caught.** It [did no harm](../old-disks.md#the-rule), and has been replaced. |
-| [Groups of twelve at the peak](../../docs/benchmarks.md#what-the-fixes-cost) | **Two audits of nine failed**, on locks of 13 and 20 s. |
+| [Groups of twelve at the peak](benchmarks.md#what-the-fixes-cost) | **Two audits of nine failed**, on locks of 13 and 20 s. |
 
 ### The check of the promises, on `29717cd`
 
@@ -370,24 +370,6 @@ These failed on `714682b`, and now held:
 | Surface 5 and 19 | A read with no snapshot got 410, and SIGTERM left commits unanswered. | Both passed. |
 | `resumes`, in run 21 | It failed. | It held. This is one run, and does not show that the cause is gone. |
 
-## Which tests cover each promise
-
-Named tests run on real processes, and are in `crates/cli/tests/cluster`. *Planted* names a deliberate bug in
-`testing/planted` that the tests are shown to catch.
-
-| promise | tested by |
-|---|---|
-| **A commit is acknowledged only once its decision is synced on a majority** of its decision group. Being cut off may refuse or abort, and never falsely acknowledges. | simulator, chaos; `without_a_majority_the_answer_is_unknown_and_never_aborted`; planted `acknowledged-before-decision`, `acknowledged-before-sync` |
-| **An acknowledged commit appears in every store that it touched**, and survives any crash or restart. | simulator, chaos, the benchmark's second audit; `killing_every_process_loses_no_acknowledged_commit`; planted `commit-collected-too-soon`, `survey-answered-from-memory`, `commit-out-of-feed-order`, `replay-*`, `failed-sync-retried` |
-| **No reader sees part of a transaction.** | simulator, chaos; `readers_never_see_part_of_a_checkout`, `fractured_read` |
-| **Commits and reads are strictly serializable**, interactive ones and ranges included, with no trust in clocks. | simulator against a sequential model; chaos, also with `adya`; `lost_update`, `write_skew`, `phantom`, `stale_read`; planted `no-fence`, `check-outlives-its-leader`, `serves-before-takeover`, `deposed-leader-*`, `catalog-not-fenced`, `catalog-forgets-fences` |
-| **An abort never removes or alters another transaction's committed write.** | `undo_clobbering`; planted `undo-restores-before-image` |
-| **Concurrent additions end at exactly the committed sum**, within their bounds. | simulator, chaos; `counters_end_at_the_committed_sum_despite_forced_aborts`; planted `stage-repeated-after-commit`, `escrow-ignores-pending-bounds` |
-| **A refusal is true**: "taken" and "short of funds" held of committed data at some instant during the request. | simulator, chaos, the audit; `five_thousand_buyers_race_for_one_block` |
-| **An id has one outcome.** "Aborted" is said only of a final outcome, which a timeout or a full queue may cause. Without one the answer is "unknown". | simulator, chaos; planted `timeout-called-aborted`, `overload-called-aborted` |
-| **Within 5 seconds** of a majority of each group involved reaching each other, outcomes can be had and in-doubt keys are free. | simulator, chaos; `a_coordinator_killed_before_its_decisions_are_replicated_leaves_nothing_locked`, `a_group_with_one_replica_down_and_another_restarted_serves`; planted `hollow-replica-never-stands`, `cut-off-leader-stays` |
-| **A replica with an old, empty or damaged disk catches up before it votes or answers**, with no operator. | simulator, chaos; `a_wiped_replica_catches_up`, `a_rolled_back_replica_catches_up`, `a_replica_with_damaged_files_rebuilds_itself`; planted `rejoin-*`, `news-*`, `lost-replica-answers`, `log-cut-beyond-secured`, `copy-leaves-a-gap`, `cold-data-never-read` |
-
 ## Earlier results
 
 ### On `31f1aea`
@@ -398,7 +380,7 @@ Each line names what it ran on.
 
 | check | result |
 |---|---|
-| [The independent check](../../testing/independent/README.md#the-runs) on `8b13f67`: eight runs, 89 faults, a million calls, at up to 0.6 of the peak | Five passed. **In groups of five on `brambleway`, both runs missed the 5 seconds after a power cut** (5.1 to 5.5 s), and the benchmark beside them never recovered. The machine was overloaded. In the outages one `conflict` was needless, and 939,452 buyers gave up. |
+| [The independent check](independent-check.md#the-runs) on `8b13f67`: eight runs, 89 faults, a million calls, at up to 0.6 of the peak | Five passed. **In groups of five on `brambleway`, both runs missed the 5 seconds after a power cut** (5.1 to 5.5 s), and the benchmark beside them never recovered. The machine was overloaded. In the outages one `conflict` was needless, and 939,452 buyers gave up. |
 | The same on `31f1aea`, on `small` at a light load: 40 faults, 462,000 calls (`tables` with seed 511, and `failures` with seeds 512 to 514) | Passed. The slowest outcome took 3.0 s. The runs under heavy load were not repeated. |
 | Simulator, `97ab23f`: 5,000 fresh runs of `rush`, 2,000 of `cold`, and 5,336 routine ones | **Three failed.** Two were requests that starved on a cold cache, and are fixed (`1539767`, `31f1aea`); more such cases are likely. In one [the check was wrong](../corrected-checks/31-a-coordinator-that-is-cut-off-from-the-leader.md). An earlier 5,000 of `rush` had found [an id that expired early](../outcomes-after-an-outage.md), which is fixed too. |
 | `31f1aea`: the lints, all tests, 10,668 fresh routine runs of the simulator, and 5,000 of `rush` | Passed. The planted bugs were not all run again. |
@@ -445,7 +427,7 @@ Some ran on `801a3fe`, which has the same code.
 | A decision leader given a twelfth of a core for 7 s, at the peak | **Outcomes took up to 7.3 s**, in three tries of seven. |
 | A leader whose peer traffic shares 8 Mbit/s, at 0.3 of the peak | **Locks were held for up to 7.2 s**, in three tries of fourteen. |
 | Three independent attacks | No wrong answer or lost commit. They found several ways to starve a caller. |
-| [Faults at the peak on 54 machines](../../docs/benchmarks.md#failures-at-the-peak) | Every audit was clean. |
+| [Faults at the peak on 54 machines](benchmarks.md#failures-at-the-peak) | Every audit was clean. |
 
 The attacks and the two tests of sick leaders were made by hand or with outside tools, and cannot be
 repeated from this repository.
@@ -496,6 +478,6 @@ The check's own page has the runs on earlier commits, the lesser promises, and w
 | 100,000 fresh simulator seeds | `d891d09` | **One failed**, by [a mistake in the check](../corrected-checks/10-a-takeover-after-the-deadline.md): it held a shard to the five seconds while the catalog waited for an operator. |
 | 100,000 more, with the check corrected | `5e7faaf`, the same nodes | Passed. |
 | 86 planted bugs | `5e7faaf` | 85 were caught. `roll-call-not-awaited` was missed, and is caught by a script that `f0c7faf` adds. |
-| [Power loss, partitions and wrong clocks at peak load](../../docs/scaling.md#faults-at-peak-load), on 9 and 54 virtual machines | earlier ones; see there | Every audit was clean. |
+| [Power loss, partitions and wrong clocks at peak load](many-machines.md#faults-at-peak-load), on 9 and 54 virtual machines | earlier ones; see there | Every audit was clean. |
 
 [The journal](../corrected-checks/README.md) lists the changes to tests, and who reviewed them.

@@ -1,4 +1,4 @@
-# Changes to the checks
+# Changes to the recorder of promises
 
 ## For `00268e9`
 
