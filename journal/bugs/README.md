@@ -160,3 +160,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions
 - [two-busy-keys-starve](two-busy-keys-starve.md): A transaction that needed two busy keys starved
 - [very-slow-syncs-elect-nobody](very-slow-syncs-elect-nobody.md): Very slow syncs elected nobody, and two followers could split the vote twice
+- [slow-link-gets-no-timestamps](slow-link-gets-no-timestamps.md): A coordinator behind a slow link got no timestamps

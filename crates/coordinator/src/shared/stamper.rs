@@ -66,7 +66,7 @@ struct Batch {
     count: u32,
     closed: Moment,
     resend_at: Moment,
-    /// Each replica's latest.
+    /// Each replica's latest, but see [`Batch::note`].
     answers: [Option<Answer>; Membership::MOST],
 }
 
@@ -78,6 +78,21 @@ pub struct Answer {
 }
 
 impl Batch {
+    /// A member that answers again in the same life and term is taken at its first word on the others.
+    /// That was given after the batch closed, which is all that safety needs. Its later word would make
+    /// every answer that comes over a slow link look as if its giver had gone back.
+    fn note(&mut self, member: usize, mut answer: Answer) {
+        let own = answer.seen.get(member).copied();
+        if let Some(first) = self.answers[member].take().filter(|it| it.term == answer.term)
+            && let Some((own, earlier)) = own.zip(first.seen.get(member))
+            && own.life == earlier.life
+        {
+            answer.seen = first.seen;
+            answer.seen[member] = own;
+        }
+        self.answers[member] = Some(answer);
+    }
+
     /// The member's answer, unless another shows that it is from a disk or a memory that has gone back.
     fn credible(&self, member: usize) -> Option<&Answer> {
         let answer = self.answers[member].as_ref()?;
@@ -191,7 +206,8 @@ impl TimestampClient {
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(member), Some(at)) = (member, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
-        let term = batch.answers[member].insert(answer).term;
+        let term = answer.term;
+        batch.note(member, answer);
         let credible = || (0..members.len()).filter_map(|member| batch.credible(member));
         let agreeing = || credible().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
