@@ -88,12 +88,12 @@ impl Dates {
         self.logged = self.logged.max(logged_ms.map(|it| self.offset_of(it)));
     }
 
-    /// Until a date is believed, the clocks that can be heard may be far apart, with nothing to say which
+    /// Until a date is believed, the clocks that can be heard may be too few or too far apart to say which
     /// is right. A log's date is behind by its outages, but an id that is so dated is refused by nobody,
     /// and holds the horizon back until its outcome has been kept for the full time.
     pub fn for_a_new_id_ms(&self) -> Option<u64> {
-        let logged = || self.logged.zip(self.bounds()).map(|(it, (low, high))| it.clamp(low, high));
-        self.believed.or_else(logged).map(|it| self.date_of(it))
+        let (low, high) = self.bounds().unwrap_or((Offset::MIN, Offset::MAX));
+        self.believed.or(self.logged.map(|it| it.clamp(low, high))).map(|it| self.date_of(it))
     }
 
     /// The true date is within these. `None` unless a majority have been heard.
