@@ -162,3 +162,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [very-slow-syncs-elect-nobody](very-slow-syncs-elect-nobody.md): Very slow syncs elected nobody, and two followers could split the vote twice
 - [slow-link-gets-no-timestamps](slow-link-gets-no-timestamps.md): A coordinator behind a slow link got no timestamps
 - [no-date-no-new-ids](no-date-no-new-ids.md): Commits without an id got 504 while half of the coordinators were down
+- [restarted-coordinator-is-never-ready](restarted-coordinator-is-never-ready.md): A restarted coordinator was never ready while one shard was down

@@ -377,8 +377,12 @@ impl Coordinator {
         }
     }
 
-    pub fn knows_every_leader(&self) -> bool {
-        self.shared.directory.leaders().all(|leader| leader.is_some())
+    /// Whether it knows where to get timestamps and new ids' outcomes. It need not know every leader:
+    /// a group that is down is as much so for every other coordinator.
+    pub fn can_route(&self) -> bool {
+        let is_known = |group| self.shared.directory.leader_of(group).is_some();
+        is_known(Topology::CATALOG)
+            && self.shared.topology.decision_groups().iter().any(|group| is_known(group.id))
     }
 
     pub fn status(&self) -> (Vec<ReplicaStatus>, Histogram) {
