@@ -163,3 +163,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [slow-link-gets-no-timestamps](slow-link-gets-no-timestamps.md): A coordinator behind a slow link got no timestamps
 - [no-date-no-new-ids](no-date-no-new-ids.md): Commits without an id got 504 while half of the coordinators were down
 - [restarted-coordinator-is-never-ready](restarted-coordinator-is-never-ready.md): A restarted coordinator was never ready while one shard was down
+- [rejoining-follower-stops-twelve](rejoining-follower-stops-twelve.md): One follower that kept rejoining stopped a group of twelve

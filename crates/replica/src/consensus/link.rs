@@ -154,6 +154,13 @@ impl Replica {
             link.fitness = Fitness::Unfit;
             self.renew_link(from);
         }
+        // A stale envelope brings news too. Each member's news makes the others' envelopes stale, so a
+        // large group would otherwise need a round trip for each member before anything counted again.
+        let is_news =
+            !is_astray && self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
+        if is_news && (self.may_go_unasked() || self.awaits_acknowledgments()) {
+            self.peers().filter(|&peer| peer != from).for_each(|peer| self.renew_link(peer));
+        }
         let has_hearsay = self.may_go_unasked();
         let link = &mut self.links[from.0];
         if envelope.to != link.mine || is_astray {
@@ -172,10 +179,6 @@ impl Replica {
         (link.silent_ticks, link.answers.echo) = (0, envelope.echo);
         link.lateness = if envelope.is_busy { 0 } else { self.ticks.saturating_sub(envelope.echo) };
         link.fitness = envelope.fitness;
-        let is_news = self.hearsay.is_news(from, envelope.from.incarnation, envelope.rejoins);
-        if is_news && (self.may_go_unasked() || self.awaits_acknowledgments()) {
-            self.peers().filter(|&peer| peer != from).for_each(|peer| self.renew_link(peer));
-        }
         self.note_holding(from, envelope.holding);
         self.is_excused |= envelope.is_excused;
         if envelope.is_in_use {
