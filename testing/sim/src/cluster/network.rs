@@ -71,6 +71,8 @@ struct LinkState {
     cuts: u32,
     /// Messages queue until then, as in a connection whose packets are being sent again.
     clogged_until: Time,
+    /// Every message takes this much longer.
+    delay: Duration,
     last_arrival: Time,
 }
 
@@ -108,6 +110,10 @@ impl Network {
 
     pub fn clog(&mut self, links: &[Link], until: Time) {
         links.iter().for_each(|&link| self.link(link).clogged_until = until);
+    }
+
+    pub fn delay(&mut self, links: &[Link], delay: Duration) {
+        links.iter().for_each(|&link| self.link(link).delay = delay);
     }
 
     pub fn limp(&mut self, sender: NodeId, limp: Limp) {
@@ -156,6 +162,7 @@ impl Network {
             latency += RETRANSMISSION_TIMEOUT;
         }
         let link = self.link(link);
+        latency += link.delay;
         link.last_arrival = link.last_arrival.max(now.max(link.clogged_until) + latency);
         let in_order = link.last_arrival;
         let late = |dice: &mut Dice| in_order + dice.span(us(100), LONGEST_DELAY);

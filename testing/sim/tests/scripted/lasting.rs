@@ -1,0 +1,122 @@
+//! Faults that last, and must not spread to what could do without the broken part.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{NodeId, Outcome, ReadRequest};
+use ledgerline_protocol::Response;
+use ledgerline_sim::cluster::network::both_ways;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Setup, Shape, Sim, Time, clients::ops, ms};
+
+use crate::{C0, C1, C2, ORDERS, Script};
+
+/// The followers answer each repeat at once, and by then have seen the leader go beyond its late answer.
+#[test]
+fn timestamps_come_over_a_slow_link_to_the_catalogs_leader() -> Result<()> {
+    for delay in [ms(600), ms(1_000), ms(2_000)] {
+        let mut script = Script::with(Setup::steady(Shape { coordinators: 4, ..Shape::default() }));
+        let gateway = NodeId(3);
+        // Without reminders it knows of no way round the link.
+        script.hold(move |(_, to), message| to == gateway && message.contains("Reminder"));
+        script.run_for(ms(2_000));
+        script.cluster.network.delay(&both_ways(&[gateway], &[C0]), delay);
+        let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+        let answer = script.call(gateway, read, 3 * delay);
+        ensure!(matches!(answer, Some(Response::Read(_))), "with {delay:?}, it got {answer:?}");
+        script.lose_held();
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// Four of eight clocks are no majority, and in two of the cases all four are wrong.
+#[test]
+fn coordinators_that_restart_while_half_are_away_can_date_an_id() -> Result<()> {
+    const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+    for ahead_ms in [0, YEAR_MS, -YEAR_MS] {
+        let shape = Shape { coordinators: 8, decision_groups: 4, ..Shape::default() };
+        let mut script = Script::with(Setup::steady(shape));
+        script.run_for(ms(1_000));
+        (0..8).for_each(|node| script.cluster.crash(NodeId(node)));
+        let staying = [C0, C1, C2, NodeId(3)];
+        for node in staying {
+            script.cluster.host(node).clocks.jump_ms = ahead_ms;
+            script.cluster.start(node);
+        }
+        script.run_for(ms(3_000));
+        for node in staying {
+            let date_ms = script.cluster.date_ms(node).context("it has no date")?;
+            let off_ms = date_ms as i64 - script.new_id(0).unix_ms() as i64;
+            ensure!((-6_000..1_000).contains(&off_ms), "its date is out by {off_ms} ms");
+        }
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_coordinator_that_restarts_while_a_shard_is_down_is_ready() -> Result<()> {
+    let mut script = Script::new();
+    ORDERS[..2].iter().for_each(|&node| script.cluster.crash(node));
+    for node in [C0, C1, C2] {
+        script.cluster.crash(node);
+        script.cluster.start(node);
+        let is_ready = |it: &mut Script| it.cluster.status(node).is_some_and(|it| it.ready);
+        ensure!(!is_ready(&mut script), "it is ready before it knows any leader");
+        script.until(script.now() + ms(5_000), "it is ready", is_ready)?;
+        script.commit(node, vec![ops::put("block", "1", "")])?;
+    }
+    script.finish()
+}
+
+/// Asks for a commit every 20 ms, and notes when each is acknowledged.
+fn sell(sim: &mut Sim, span: Duration, sales: &mut Vec<Time>) {
+    let end = sim.now() + span;
+    while sim.now() < end {
+        let ask = sim.transaction(vec![ops::put("event", &format!("{:?}", sim.now()), "sold")]);
+        sim.send(C0, ask, ms(2_000));
+        let until = sim.now() + ms(20);
+        while let Some(call) = sim.run_until(until) {
+            if let Some(Response::Decided(Outcome::Committed(_))) = sim.response(call) {
+                sales.push(sim.now());
+            }
+        }
+    }
+}
+
+/// The longest time without a sale, in 12 s during which a follower is killed every 200 ms.
+fn longest_gap(seed: u64, replicas: usize, comes_back_empty: bool) -> Duration {
+    let shape = Shape { coordinators: replicas, replicas, shards: [1, 0, 0], ..Shape::default() };
+    let mut setup = Setup::steady(shape);
+    setup.pace.network = ms(2);
+    let topology = setup.topology.clone();
+    let mut sim = Script::seeded(setup, seed);
+    sell(&mut sim, ms(2_000), &mut Vec::new());
+    let mut sales = vec![sim.now()];
+    for _ in 0..60 {
+        sim.cluster.crash(C1);
+        for group in topology.groups_of(C1).filter(|_| comes_back_empty) {
+            sim.cluster.swap_files(C1, group.id, Directory::default());
+        }
+        sim.cluster.start(C1);
+        sell(&mut sim, ms(200), &mut sales);
+    }
+    sales.push(sim.now());
+    sales.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+}
+
+#[test]
+fn eleven_of_twelve_go_on_while_one_follower_keeps_rejoining() -> Result<()> {
+    let mut worst = Duration::ZERO;
+    for seed in 0..3 {
+        let controls = [longest_gap(seed, 12, false), longest_gap(seed, 5, true)];
+        let gap = longest_gap(seed, 12, true);
+        println!("seed {seed}: {gap:?}. With its own disk, and in a group of five: {controls:?}");
+        ensure!(controls.iter().all(|&gap| gap < ms(1_000)), "control: {controls:?}");
+        worst = worst.max(gap);
+    }
+    ensure!(worst < ms(5_000), "nothing was sold for {worst:?}");
+    Ok(())
+}
