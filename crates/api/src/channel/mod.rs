@@ -12,6 +12,7 @@
 //!
 //! A request needs its `warrant` as it leaves the queue, and for as long as the node works on it.
 
+mod intake;
 mod multiplexed;
 mod queue;
 mod warrant;
@@ -32,6 +33,7 @@ use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::intake::Intake;
 use self::multiplexed::Service;
 pub(crate) use self::multiplexed::{Arrival, Multiplexed};
 use self::queue::{Queue, Waiting};
@@ -41,7 +43,7 @@ use crate::auth::lease::Lease;
 use crate::limits::answers::{self, Account, Charge};
 
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
-const GRACE: Duration = Duration::from_millis(250);
+pub(crate) const GRACE: Duration = Duration::from_millis(250);
 /// The node's timers give it several turns a second. Its peers replace a leader that has taken none
 /// for about this long, so from here on it is of no use to them.
 const STUCK_AFTER: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@
 //! message in each direction for as long as the stream lasts.
 
 use std::task::{Context, Poll};
-use std::{collections::VecDeque, convert::Infallible, pin::Pin};
+use std::{convert::Infallible, pin::Pin};
 
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderMap, header::CONTENT_TYPE};
@@ -30,8 +30,8 @@ use tonic::Status;
 
 use super::timeout;
 use crate::auth::caller::{Caller, Denial};
-use crate::channel::window::{Counted, Kind, Window, is_served};
-use crate::channel::{Delivery, Letter, Mailbox, OwnMailbox, Shed};
+use crate::channel::window::{Counted, Kind};
+use crate::channel::{Delivery, Intake, Letter, Mailbox};
 use crate::limits::answers::Charge;
 use crate::limits::batched::Excess;
 use crate::limits::costly::{Costly, is_costly};
@@ -40,9 +40,6 @@ use crate::{Api, UNDECIDED};
 
 /// With this many calls unanswered, no more are read. The node sheds load well before.
 const UNANSWERED_CALLS: usize = 131_072;
-/// So many may be unanswered even when other streams have swamped the node. Few streams can keep them
-/// for long, since [`unread`](crate::limits::unread) bounds those whose replies are not collected.
-const ASSURED_CALLS: usize = 1_024;
 /// Small messages that have arrived together are read, up to so many calls, before any is replied to.
 const FEW_CALLS: usize = 256;
 
@@ -53,13 +50,7 @@ struct Session {
     calls: Option<Body>,
     /// What the stream ends with, after the replies to all the calls that were read.
     ending: Option<Status>,
-    mailbox: OwnMailbox,
-    window: Window,
-    excess: Excess,
-    /// The calls that have been served since the window was last named.
-    served: usize,
-    /// Responses that have yet to be sent.
-    ready: VecDeque<Delivery>,
+    intake: Intake,
     aside: JoinSet<SetAside>,
 }
 
@@ -82,28 +73,17 @@ pub async fn open(
     if let Err(status) = api.takes_calls() {
         return status.into_http();
     }
-    let (mailbox, (ending, window, served, ready, aside)) =
-        (api.node.mailbox(), Default::default());
     let Extension(excess) = excess.unwrap_or_default();
-    let session = Session {
-        api,
-        caller,
-        calls: Some(calls),
-        ending,
-        mailbox,
-        window,
-        excess,
-        served,
-        ready,
-        aside,
-    };
+    let intake = Intake::new(api.node.clone(), api.topology.clone(), excess);
+    let (calls, aside) = (Some(calls), JoinSet::new());
+    let session = Session { api, caller, calls, ending: None, intake, aside };
     ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
 }
 
 impl Session {
     /// Returns whether there may be more to read at once.
     fn read_calls(&mut self, context: &mut Context) -> Result<bool, Status> {
-        let has_room = self.window.unanswered() < UNANSWERED_CALLS;
+        let has_room = self.intake.unanswered() < UNANSWERED_CALLS;
         let Some(stream) = self.calls.as_mut().filter(|_| has_room) else { return Ok(false) };
         let Poll::Ready(frame) = Pin::new(stream).poll_frame(context) else { return Ok(false) };
         let frame = frame.ok_or_else(|| Status::ok(""))?;
@@ -119,73 +99,39 @@ impl Session {
             let invalid = Invalid::too_large("calls", BATCH_CALLS, "elements");
             return Err(Status::resource_exhausted(invalid.to_string()));
         }
-        let earlier = self.window.unanswered();
-        self.set_unanswered(earlier + calls.len(), 0);
-        let (mut letters, node) = (Vec::with_capacity(calls.len()), &self.api.node);
-        let (room, is_swamped) = (node.room_for(&self.mailbox), node.is_swamped());
-        let mut window = self.window.room(node);
-        for (before, mut call) in (earlier..).zip(calls) {
-            let tag = call.tag;
-            // Decoding and planning are most of a call's cost here, so overload skips them.
-            let is_work = matches!(call.request, Some(Encoded::Commit(_) | Encoded::Read(_)));
-            if is_swamped && before >= ASSURED_CALLS || is_work && letters.len() >= room {
-                self.ready.push_back(node.turn_away(tag, Shed::QueueFull));
-                continue;
-            }
-            let counted = match call.request {
-                Some(Encoded::Commit(_) | Encoded::Read(_)) => window.take(Kind::Work),
-                Some(Encoded::Lookup(_) | Encoded::Resolve(_)) => window.take(Kind::Question),
-                Some(Encoded::Leaders(_)) | None => Some(Counted::default()),
+        let calls = calls.into_iter().map(|call| {
+            let kind = match call.request {
+                Some(Encoded::Commit(_) | Encoded::Read(_)) => Some(Kind::Work),
+                Some(Encoded::Lookup(_) | Encoded::Resolve(_)) => Some(Kind::Question),
+                Some(Encoded::Leaders(_)) | None => None,
             };
-            let Some(counted) = counted else {
-                self.excess.note();
-                self.ready.push_back(node.turn_away(tag, Shed::BeyondWindow));
-                continue;
-            };
-            let planned = match &mut call.request {
-                Some(Encoded::Commit(work) | Encoded::Read(work)) if is_costly(work.len()) => {
-                    // While it waits it is charged for its own size, so it must not keep much more.
-                    if work.len() < message.len() / 2 {
-                        *work = Bytes::copy_from_slice(work);
-                    }
-                    let (api, mailbox, bytes) =
-                        (self.api.clone(), self.mailbox.clone(), work.len());
-                    let caller = self.caller.clone();
-                    self.aside.spawn(submit_costly(api, mailbox, caller, (call, counted), bytes));
-                    continue;
+            (call.tag, kind, call)
+        });
+        self.intake.take(calls, |mut call, counted, mailbox| match &mut call.request {
+            Some(Encoded::Commit(work) | Encoded::Read(work)) if is_costly(work.len()) => {
+                // While it waits it is charged for its own size, so it must not keep much more.
+                if work.len() < message.len() / 2 {
+                    *work = Bytes::copy_from_slice(work);
                 }
-                _ => plan(&self.api.topology, &self.caller, call),
-            };
-            match planned {
-                Ok(letter) => {
-                    let counted = match letter.request.txn().filter(|_| !is_work) {
-                        Some(txn) => window
-                            .take_of_group(counted, self.api.topology.decision_group_of(txn.id)),
-                        None => Some(counted),
-                    };
-                    match counted {
-                        Some(counted) => letters.push(Letter { counted, ..letter }),
-                        None => self.ready.push_back(node.turn_away(tag, Shed::BeyondWindow)),
-                    }
-                }
-                Err(denial) => self.ready.push_back(Delivery::new(tag, denial.into())),
+                let (api, caller, bytes) = (self.api.clone(), self.caller.clone(), work.len());
+                let task = submit_costly(api, mailbox.clone(), caller, (call, counted), bytes);
+                self.aside.spawn(task);
+                Ok(None)
             }
-        }
-        node.submit(&self.mailbox, letters);
+            _ => Ok(Some(Letter { counted, ..plan(&self.api.topology, &self.caller, call)? })),
+        });
         Ok(true)
     }
 
     /// The replies that can be sent now. If there are none, `context` is woken when there may be.
     fn next_replies(&mut self, context: &mut Context) -> Vec<pb::Reply> {
-        let earlier = self.ready.len();
-        while self.mailbox.poll_take(context, &mut self.ready).is_ready() {}
-        self.served += self.ready.range(earlier..).filter(|it| is_served(&it.response)).count();
-        let (mut replies, mut bytes) = (Vec::with_capacity(self.ready.len().min(BATCH_CALLS)), 0);
+        let ready = self.intake.ready(context);
+        let (mut replies, mut bytes) = (Vec::with_capacity(ready.len().min(BATCH_CALLS)), 0);
         while bytes < BATCH_BYTES {
             let reply = match self.aside.poll_join_next(context) {
                 Poll::Ready(Some(Ok(SetAside::Reply { reply, .. }))) => reply,
                 Poll::Ready(Some(_)) => continue,
-                Poll::Ready(None) | Poll::Pending => match self.ready.pop_front() {
+                Poll::Ready(None) | Poll::Pending => match ready.pop_front() {
                     Some(delivery) if is_costly(delivery.bytes()) => {
                         self.aside.spawn(encode_costly(self.api.costly.clone(), delivery));
                         continue;
@@ -197,19 +143,7 @@ impl Session {
             bytes += reply.encoded_len();
             replies.push(reply);
         }
-        self.ready.shrink_to(4 * self.ready.len());
         replies
-    }
-
-    /// Returns the stream's window.
-    fn set_unanswered(&mut self, count: usize, served: usize) -> usize {
-        self.window.update(&self.api.node, count, served)
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.set_unanswered(0, 0);
     }
 }
 
@@ -247,22 +181,20 @@ impl HttpBody for Session {
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let this = &mut *self;
-        let unanswered = this.window.unanswered();
+        let unanswered = this.intake.unanswered();
         loop {
             let more_to_read = this.read_calls(context).unwrap_or_else(|ending| {
                 (this.calls, this.ending) = (None, Some(ending));
                 false
             });
-            if more_to_read && this.window.unanswered() < unanswered + FEW_CALLS {
+            if more_to_read && this.intake.unanswered() < unanswered + FEW_CALLS {
                 continue;
             }
             let replies = this.next_replies(context);
             if !replies.is_empty() {
-                let served = std::mem::take(&mut this.served);
-                let window =
-                    this.set_unanswered(this.window.unanswered() - replies.len(), served) as u32;
+                let window = this.intake.answered(replies.len()) as u32;
                 return Poll::Ready(Some(Ok(framed(&pb::Replies { replies, window }))));
-            } else if this.calls.is_none() && this.window.unanswered() == 0 {
+            } else if this.calls.is_none() && this.intake.unanswered() == 0 {
                 return Poll::Ready(this.ending.take().map(|status| Ok(trailers(&status))));
             } else if !more_to_read {
                 return Poll::Pending;

@@ -1,5 +1,6 @@
 //! The HTTP front. This file has the routes and the calls for data; `operate` has the rest.
 
+mod batch;
 mod console;
 mod decode;
 mod integer;
@@ -62,6 +63,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Resolve, "/v1/transactions/{id}/resolve", post(resolve))
                 .with_query(&["timeout_ms"])
                 .with_id(),
+            Route::new(Data, "/v1/batch", post(batch::batch)).with_body(),
             Route::new(Data, "/v1/reads", post(read)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use utoipa::{IntoParams, OpenApi};
 
-use super::{metrics, operate, problem, tokens};
+use super::{batch, metrics, operate, problem, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -14,6 +14,7 @@ use super::{metrics, operate, problem, tokens};
     ),
     paths(
         super::commit,
+        batch::batch,
         super::lookup,
         super::resolve,
         super::read,
@@ -89,7 +90,7 @@ fn add_problems(path: &str, responses: &mut Value) {
     for (status, description) in PROBLEMS {
         let possible = match status {
             "410" => path.starts_with("/v1/transactions") || path == "/v1/reads",
-            "408" | "413" => path == "/v1/transactions" || path == "/v1/reads",
+            "408" | "413" => ["/v1/transactions", "/v1/batch", "/v1/reads"].contains(&path),
             "422" => path == "/v1/transactions",
             _ => true,
         };

@@ -17,12 +17,12 @@ pub struct Problem {
     /// Always `about:blank`: the status says what kind of problem this is.
     r#type: &'static str,
     title: &'static str,
-    status: u16,
+    pub status: u16,
     /// What to change.
-    detail: String,
+    pub detail: String,
     /// The path of the field at fault, such as `ops[2].amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    field: Option<String>,
+    pub field: Option<String>,
 }
 
 impl Problem {

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 35] = [
+const RULES: [(&str, &str); 36] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -40,6 +40,7 @@ const RULES: [(&str, &str); 35] = [
     ("POST /grpc.health.v1.Health/{method}", ANYONE),
     ("GET /metrics", "sSmaR"),
     ("POST /v1/transactions", "rwR"),
+    ("POST /v1/batch", "rwR"),
     ("POST /v1/reads", "rwR"),
     ("POST /v1/transactions/{id}/resolve", "rwaR"),
     ("GET /v1/transactions/{id}", "rwmaR"),

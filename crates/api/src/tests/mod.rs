@@ -1,6 +1,7 @@
 //! The fronts without a node behind them: what they reject, and that nothing makes them panic.
 
 mod access;
+mod batches;
 mod content;
 mod crowds;
 mod holding;

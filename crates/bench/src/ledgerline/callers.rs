@@ -1,18 +1,21 @@
 //! How the generator's checkouts reach the cluster: through a few large clients that keep to their
 //! windows, or as they would from a fleet of application servers that are less polite.
 
-use std::{cell::Cell, time::Duration};
+mod batches;
 
-use anyhow::{Result, bail};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result, bail};
 use ledgerline_client::{Client, HttpConnection, Verdict};
 use ledgerline_model::{
-    Action, Condition, Op, Outcome, Reason, Rejection, Timestamp, Transaction, TxnId, doc, kv,
-    ledger,
+    Action, Condition, NodeId, Op, Outcome, Reason, Rejection, Timestamp, Transaction, TxnId, doc,
+    kv, ledger,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Address;
+use batches::Batches;
 
 /// Longer than a visitor waits, so that nobody leaves the client's backlog only to come back as new.
 const CALL_TIMEOUT: Duration = Duration::from_secs(11);
@@ -38,6 +41,8 @@ pub enum Manners {
     Retry,
     /// The same in JSON over HTTP, to any coordinator. Reads and interactive buyers use gRPC
     Http,
+    /// In HTTP batches that keep to their windows, each to its leader. Reads and interactive buyers use gRPC
+    Batch,
 }
 
 /// One thread's clients.
@@ -46,6 +51,8 @@ pub struct Fleet {
     clients: Vec<Client>,
     /// Every client's, to every coordinator.
     http: Vec<HttpConnection>,
+    /// One for each coordinator.
+    batches: BTreeMap<NodeId, Batches>,
     turn: Cell<usize>,
 }
 
@@ -56,6 +63,18 @@ enum Told {
     Committed { id: TxnId, timestamp: Timestamp },
     Aborted { id: TxnId, reason: Reason, op: Option<u16> },
     Unknown,
+}
+
+impl Told {
+    fn about(self, asked: TxnId) -> Option<Outcome> {
+        match self {
+            Self::Committed { id, timestamp } if id == asked => Some(Outcome::Committed(timestamp)),
+            Self::Aborted { id, reason, op } if id == asked => {
+                Some(Outcome::Aborted { reason, op })
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Default for Callers {
@@ -72,6 +91,7 @@ impl Callers {
             Manners::Window => "keep to their windows",
             Manners::Retry => "just retry",
             Manners::Http => "just retry, over HTTP",
+            Manners::Batch => "send HTTP batches",
         };
         format!(", called by clients that {manners} ({} for each thread)", self.clients)
     }
@@ -88,7 +108,11 @@ impl Fleet {
         let nodes = address.topology.coordinators().iter().filter(|_| manners == Manners::Http);
         let nodes = nodes.flat_map(|&node| clients.iter().map(move |client| client.node(node)));
         let http = futures_util::future::try_join_all(nodes.map(async |it| it.connect().await));
-        Ok(Self { manners, http: http.await?, clients, turn: Cell::new(0) })
+        let mut batches = BTreeMap::new();
+        for &node in address.topology.coordinators().iter().filter(|_| manners == Manners::Batch) {
+            batches.insert(node, Batches::over(clients[0].node(node).connect().await?));
+        }
+        Ok(Self { manners, http: http.await?, batches, clients, turn: Cell::new(0) })
     }
 
     pub fn repeats_by_itself(&self) -> bool {
@@ -114,7 +138,10 @@ impl Fleet {
             Manners::Http if transaction.basis.is_none() => {
                 return Box::pin(self.post(transaction)).await;
             }
-            Manners::Retry | Manners::Http => Box::pin(ignore_window(client, transaction)).await,
+            Manners::Batch if transaction.basis.is_none() => {
+                return Box::pin(self.post_in_batch(transaction)).await;
+            }
+            _ => Box::pin(ignore_window(client, transaction)).await,
         };
         match verdict {
             // The buyer thought for longer than versions are kept. Close the id, and start over.
@@ -123,23 +150,26 @@ impl Fleet {
         }
     }
 
-    async fn post(&self, Transaction { id, ops, .. }: Transaction) -> Result<Option<Outcome>> {
-        let ops = Vec::from_iter(ops.into_iter().map(json_of));
-        let body = json!({"id": id, "timeout_ms": RETRY_TIMEOUT.as_millis() as u32, "ops": ops});
+    async fn post_in_batch(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+        let id = transaction.id;
+        let batches = &self.batches[&leader_for(&self.clients[0], id)];
+        let Some(result) = batches.commit(body_of(transaction, None)).await else {
+            return Ok(None);
+        };
+        let told =
+            serde_json::from_str::<Told>(result.get()).with_context(|| result.to_string())?;
+        Ok(told.about(id))
+    }
+
+    async fn post(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+        let (id, body) = (transaction.id, body_of(transaction, Some(RETRY_TIMEOUT)));
         let connection = &self.http[self.next_turn() % self.http.len()];
-        let post = connection.post("/v1/transactions", body.to_string());
-        drop(body);
+        let post = connection.post("/v1/transactions", body);
         let Ok(Ok((status, answer))) = tokio::time::timeout(RETRY_TIMEOUT, post).await else {
             return Ok(None);
         };
-        Ok(match serde_json::from_slice(&answer) {
-            Ok(Told::Committed { id: told, timestamp }) => {
-                (told == id).then_some(Outcome::Committed(timestamp))
-            }
-            Ok(Told::Aborted { id: told, reason, op }) => {
-                (told == id).then_some(Outcome::Aborted { reason, op })
-            }
-            Ok(Told::Unknown) => None,
+        Ok(match serde_json::from_slice::<Told>(&answer) {
+            Ok(told) => told.about(id),
             Err(_) if status.is_server_error() || status.as_u16() == 429 => None,
             Err(_) => bail!("{status}: {}", String::from_utf8_lossy(&answer)),
         })
@@ -152,9 +182,18 @@ impl Fleet {
 
 /// A client that is tied to one coordinator has no window.
 async fn ignore_window(client: &Client, transaction: Transaction) -> Result<Verdict, Rejection> {
-    let group = client.topology().decision_group_of(transaction.id);
-    let leader = client.leader_of(group).unwrap_or(client.topology().group(group).members[0]);
+    let leader = leader_for(client, transaction.id);
     client.via(leader).with_timeout(RETRY_TIMEOUT).commit(transaction).await
+}
+
+fn leader_for(client: &Client, id: TxnId) -> NodeId {
+    let group = client.topology().decision_group_of(id);
+    client.leader_of(group).unwrap_or(client.topology().group(group).members[0])
+}
+
+fn body_of(Transaction { id, ops, .. }: Transaction, timeout: Option<Duration>) -> String {
+    let ops = Vec::from_iter(ops.into_iter().map(json_of));
+    json!({"id": id, "timeout_ms": timeout.map(|it| it.as_millis() as u32), "ops": ops}).to_string()
 }
 
 /// Only for the operations of a checkout and a refund.
