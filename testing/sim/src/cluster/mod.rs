@@ -1,4 +1,4 @@
-//! The production [`Node`]s, on a simulated network, disks and clocks.
+//! The production [`Node`](ledgerline_node::Node)s, on a simulated network, disks and clocks.
 //!
 //! This module does for all nodes what the server does for one: it feeds them, turns them, and
 //! carries out their output. Time jumps from each event to the next. [`control`] has the levers

@@ -1,7 +1,7 @@
 //! Requests of applications that have tokens. The history knows of none, so these go past it.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{AppId, NodeId, Outcome, Reason, Rejection, Transaction};
+use ledgerline_model::{AppId, GroupId, NodeId, Outcome, Reason, Rejection, Transaction};
 use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Request, RequestId, Response, TxnKey};
 use ledgerline_sim::{clients::ops, ms};
 
@@ -64,7 +64,7 @@ fn an_administrator_who_names_the_wrong_application_waits_for_a_sale_that_is_und
     let mut script = Script::new();
     let sale = script.sale_by_the_shop()?;
     let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key }, None);
-    script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    script.hold(|link, message| link == (SEATS[0], C2) && message.is_vote());
     ensure!(script.submit(C0, Request::Commit(sale), 50).is_none(), LOST_TRACK);
     let early = script.submit(C1, mistaken, 100);
     ensure!(early.is_none(), "it was told {early:?}");
@@ -89,7 +89,7 @@ fn an_administrator_who_names_the_wrong_application_stops_a_sale_that_has_yet_to
         if was_cancelled {
             script.submit(C1, Request::Resolve(rivals, None), 1_000);
         }
-        script.hold(|(_, to), text| to == C2 && text.starts_with("Replica(GroupId(1)"));
+        script.hold(|(_, to), message| to == C2 && message.is_within(GroupId(1)));
         let mut told = vec![script.submit(C1, Request::ResolveAsAdmin(rivals, None), 50)];
         if is_close {
             told.push(script.submit(C0, Request::Commit(sale.clone()), 50));
@@ -113,7 +113,7 @@ fn and_though_the_application_that_was_named_has_the_same_id_under_way() -> Resu
     let mut script = Script::new();
     let sale = script.sale_by_the_shop()?;
     let key = TxnKey { app: RIVAL, ..sale.key };
-    script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    script.hold(|link, message| link == (SEATS[0], C2) && message.is_vote());
     let rivals = Request::Commit(CommitPlan { key, ..sale.clone() });
     ensure!(script.submit(C0, rivals, 50).is_none(), LOST_TRACK);
     let told =
@@ -131,7 +131,7 @@ fn a_commit_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> {
         let mut script = Script::new();
         let sale = script.sale_with_a_token()?;
         let lookup = Request::Lookup(sale.txn().expect(LOST_TRACK));
-        script.hold(|link, text| link == (C1, C2) && text.contains("CommitPlan"));
+        script.hold(|link, message| link == (C1, C2) && message.is_forwarded_commit());
         ensure!(!is_committed(&script.submit(C1, sale, 6_000)), LOST_TRACK);
         if is_revoked {
             script.set_token(None)?;
@@ -152,7 +152,7 @@ fn a_commit_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> {
 fn a_commit_whose_token_is_revoked_while_it_waits_for_a_vote_takes_no_effect() -> Result<()> {
     let mut script = Script::new();
     let sale = script.sale_with_a_token()?;
-    script.hold(|link, text| link == (SEATS[0], C2) && text.contains("Voted"));
+    script.hold(|link, message| link == (SEATS[0], C2) && message.is_vote());
     let resolve = Request::Resolve(sale.txn().expect(LOST_TRACK), None);
     ensure!(script.submit(C1, sale, 50).is_none(), LOST_TRACK);
     script.set_token(None)?;
@@ -175,7 +175,7 @@ fn a_resolve_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> 
             script.set_token(Some(""))?;
             let sale = script.sale_by_the_shop()?;
             let token = Credential { tag: EntryTag::of("token"), removals: 0 };
-            script.hold(|link, text| link == (C1, C2) && text.contains("Resolve"));
+            script.hold(|link, message| link == (C1, C2) && message.is_forwarded_resolve());
             let told = script.submit(C1, resolve(sale.key, Some(token)), 6_000);
             ensure!(matches!(told, Some(Response::Unavailable(_))), LOST_TRACK);
             if is_revoked {
@@ -199,7 +199,7 @@ fn a_revocation_that_a_link_has_delayed_does_not_outlive_its_makers_token() -> R
     script.set_token(Some(""))?;
     let shops = |value, by| Request::Register { name: "shop".into(), value, removals: 0, by };
     script.submit(C0, shops(Some("".into()), None), 1_000);
-    script.hold(|link, text| link == (C1, C0) && text.contains("Register"));
+    script.hold(|link, message| link == (C1, C0) && message.is_forwarded_registration());
     let told = script.submit(C1, shops(None, Some("token".into())), 6_000);
     ensure!(matches!(told, Some(Response::Unavailable(_))), LOST_TRACK);
     script.set_token(None)?;

@@ -59,7 +59,7 @@ fn an_inquiry_finds_a_commit_that_came_back_from_a_checkpoint() -> Result<()> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.checkpoint_log_bytes = 64 << 10;
     let mut script = Script::with(setup);
-    script.hold(|(_, to), message| to == SEATS[0] && message.contains("Finish("));
+    script.hold(|(_, to), message| to == SEATS[0] && message.is_finish());
     script.commit_unlogged(C0, sale())?;
     let wanted = script.decision_checkpoints()? + 2;
     for account in 0.. {

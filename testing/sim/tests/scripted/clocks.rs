@@ -215,7 +215,7 @@ fn a_coordinator_with_a_wrong_clock_refuses_just_the_ids_that_the_others_do() ->
 fn a_slow_clock_that_hears_no_other_calls_no_id_invalid() -> Result<()> {
     let mut script = Script(Sim::new(Setup::steady(Shape::default()), Dice::new(0)));
     script.cluster.host(C2).clocks.jump_ms = -YEAR_MS;
-    script.hold(|(from, to), text| from != to && text.contains("Reminder"));
+    script.hold(|(from, to), message| from != to && message.is_reminder());
     script.bootstrap()?;
     script.run_for(ms(1_000));
     let (ask, id) = (dated(&mut script, 0), script.new_id(0));
@@ -257,7 +257,7 @@ fn a_leaders_clock_that_keeps_jumping_does_not_keep_outcomes() -> Result<()> {
             script.run_for(us(10));
         }
     };
-    script.hold(|(_, to), text| to == C2 && text.contains("Reminder"));
+    script.hold(|(_, to), message| to == C2 && message.is_reminder());
     script.run_for(ms(2_500));
     script.bootstrap()?;
     run_fast(&mut script, 300);

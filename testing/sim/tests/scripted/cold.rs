@@ -213,7 +213,7 @@ fn a_transactions_cold_reads_are_fetched_together_and_a_stale_one_is_found() -> 
 fn a_replay_ends_though_its_blocks_are_never_all_in_the_page_cache() -> Result<()> {
     let mut script = with_many_seats()?;
     let seats = script.group_of(SEATS[0]);
-    script.hold(|_, message| message.contains("Finish"));
+    script.hold(|_, message| message.carries_a_finish());
     script.commit_unlogged(C0, audit())?;
     script.cluster.crash(SEATS[0]);
     script.lose_held();

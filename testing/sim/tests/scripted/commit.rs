@@ -19,7 +19,7 @@ fn locks(script: &mut Script, node: NodeId) -> usize {
 #[test]
 fn a_stage_request_that_its_abort_overtook_holds_nothing() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Prepare("));
+    script.hold(|_, message| message.is_prepare());
     let call = script.begin(C0, vec![ops::take("block", "1", "ann")]);
     let id = script.history.call(call).ask.id().expect("it is a commit");
     script.call(C0, Ask::Resolve(id), ms(100));
@@ -37,8 +37,8 @@ fn a_branch_that_only_checks_does_not_outlive_a_failover() -> Result<()> {
     for hears_of_it in [true, false] {
         let mut script = Script::with_two_decision_groups();
         script.hold(move |(from, to), message| {
-            from == PAYMENTS[0] && message.contains("Voted")
-                || !hears_of_it && to == C2 && message.contains("Leads(")
+            from == PAYMENTS[0] && message.is_vote()
+                || !hears_of_it && to == C2 && message.is_about_who_leads()
         });
         let is_free = ops::kv("block", "1", kv::Change::Check, Some(Condition::Absent));
         let first = script.led_by(C2, vec![is_free, ops::open("ann", false)]);
@@ -70,7 +70,7 @@ fn a_branch_that_only_checks_does_not_outlive_a_failover() -> Result<()> {
 #[test]
 fn a_commit_is_kept_for_a_shard_that_is_away() -> Result<()> {
     let mut script = Script::forgetful(1);
-    script.hold(|(_, to), message| to == PAYMENTS[0] && message.contains("Finish("));
+    script.hold(|(_, to), message| to == PAYMENTS[0] && message.is_finish());
     script.commit_unlogged(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
     script.lose_held();
     PAYMENTS.iter().for_each(|&node| script.cluster.crash(node));
@@ -85,7 +85,7 @@ fn a_commit_is_kept_until_it_is_in_the_shards_log() -> Result<()> {
     // The leader of payments hears of the commit, but from then on cannot replicate anything.
     let mut has_heard = false;
     script.hold(move |(from, to), message| {
-        has_heard |= to == PAYMENTS[0] && message.contains("Finish(");
+        has_heard |= to == PAYMENTS[0] && message.is_finish();
         has_heard && from == PAYMENTS[0] && message.contains("MsgAppend,")
     });
     script.commit_unlogged(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)])?;
@@ -99,7 +99,7 @@ fn a_commit_is_kept_until_it_is_in_the_shards_log() -> Result<()> {
 #[test]
 fn a_shard_leader_that_cannot_reach_the_coordinators_still_frees_its_keys() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
     script.lose_held();
     script.cut(&SEATS[..1], &[C0, C1, C2]);
@@ -112,7 +112,7 @@ fn a_shard_leader_that_cannot_reach_the_coordinators_still_frees_its_keys() -> R
 #[test]
 fn a_request_that_committed_is_not_rejected_when_its_id_expires() -> Result<()> {
     let mut script = Script::forgetful(1);
-    script.hold(|_, message| message.contains("Decided(Committed"));
+    script.hold(|_, message| message.is_committed_response());
     let receipt = |id: &str| ops::put("receipts-0", id, "0");
     let id = script.new_id(0);
     let ops = vec![receipt(&id.to_string())];
@@ -126,12 +126,12 @@ fn a_request_that_committed_is_not_rejected_when_its_id_expires() -> Result<()> 
 #[test]
 fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Prepare("));
+    script.hold(|_, message| message.is_prepare());
     script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
     let (link, copy) = script.cluster.held[0].clone();
     script.release();
     // The commit is logged but stays in its feed, where an inquiry about the copy would find it.
-    script.hold(|_, message| message.contains("Surveyed"));
+    script.hold(|_, message| message.is_any_survey_answer());
     script.run_for(ms(300));
     ensure!(script.kept() == Some(1), "{LOST_TRACK}");
 
@@ -155,16 +155,16 @@ fn a_stage_request_repeated_in_a_later_term_adds_nothing() -> Result<()> {
 #[test]
 fn nor_does_one_that_comes_before_its_commit_is_logged() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Prepare("));
+    script.hold(|_, message| message.is_prepare());
     script.begin(C0, vec![ops::add("stock", "sold", 1, None, None)]);
     let (link, copy) = script.cluster.held[0].clone();
     script.release();
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.run_for(ms(15));
 
     // Nobody else finishes a takeover, so the same node is the first to run the commit again.
     script.cluster.crash(SEATS[0]);
-    script.hold(|(_, to), it| it.contains("Surveyed") || it.contains("Page(") && to != SEATS[0]);
+    script.hold(|(_, to), it| it.is_any_survey_answer() || it.is_page() && to != SEATS[0]);
     script.cluster.start(SEATS[0]);
     let has_replayed =
         |script: &mut Script| script.shard_stats(SEATS[0]).is_some_and(|it| it.replayed == 1);
@@ -180,7 +180,7 @@ fn nor_does_one_that_comes_before_its_commit_is_logged() -> Result<()> {
 #[test]
 fn a_patient_client_does_not_keep_keys_held_through_a_fault() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.is_reply());
     script.begin(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
     script.run_for(ms(5_000));
     ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
@@ -192,7 +192,7 @@ fn a_patient_client_does_not_keep_keys_held_through_a_fault() -> Result<()> {
 fn nor_does_it_take_them_again_from_each_new_leader_of_the_shard() -> Result<()> {
     let mut script = Script::new();
     let seats = script.group_of(SEATS[0]);
-    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.is_reply());
     let bound = script.now() + ms(5_000);
     script.begin(C0, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
     script.run_for(ms(2_500));
@@ -210,7 +210,7 @@ fn nor_does_it_take_them_again_from_each_new_leader_of_the_shard() -> Result<()>
 #[test]
 fn an_attempt_lets_go_when_its_id_expires() -> Result<()> {
     let mut script = Script::forgetful(1);
-    script.hold(|_, message| message.contains("Reply("));
+    script.hold(|_, message| message.is_reply());
     script.begin(C0, vec![ops::take("block", "1", "ann")]);
     script.run_for(ms(2_000));
     ensure!(locks(&mut script, SEATS[0]) == 0, "the seat is still held");
@@ -223,7 +223,7 @@ fn an_id_can_be_resolved_while_stuck_transactions_fill_the_queue() -> Result<()>
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.transactions = 8;
     let mut script = Script::with(setup);
-    script.hold(|_, message| message.contains("Prepare("));
+    script.hold(|_, message| message.is_prepare());
     let calls = [(); 12].map(|()| script.begin(C0, vec![ops::put("block", "1", "")]));
     let shed = script.history.call(calls[11]).ask.id().expect("it is a commit");
     let response = script.call(C0, Ask::Resolve(shed), ms(100));

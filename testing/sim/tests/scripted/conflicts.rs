@@ -42,7 +42,7 @@ fn read_at_first(read: Read) -> Result<(Script, Basis)> {
 
 /// Each in the decision group that the coordinator leads. The shards do not hear how those of `C0` end.
 fn commit_each(script: &mut Script, commits: Vec<(NodeId, Op)>) -> Result<()> {
-    script.hold(|(from, _), text| from == C0 && text.contains("Finish("));
+    script.hold(|(from, _), message| from == C0 && message.is_finish());
     for (leader, op) in commits {
         let ask = script.led_by(leader, vec![op]);
         script.decide(leader, ask)?;

@@ -228,7 +228,7 @@ fn a_scan_is_not_confirmed_while_the_last_row_behind_its_cursor_is_being_deleted
     let Some(Response::Read(read)) = script.call(C0, ask, ms(1_000)) else { bail!("no answer") };
     let delete = |key| vec![ops::kv("block", key, kv::Change::Delete, None)];
     script.commit(C0, delete("b"))?;
-    script.hold(|_, message| message.contains("Finish"));
+    script.hold(|_, message| message.carries_a_finish());
     script.commit_unlogged(C0, delete("c"))?;
 
     let (id, basis) = (script.new_id(0), Some(Basis::new(read.snapshot, reads)));

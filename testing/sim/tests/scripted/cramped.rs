@@ -331,7 +331,7 @@ fn coordinators_decide_what_has_begun_though_another_program_has_filled_their_di
     let (mut script, filler) = (Script::with(setup), Inode::default());
     filler.content().bytes = vec![0; 200 << 20];
     script.commit(C0, put(0, 0))?;
-    script.hold(|(_, to), message| to == SEATS[0] && message.contains("Prepare("));
+    script.hold(|(_, to), message| to == SEATS[0] && message.is_prepare());
     let call = script.begin(C0, (1..4).flat_map(|key| put(key, 0)).collect());
     let elsewhere = script.group_of(SEATS[0]);
     for node in [C0, C1, C2] {

@@ -64,7 +64,7 @@ fn a_snapshot_is_stale_though_the_shard_has_not_heard_of_the_commit() -> Result<
     let Some(Response::Read(first)) = script.call(C1, read(reads.clone()), ms(100)) else {
         bail!("{LOST_TRACK}");
     };
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
     script.lose_held();
     let again = Ask::Read(ReadRequest { snapshot: Some(first.snapshot), reads });
@@ -90,8 +90,7 @@ fn a_shard_leader_answers_no_read_under_the_next_catalog_leader() -> Result<()> 
 /// Leaves the old leader paused, and a new one that lacks only the catalog's answer to its fence.
 fn depose_but_for_the_catalog(script: &mut Script) {
     script.cut(&[C1], &SEATS[1..]);
-    let its_fence = format!("Fence {{ group: {:?}", Topology::CATALOG);
-    script.hold(move |_, message| message.contains(&its_fence));
+    script.hold(|_, message| message.is_fence_of(Topology::CATALOG));
     script.cut(&[SEATS[0]], &SEATS);
     script.cluster.pause(SEATS[0]);
     script.run_for(ms(1_500));

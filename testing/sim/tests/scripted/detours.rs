@@ -59,7 +59,7 @@ fn reads_go_round_a_cut_for_as_long_as_it_lasts() -> Result<()> {
 
     script.cluster.heal();
     script.run_for(ms(300));
-    script.hold(|_, message| message.contains("RelayRead"));
+    script.hold(|_, message| message.is_relayed_read());
     reads(&mut script)?;
     ensure!(script.cluster.held.is_empty(), "the detour outlasts the cut");
     script.cluster.hold = None;
@@ -70,7 +70,7 @@ fn reads_go_round_a_cut_for_as_long_as_it_lasts() -> Result<()> {
 fn an_answer_that_nobody_has_asked_for_is_not_relayed() -> Result<()> {
     let mut script = Script::new();
     script.run_for(ms(1_000));
-    script.hold(|_, message| message.contains("RelayedReadings"));
+    script.hold(|_, message| message.is_relayed_readings());
     let answer =
         ToCoordinator::Readings { read: 1, origin: Some(C2), result: Err(ReadFailure::Overloaded) };
     script.cluster.release((SEATS[0], C1), codec::encode(&Message::Protocol(answer.into())));

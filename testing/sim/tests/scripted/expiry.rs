@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::cluster::Retention;
 use ledgerline_model::{
-    Basis, Op, Outcome, Query, Read, ReadRequest, Reason, Rejection, Transaction, ledger,
+    Basis, GroupId, Op, Outcome, Query, Read, ReadRequest, Reason, Rejection, Transaction, ledger,
 };
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
@@ -65,7 +65,7 @@ fn a_read_at_an_expired_snapshot_does_not_wait_for_a_decision() -> Result<()> {
     let Basis { snapshot, reads, .. } = script.basis(ops::get("block", "1"))?;
     script.commit(C0, vec![ops::put("block", "2", "")])?;
     script.run_for(ms(5_000));
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.begin(C0, vec![ops::take("block", "1", "bob")]);
     let ask = Ask::Read(ReadRequest { snapshot: Some(snapshot), reads });
     let response = script.call(C0, ask, ms(1_000));
@@ -81,7 +81,7 @@ fn a_read_that_outlasts_the_snapshot_chosen_for_it_gets_another() -> Result<()> 
     let retention = Retention { versions_s: 1, ..Retention::default() };
     let shape = Shape { decision_groups: 2, retention, ..Shape::default() };
     let mut script = Script::with(Setup::steady(shape));
-    script.hold(|_, text| text.contains("Finish(") && text.contains("group: GroupId(2)"));
+    script.hold(|_, message| message.is_finish_of(GroupId(2)));
     let ask = script.led_by(C0, vec![ops::take("block", "1", "bob")]);
     script.decide(C0, ask)?;
     let balance = ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() }));

@@ -49,7 +49,7 @@ fn a_restored_decision_group_takes_no_vote_from_a_deposed_shard_leader() -> Resu
         if !has_a_leader {
             script.cut(&SEATS[1..2], &SEATS[2..]);
         }
-        script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Leads("));
+        script.hold(|(from, _), message| SEATS.contains(&from) && message.is_about_who_leads());
         script.swap(GROUP, backup, Cluster::cut_power);
         script.run_for(ms(3_000));
         script.cluster.hold = None;
@@ -59,7 +59,7 @@ fn a_restored_decision_group_takes_no_vote_from_a_deposed_shard_leader() -> Resu
 
         script.cluster.network.mend(&both_ways(&SEATS[..1], &COORDINATORS));
         script.cluster.resume(SEATS[0], ms(0));
-        script.hold(|_, message| message.contains("Stamped"));
+        script.hold(|_, message| message.is_stamped());
         let free = script.led_by(C2, vec![ops::take("block", "0", "bob")]);
         let sale = script.led_by(C2, vec![ops::take("block", "1", "bob")]);
         script.send(C2, free, ms(2_000));
@@ -164,7 +164,7 @@ fn a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_la
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
     script.restart_leaders(GROUP, 4).unwrap();
-    script.hold(|_, message| message.contains("Surveyed"));
+    script.hold(|_, message| message.is_any_survey_answer());
     script.swap(GROUP, backup, Cluster::cut_power);
     script.run_for(ms(2_000));
     script.vouch_for_rebooted(&COORDINATORS);
@@ -183,7 +183,7 @@ fn a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on() -> 
     let id = script.sell_seat("1")?;
     let leader = script.await_leader(GROUP)?;
     let later_term = script.term_of(leader)?;
-    script.hold(|_, message| message.contains("Surveyed"));
+    script.hold(|_, message| message.is_any_survey_answer());
     script.swap(GROUP, backup, Cluster::cut_power);
     script.run_for(ms(2_000));
     script.vouch_for_rebooted(&COORDINATORS);
@@ -203,8 +203,7 @@ fn a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on() -> 
 #[test]
 fn a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once() -> Result<()> {
     let mut script = Script::new();
-    script
-        .hold(|(from, _), message| ORDERS.contains(&from) && message.contains("SurveyedByLeader"));
+    script.hold(|(from, _), message| ORDERS.contains(&from) && message.is_surveyed_by_leader());
     let leader = script.await_leader(GROUP)?;
     script.cluster.admin(leader, Admin::Drain);
     for _ in 0..1_000 {

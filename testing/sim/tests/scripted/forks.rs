@@ -343,7 +343,7 @@ fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one()
     script.sell_other_seats().unwrap();
 
     members.iter().for_each(|&node| script.cluster.cut_power(node));
-    script.hold(|_, message| message.contains("Surveyed"));
+    script.hold(|_, message| message.is_any_survey_answer());
     for (node, files) in [a, b].into_iter().zip(newer) {
         script.boot_from(node, group, files);
     }

@@ -126,7 +126,7 @@ fn what_waits_for_a_takeover_is_bounded() -> Result<()> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.backlog_bytes = BACKLOG_BYTES;
     let mut script = Script::with(setup);
-    script.hold(|_, message| message.contains("Fence("));
+    script.hold(|_, message| message.is_fence());
     script.cluster.crash(SEATS[0]);
     for _ in 0..200 {
         script.begin(C0, vec![ops::put("block", "1", &" ".repeat(8 << 10))]);

@@ -92,19 +92,18 @@ fn one_lost_disk_is_never_the_only_one_with_a_table() -> Result<()> {
 #[test]
 fn a_hollow_leader_serves_only_from_the_table_that_it_has_copied() -> Result<()> {
     let mut script = Script::left_behind(forgetful(60), Some(OTHER))?;
-    let holding = |words: &'static [&str]| {
-        move |_, message: &str| words.iter().any(|word| message.contains(word))
-    };
     // This stays in its feed, where a leader that went by its old state would find it again.
-    script.hold(holding(&["Chunk", "Surveyed"]));
+    script.hold(|_, it| it.contains("Chunk") || it.is_any_survey_answer());
     script.commit_unlogged(C0, vec![ops::add("stock", "1", 1, None, None)])?;
     script.run_for(ms(500));
     ensure!(script.kept() == Some(1), "{LOST_TRACK}");
     script.cluster.crash(LEADER);
-    script.hold(holding(&["Want", "TimeoutNow", "Surveyed"]));
+    script.hold(|_, it| {
+        it.contains("Want") || it.contains("TimeoutNow") || it.is_any_survey_answer()
+    });
     script.cluster.start(OTHER);
     script.run_for(ms(2_000));
-    script.hold(holding(&["TimeoutNow"]));
+    script.hold(|_, it| it.contains("TimeoutNow"));
     script.run_for(ms(3_000));
     let seats = script.group_of(LEADER);
     ensure!(script.cluster.leader(seats) == Some(BEHIND), "{LOST_TRACK}");

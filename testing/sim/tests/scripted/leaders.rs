@@ -101,7 +101,7 @@ fn a_replica_can_stand_for_election_straight_after_a_snapshot() -> Result<()> {
 fn an_idle_coordinator_learns_of_a_decision_leader_whose_announcement_it_missed() -> Result<()> {
     let mut script = Script::new();
     let group = script.setup.topology.decision_groups()[0].id;
-    script.hold(|_, message| message.contains("Leads("));
+    script.hold(|_, message| message.is_about_who_leads());
     script.cluster.crash(C2);
     let leader = script.await_leader(group)?;
     script.run_for(ms(100));
@@ -119,7 +119,7 @@ fn an_idle_coordinator_learns_of_a_decision_leader_whose_announcement_it_missed(
 #[test]
 fn a_new_leader_is_found_though_its_announcement_is_lost_and_clients_are_impatient() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Leads("));
+    script.hold(|_, message| message.is_about_who_leads());
     script.cluster.crash(SEATS[0]);
     let seats = script.group_of(SEATS[0]);
     script.await_leader(seats)?;

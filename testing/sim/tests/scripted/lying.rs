@@ -66,7 +66,7 @@ fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_b
     for is_excused in [false, true] {
         let mut script = Script::with_a_sale()?;
         let first = script.form_anew_and_sell()?;
-        script.hold(|(from, _), message| SEATS.contains(&from) && message.contains("Surveyed"));
+        script.hold(|(from, _), message| SEATS.contains(&from) && message.is_any_survey_answer());
         script.exchange(first);
         script.run_for(ms(2_000));
         if is_excused {
@@ -126,7 +126,7 @@ fn a_store_that_claims_commits_which_never_were_halts_no_other() {
     let mut script = Script::with_a_sale().unwrap();
     // Otherwise the simulator itself objects to the halt.
     script.cluster.has_lost_data = true;
-    script.hold(|(_, to), message| ORDERS.contains(&to) && message.contains("RollCall"));
+    script.hold(|(_, to), message| ORDERS.contains(&to) && message.is_roll_call());
     let leader = script.await_leader(GROUP).unwrap();
     script.cluster.admin(leader, Admin::Drain);
     for _ in 0..300 {
@@ -152,7 +152,7 @@ fn a_store_that_claims_commits_which_never_were_halts_no_other() {
 #[should_panic(expected = "expected a commit")]
 fn a_store_that_keeps_silent_holds_up_no_other_after_the_coordinators_have_rebooted() {
     let mut script = Script::new();
-    script.hold(|(from, _), message| ORDERS.contains(&from) && message.contains("Surveyed"));
+    script.hold(|(from, _), message| ORDERS.contains(&from) && message.is_any_survey_answer());
     COORDINATORS.into_iter().for_each(|node| script.cluster.cut_power(node));
     COORDINATORS.into_iter().for_each(|node| script.cluster.start(node));
     script.run_for(ms(5_000));

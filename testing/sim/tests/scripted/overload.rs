@@ -108,7 +108,7 @@ fn a_shard_that_is_away_delays_nobody_who_does_not_use_it() -> Result<()> {
 #[test]
 fn nor_does_a_crowd_that_waits_for_one_key() -> Result<()> {
     let mut script = narrow();
-    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.is_reply());
     script.begin(C2, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
     trickle(&mut script, 50, |buyer| vec![ops::take("block", "1", &buyer.to_string())]);
     commits_promptly(&mut script, vec![ops::take("block", "2", "bob")])?;
@@ -119,7 +119,7 @@ fn nor_does_a_crowd_that_waits_for_one_key() -> Result<()> {
 #[test]
 fn a_window_opens_again_though_every_answer_was_lost() -> Result<()> {
     let mut script = narrow();
-    script.hold(|(from, _), message| from == SEATS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == SEATS[0] && message.is_reply());
     trickle(&mut script, 10, |seat| vec![ops::put("block", &seat.to_string(), "")]);
     script.run_for(ms(5_000));
     script.lose_held();
@@ -170,7 +170,7 @@ fn a_window_opens_after_an_outage_though_nobody_gets_as_far_as_its_shard() -> Re
     let mut script = narrow();
     script.commit(C2, vec![ops::take("block", "sold", "ann")])?;
     let checkout = |seat: &str| vec![ops::take("block", seat, "bob"), ops::open(seat, false)];
-    script.hold(|(from, _), message| from == PAYMENTS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == PAYMENTS[0] && message.is_reply());
     trickle(&mut script, 10, |seat| checkout(&seat.to_string()));
     script.run_for(ms(5_000));
     trickle(&mut script, 100, |_| checkout("sold"));
@@ -183,7 +183,7 @@ fn a_window_opens_after_an_outage_though_nobody_gets_as_far_as_its_shard() -> Re
 #[test]
 fn a_transaction_that_runs_out_of_time_in_a_lane_is_dropped_without_an_outcome() -> Result<()> {
     let mut script = narrow();
-    script.hold(|(from, _), message| from == SEATS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == SEATS[0] && message.is_reply());
     trickle(&mut script, 2, |seat| vec![ops::put("block", &seat.to_string(), "")]);
     let ask = script.transaction(vec![ops::put("block", "late", "")]);
     let id = ask.id().expect("it is a commit");
@@ -200,7 +200,7 @@ fn a_transaction_that_runs_out_of_time_in_a_lane_is_dropped_without_an_outcome()
 /// Returns what the buyers hear when they send their ids again.
 fn ask_again_after(answers: usize) -> Result<Vec<Option<Response>>> {
     let mut script = Script::new();
-    script.hold(|(from, _), message| from == SEATS[0] && message.contains("Reply("));
+    script.hold(|(from, _), message| from == SEATS[0] && message.is_reply());
     let put = |seat: usize| script.transaction(vec![ops::put("block", &seat.to_string(), "")]);
     let asks = Vec::from_iter((0..12).map(put));
     asks.iter().for_each(|ask| _ = script.send(C2, ask.clone(), ms(200)));
@@ -287,7 +287,7 @@ fn a_gateway_forwards_again_though_every_echo_was_lost() -> Result<()> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.turn_work = 1_000;
     let mut script = Script::with(setup);
-    script.hold(|_, message| message.contains("Echo"));
+    script.hold(|_, message| message.is_echo());
     for _ in 0..100 {
         let id = script.new_id(0);
         script.send(C0, Ask::Resolve(id), ms(500));

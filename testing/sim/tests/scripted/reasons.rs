@@ -29,7 +29,7 @@ fn end_of(script: &mut Script, call: RequestId) -> Result<(Option<Reason>, Durat
 fn a_key_must_stay_locked_for_two_seconds_before_its_waiter_is_told_busy() -> Result<()> {
     for (locked_ms, expected) in [(1_900, None), (2_200, Some(Reason::Busy))] {
         let mut script = Script::new();
-        script.hold(|_, text| text.contains("Finish("));
+        script.hold(|_, message| message.is_finish());
         script.commit_unlogged(C0, vec![ops::put("block", "1", "ann")])?;
         let call = script.begin(C0, vec![ops::put("block", "1", "bob")]);
         script.run_for(ms(locked_ms));
@@ -48,7 +48,7 @@ fn a_vote_must_miss_the_deadline_before_anyone_is_told_unavailable() -> Result<(
         let cases = [(deadline_ms - 50, None), (deadline_ms + 900, Some(Reason::Unavailable))];
         for (held_ms, expected) in cases {
             let mut script = Script::new();
-            script.hold(move |(_, to), text| to == C2 && text.contains("Voted("));
+            script.hold(move |(_, to), message| to == C2 && message.is_vote());
             let ask = script.transaction(vec![ops::put("block", "1", "ann")]);
             let call = script.send(C2, ask, ms(timeout_ms));
             script.run_for(ms(held_ms));
@@ -69,7 +69,7 @@ fn a_commit_whose_timestamp_misses_the_deadline_is_left_without_an_outcome() -> 
         // A copy that the gateway has just sent again may take the keys once more, for a second.
         for (held_ms, is_late) in [(deadline_ms - 50, false), (deadline_ms + 1_900, true)] {
             let mut script = Script::new();
-            script.hold(|(_, to), text| to == C2 && text.contains("Stamped"));
+            script.hold(|(_, to), message| to == C2 && message.is_stamped());
             let ask = script.transaction(vec![ops::put("block", "1", "ann")]);
             let call = script.send(C2, ask.clone(), ms(timeout_ms));
             script.run_for(ms(held_ms.min(deadline_ms + 900)));

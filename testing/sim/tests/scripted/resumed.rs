@@ -13,7 +13,7 @@ use ledgerline_sim::cluster::resumption::Hypervisor::{self, Silent};
 use ledgerline_sim::cluster::resumption::WallClock::{self, Behind, Right};
 use ledgerline_sim::{Time, ms, us};
 
-use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script, Sent};
 
 /// `C2` leads the first decision group, and `C0` the second and the catalog.
 fn settled() -> Script {
@@ -33,7 +33,7 @@ impl Script {
     /// and hears no follower for a while.
     fn forget_a_vote(after: Time, clock: WallClock, hypervisor: Hypervisor) -> Result<Self> {
         let (mut script, leader) = (settled(), SEATS[0]);
-        let is_outcome = |text: &str| text.contains("Finish(") || text.contains("Page(");
+        let is_outcome = |message: &Sent| message.is_finish() || message.is_page();
         script.hold(move |(_, to), text| to == leader && is_outcome(text));
         ensure!(script.buy(C2, "ann"), "{LOST_TRACK}");
         script.run_for(after);
@@ -103,7 +103,7 @@ fn a_shards_leader_that_is_resumed_just_after_a_vote_answers_no_read_without_it(
 fn a_decision_leader_that_is_resumed_mistakes_no_vote_for_another() -> Result<()> {
     let mut script = settled();
     let stuck = script.led_by(C2, vec![ops::take("block", "1", "ann"), ops::open("ann", false)]);
-    script.hold(|(_, to), text| to == PAYMENTS[0] && text.contains("Prepare("));
+    script.hold(|(_, to), message| to == PAYMENTS[0] && message.is_prepare());
     script.send(C2, stuck, ms(1_000));
     script.run_for(ms(2));
     script.lose_held();
@@ -173,7 +173,7 @@ fn a_snapshot_that_only_its_hypervisor_tells_of_helps_nobody_to_forget_a_sale() 
 fn about_to_decide() -> (Script, RequestId) {
     let mut script = Script::new();
     script.run_for(ms(1_000));
-    script.hold(|(from, _), text| from == C2 && text.starts_with("Replica(GroupId(1)"));
+    script.hold(|(from, _), message| from == C2 && message.is_within(GroupId(1)));
     let sale = script.begin(C2, vec![ops::take("block", "1", "ann")]);
     (script, sale)
 }
@@ -237,7 +237,7 @@ fn is_not_elected_on_a_second_life(
         let mut script = Script::new();
         script.run_for(ms(1_000));
         if one_in_flight {
-            script.hold(|(_, to), text| to == C2 && text.starts_with("Replica(GroupId(1)"));
+            script.hold(|(_, to), message| to == C2 && message.is_within(GroupId(1)));
             let earlier = script.new_id(0);
             script.send(C2, Ask::Resolve(earlier), ms(100));
             script.run_for(ms(5));
@@ -254,7 +254,7 @@ fn is_not_elected_on_a_second_life(
         script.cluster.network.cut(&[(C2, C0)]);
         script.release();
     }
-    script.hold(|_, text| text.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.run_for(ms(8));
     let answer = script.response(sale);
     ensure!(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
@@ -367,7 +367,7 @@ fn a_group_elects_a_leader_though_each_follower_has_entries_of_another_life() {
     script.cluster.network.heal();
     script.cut(&[C0], &[C1, C2]);
 
-    script.hold(|(_, to), text| to == C2 && text.starts_with("Replica(GroupId(1)"));
+    script.hold(|(_, to), message| to == C2 && message.is_within(GroupId(1)));
     let (id, call) = propose(&mut script);
     script.cluster.network.cut(&[(C2, C1)]);
     propose(&mut script);

@@ -207,9 +207,9 @@ fn a_fifth_is_kept_though_a_laggard_has_brought_its_later_mark_first() -> Result
         let shape = Shape { coordinators: 5, replicas: 5, ..Shape::default() };
         Script::with(Setup { tuning: forgetful(3_600).tuning, ..Setup::steady(shape) })
     });
-    first.hold(move |(_, to), text| {
-        let brings_entries = text.contains("MsgAppend") || text.contains("MsgSnapshot");
-        to == laggard && text.starts_with(&format!("Replica({GROUP:?}")) && brings_entries
+    first.hold(move |(_, to), message| {
+        let brings_entries = message.contains("MsgAppend") || message.contains("MsgSnapshot");
+        to == laggard && message.is_within(GROUP) && brings_entries
     });
     first.sell_in_turn("ann", 70)?;
     first.sell_until_a_16th_entry(fifth, GROUP)?;

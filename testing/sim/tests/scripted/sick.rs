@@ -109,7 +109,7 @@ fn a_starved_leader_is_replaced_though_its_followers_machines_are_crowded() -> R
 #[test]
 fn followers_replace_a_leader_whose_messages_are_late_within_a_second() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|(from, _), text| from == C2 && text.starts_with("Placement"));
+    script.hold(|(from, _), message| from == C2 && message.is_placement());
     // The delay grows in steps, so that it is never silent for long.
     for delay_ms in [100, 200, 300] {
         script.run_for(ms(200));

@@ -10,14 +10,14 @@ use ledgerline_sim::cluster::resumption::WallClock;
 use ledgerline_sim::cluster::{Cluster, network::Link, network::both_ways};
 use ledgerline_sim::{Time, clients::ops, ms};
 
-use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script, Sent};
 
 /// `C0` leads it, and `C2` the other.
 const SILENT: GroupId = GroupId(2);
 
-fn is_between_it_and_the_seats((from, to): Link, message: &str) -> bool {
-    let names = [format!("group: {SILENT:?}"), format!("Leads({SILENT:?}")];
-    SEATS.contains(&from) != SEATS.contains(&to) && names.iter().any(|it| message.contains(it))
+fn is_between_it_and_the_seats((from, to): Link, message: &Sent) -> bool {
+    SEATS.contains(&from) != SEATS.contains(&to)
+        && (message.concerns(SILENT) || message.is_about_the_leader_of(SILENT))
 }
 
 fn refund(seat: &str) -> Op {
@@ -32,7 +32,7 @@ impl Script {
         let opening = script.led_by(C0, opening);
         script.decide(C0, opening)?;
         script.run_for(ms(500));
-        script.hold(|_, message| message.contains("Finish("));
+        script.hold(|_, message| message.is_finish());
         for op in commits {
             let ask = script.led_by(C0, vec![op]);
             script.decide(C0, ask)?;
@@ -58,7 +58,7 @@ impl Script {
 #[test]
 fn a_leader_that_may_have_been_resumed_votes_for_no_branch_that_was_waiting() -> Result<()> {
     let mut script = Script::with_unheard(vec![ops::put("block", "1", "ann")])?;
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     let waiter = script.led_by(C0, vec![ops::put("block", "1", "bob")]);
     let waiter = script.send(C0, waiter, ms(1_000));
     script.run_for(ms(15));
@@ -135,10 +135,10 @@ fn resumed_from_before_the_silence() -> (Script, bool) {
         script
     };
     let (mut script, old) = (settled(), SEATS[0]);
-    let leads = format!("Leads({:?}", script.group_of(old));
+    let seats = script.group_of(old);
     script.cut(&[C0], &[old]);
     script.hold(move |link, it| {
-        is_between_it_and_the_seats(link, it) || link.1 == C0 && it.contains(&leads)
+        is_between_it_and_the_seats(link, it) || link.1 == C0 && it.is_about_the_leader_of(seats)
     });
     script.run_for(ms(450));
     script.cluster.pause(old);
@@ -153,8 +153,8 @@ fn resumed_from_before_the_silence() -> (Script, bool) {
     (script, is_done)
 }
 
-fn is_news_of_the_successor((from, _): Link, message: &str) -> bool {
-    SEATS[1..].contains(&from) && (message.contains("Fence") || message.contains("Leads("))
+fn is_news_of_the_successor((from, _): Link, message: &Sent) -> bool {
+    SEATS[1..].contains(&from) && (message.is_fence() || message.is_about_who_leads())
 }
 
 #[test]
@@ -172,7 +172,7 @@ fn a_leader_that_is_resumed_from_before_the_silence_sells_no_seat_again() -> Res
 #[test]
 fn nor_does_it_refuse_a_seat_that_has_come_free() {
     let (mut script, is_free) = resumed_from_before_the_silence();
-    script.hold(|link, it| is_news_of_the_successor(link, it) || it.contains("Stamped"));
+    script.hold(|link, it| is_news_of_the_successor(link, it) || it.is_stamped());
     let sale = script.led_by(C0, vec![ops::take("block", "0", "eve")]);
     let response = format!("{:?}", script.call(C0, sale, ms(200)));
     assert!(!(is_free && response.contains("ConditionFailed")), "a free seat is called taken");
@@ -202,7 +202,7 @@ fn nor_is_a_seat_sold_again_that_it_sold_before_it_had_a_successor() {
     script.cut(&[old], &[C1, C2, SEATS[1], SEATS[2]]);
     script.cluster.network.mend(&both_ways(&[C0], &[old]));
     script.cluster.thaw(settled().cluster.freeze(old), WallClock::Behind);
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     assert!(script.commits(C0, ops::take("block", "1", "ann")), "{LOST_TRACK}");
     assert!(!sells_again_without_the_group(&mut script), "a seat is sold twice");
 }
@@ -219,7 +219,7 @@ fn a_follower_that_is_resumed_from_the_time_of_the_silence_helps_to_sell_no_seat
     script.cut(&SEATS[1..2], &[&others[..], &PAYMENTS, &ORDERS].concat());
     script.cut(&SEATS[..1], &SEATS[2..]);
     script.cluster.pause(SEATS[2]);
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.run_for(ms(200));
     assert!(script.commits(C0, ops::take("block", "1", "ann")), "{LOST_TRACK}");
     script.cluster.crash(SEATS[0]);

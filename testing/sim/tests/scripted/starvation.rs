@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Condition, NodeId, Op, Outcome, Query, ReadRequest, kv, ledger};
+use ledgerline_model::{Condition, GroupId, NodeId, Op, Outcome, Query, ReadRequest, kv, ledger};
 use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms, us};
 
@@ -41,7 +41,7 @@ fn check(key: &str) -> Op {
 fn busy() -> Result<Script> {
     let mut script = Script::with_two_decision_groups();
     script.commit(C0, Vec::from(COUNTERS.map(|(_, key)| ops::add("gala", key, 1, None, None))))?;
-    script.hold(|_, text| text.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.buy_from_both();
     Ok(script)
 }
@@ -76,7 +76,7 @@ fn one_that_has_only_moved_on_leaves_its_first_key_to_others() -> Result<()> {
 #[test]
 fn a_shard_keeps_a_read_for_as_long_as_its_gateway_asks_and_little_longer() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, text| text.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.commit_unlogged(C2, vec![ops::put("block", "1", "")])?;
     let reads = vec![ops::get("block", "1")];
     script.send(C1, Ask::Read(ReadRequest { snapshot: None, reads }), ms(60_000));
@@ -96,7 +96,7 @@ fn a_shard_keeps_a_read_for_as_long_as_its_gateway_asks_and_little_longer() -> R
 fn those_who_also_need_a_key_in_doubt_never_hold_up_a_busy_one() -> Result<()> {
     let mut script = Script::with_two_decision_groups();
     script.commit(C0, vec![ops::put("gala", "busy", "")])?;
-    script.hold(|_, text| text.contains("Finish(") && text.contains("group: GroupId(2)"));
+    script.hold(|_, message| message.is_finish_of(GroupId(2)));
     let ask = script.led_by(C0, vec![ops::put("gala", "in doubt", "")]);
     script.decide(C0, ask)?;
     for round in 0..2_000 {

@@ -7,13 +7,13 @@ use ledgerline_history::Ask;
 use ledgerline_model::{
     Basis, Condition, Json, NodeId, Op, Outcome, ReadRequest, Term, Topology, Transaction, doc, kv,
 };
-use ledgerline_protocol::Response;
+use ledgerline_protocol::{FeedOffset, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Bottleneck;
 use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::sick::noise;
-use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script, Sent};
 
 impl Script {
     /// Commits each in the decision group that is led by its coordinator. The shard's leader then
@@ -60,7 +60,7 @@ fn a_long_feed_crosses_a_slow_link_without_being_asked_for_again_and_again() -> 
         script.lose_held();
         script.cluster.crash(SEATS[0]);
         let (per_byte, longest) = (Duration::from_nanos(ns_per_byte), ms(60_000));
-        script.hold(|_, message| message.contains("Page("));
+        script.hold(|_, message| message.is_page());
         let is_elected = |it: &mut Script| !it.cluster.held.is_empty();
         script.until(script.now() + ms(2_000), "a successor has asked", is_elected)?;
         let ((_, node), _) = script.cluster.held[0];
@@ -128,8 +128,8 @@ fn a_follower_asks_only_one_replica_for_a_full_page() -> Result<()> {
     let (passed_on, mut heir) = (Rc::new(Cell::new(0)), None);
     let count = passed_on.clone();
     script.hold(move |(from, to), message| {
-        let (is_page, is_relayed) = (message.contains("Page("), SEATS.contains(&from));
-        count.set(count.get() + u32::from(is_page && is_relayed && message.contains("Full")));
+        let (is_page, is_relayed) = (message.is_page(), SEATS.contains(&from));
+        count.set(count.get() + u32::from(is_relayed && message.is_full_page()));
         is_page && !is_relayed && to == *heir.get_or_insert(to)
     });
     script.wait(ms(3_000), |sim| {
@@ -189,7 +189,7 @@ fn a_commit_is_run_again_after_its_snapshot_has_expired() -> Result<()> {
     let Some(Response::Read(read)) = script.call(C0, read, ms(100)) else { bail!("no snapshot") };
     script.commit(C0, vec![ops::put("block", "2", "moves the horizon")])?;
 
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     let basis = Some(Basis::new(read.snapshot, reads));
     let (id, ops) = (script.new_id(0), vec![ops::put("block", "1", "ann")]);
     let ask = script.history.add(Transaction { id, ops, basis });
@@ -209,7 +209,7 @@ fn a_commit_is_run_again_after_its_snapshot_has_expired() -> Result<()> {
 #[test]
 fn a_commit_that_is_overtaken_is_not_taken_for_logged() -> Result<()> {
     let mut script = Script::new();
-    script.hold(|_, message| message.contains("Finish(") && message.contains("FeedOffset(1)"));
+    script.hold(|_, message| message.is_commit_at(FeedOffset(1)));
     script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
     script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")])?;
     script.run_for(ms(1_000));
@@ -226,7 +226,7 @@ fn a_fenced_leader_is_not_told_what_became_of_its_votes() -> Result<()> {
     let seats = script.group_of(old);
     // So that this coordinator never hears of the new leader.
     script.cut(&[C0], &SEATS[1..]);
-    script.hold(|_, message| message.contains("Finish(") || message.contains("Inquire("));
+    script.hold(|_, message| message.is_finish() || message.is_inquiry());
     script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
     script.run_for(ms(600));
     let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
@@ -252,8 +252,7 @@ fn of_two_leaders_that_take_over_only_the_later_is_given_pages() -> Result<()> {
     let mut script = Script::with_two_decision_groups();
     let (seats, second) =
         (script.group_of(SEATS[0]), script.setup.topology.decision_groups()[1].id);
-    let its_fence = format!("Fence {{ group: {second:?}");
-    script.hold(move |_, message| message.contains(&its_fence));
+    script.hold(move |_, message| message.is_fence_of(second));
     script.cluster.crash(SEATS[0]);
     let earlier = script.await_half_a_takeover()?;
     script.lose_held();
@@ -262,7 +261,7 @@ fn of_two_leaders_that_take_over_only_the_later_is_given_pages() -> Result<()> {
     script.cluster.start(SEATS[0]);
     script.await_leader(seats)?;
 
-    script.hold(|_, message| message.contains("Surveyed"));
+    script.hold(|_, message| message.is_any_survey_answer());
     let refund = ops::kv("block", "1", kv::Change::Delete, Some(Condition::Present));
     for (via, op) in [(C2, ops::take("block", "1", "ann")), (C0, refund)] {
         let ask = script.led_by(via, vec![op]);
@@ -281,13 +280,12 @@ fn of_two_leaders_that_take_over_only_the_later_is_given_pages() -> Result<()> {
 fn a_new_leader_serves_nobody_until_it_has_every_feed() -> Result<()> {
     let mut script = Script::with_two_decision_groups();
     let second = script.setup.topology.decision_groups()[1].id;
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     let sale = script.led_by(C0, vec![ops::take("block", "1", "ann")]);
     script.decide(C0, sale)?;
     script.lose_held();
     // The group that has the sale is silenced, though its nodes are up for the other.
-    let names = [format!("Replica({second:?}"), format!("Fence {{ group: {second:?}")];
-    script.hold(move |_, message| names.iter().any(|name| message.contains(name)));
+    script.hold(move |_, message| message.is_within(second) || message.is_fence_of(second));
     script.cluster.crash(SEATS[0]);
     script.await_half_a_takeover()?;
 
@@ -312,7 +310,7 @@ fn a_new_leader_that_awaits_the_catalog_keeps_nobody_from_an_outcome() -> Result
     let (catalog, shard) = (topology.group(Topology::CATALOG), &topology.shards()[0]);
     // The first is in the catalog too.
     let via = topology.decision_groups()[0].members[1];
-    script.hold(|_, message| message.contains("Finish("));
+    script.hold(|_, message| message.is_finish());
     script.commit_unlogged(via, vec![ops::take("block", "1", "ann")])?;
     let sale = *script.history.contents.keys().next().context(LOST_TRACK)?;
     script.lose_held();
@@ -338,17 +336,17 @@ fn a_new_leader_that_awaits_the_catalog_keeps_nobody_from_an_outcome() -> Result
 fn a_new_leader_stays_when_a_stage_request_is_older_than_its_takeover() -> Result<()> {
     let mut script = Script::new();
     let seats = script.group_of(SEATS[0]);
-    let is_append = |(from, _), message: &str| from == C2 && message.contains("MsgAppend,");
+    let is_append = |(from, _), message: &Sent| from == C2 && message.contains("MsgAppend,");
     script.hold(is_append);
     script.begin(C0, vec![ops::take("block", "1", "ann")]);
     script.cluster.drain(SEATS[0]);
     script.run_for(ms(100));
-    script.hold(move |link, message| is_append(link, message) || message.contains("Prepare("));
+    script.hold(move |link, message| is_append(link, message) || message.is_prepare());
     script.begin(C0, vec![ops::take("block", "2", "bob")]);
     let late = script.lose_held().into_iter().find(|((_, to), _)| SEATS.contains(to));
     let ((from, heir), bytes) = late.context(LOST_TRACK)?;
 
-    script.hold(|_, message| message.contains("Prepare("));
+    script.hold(|_, message| message.is_prepare());
     ensure!(script.await_leader(seats)? == heir, "{LOST_TRACK}");
     script.until(script.now() + ms(1_000), "it is logged", |script| script.kept() == Some(0))?;
     script.cluster.hold = None;

@@ -17,7 +17,7 @@ impl Script {
     /// The buyer is told, and the power fails on the only two machines that know. `C1` runs on.
     fn sell_just_before_a_power_cut(&mut self) -> Result<TxnId> {
         self.cut(&[C1], &[C0, C2]);
-        self.hold(|(_, to), message| SEATS.contains(&to) && message.contains("Finish("));
+        self.hold(|(_, to), message| SEATS.contains(&to) && message.is_finish());
         self.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
         [C0, C2].into_iter().for_each(|node| self.cluster.cut_power(node));
         self.run_for(ms(15));
@@ -203,7 +203,7 @@ fn a_replica_that_is_vouched_for_takes_a_generation() -> Result<()> {
 fn a_word_for_the_catalog_outlasts_its_leader() -> Result<()> {
     let (mut script, catalog) = (Script::with_two_decision_groups(), Topology::CATALOG);
     script.sell_seat("1")?;
-    script.hold(|_, message| message.starts_with("Replica(GroupId(2)"));
+    script.hold(|_, message| message.is_within(GroupId(2)));
     for _ in 0..2 {
         [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
         [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
