@@ -125,20 +125,21 @@ pub async fn first_answer<T>(
     tries: Vec<impl Future<Output = Result<T, Error>>>,
     limit: Duration,
 ) -> Result<T, Error> {
+    let mut failure = None;
     let race = async {
         let (mut waiting, mut started) = (tries.into_iter(), FuturesUnordered::new());
-        let mut failure = Error::unavailable("there is no node to ask");
         loop {
             started.extend(waiting.next());
             tokio::select! {
                 result = started.next() => match result {
-                    Some(Err(error @ Error::Unavailable(_))) => failure = error,
+                    Some(Err(error @ Error::Unavailable(_))) => failure = Some(error),
                     Some(answer) => return answer,
-                    None => return Err(failure),
+                    None => return Err(failure.take().unwrap_or(Error::unavailable("there is no node to ask"))),
                 },
                 () = sleep(PATIENCE) => {}
             }
         }
     };
-    timeout(limit, race).await.unwrap_or_else(|_| Err(crate::failure(None)))
+    let answer = timeout(limit, race).await;
+    answer.unwrap_or_else(|_| Err(crate::failure(None).explained_by(failure)))
 }

@@ -76,6 +76,8 @@ struct Flight {
 struct Driver {
     links: Vec<Link>,
     routes: Routes,
+    /// See [`Client::connection_error`](crate::Client::connection_error).
+    connection_error: watch::Sender<Option<String>>,
     flights: Slab<Flight>,
     /// For each link, how many of those count against its window.
     in_window: Vec<usize>,
@@ -94,15 +96,17 @@ struct Driver {
     next_steering: Instant,
 }
 
-/// The driver runs until the sender is dropped.
+/// The driver runs until the sender is dropped. The receiver has the last error of a connection.
 pub fn spawn(
     topology: Arc<Topology>,
     credentials: &Credentials,
     guide: watch::Sender<Guide>,
-) -> mpsc::Sender<Call> {
+) -> (mpsc::Sender<Call>, watch::Receiver<Option<String>>) {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
-    tokio::spawn(Driver::new(topology, credentials, guide).run(calls));
-    sender
+    let driver = Driver::new(topology, credentials, guide);
+    let connection_error = driver.connection_error.subscribe();
+    tokio::spawn(driver.run(calls));
+    (sender, connection_error)
 }
 
 impl Driver {
@@ -124,6 +128,7 @@ impl Driver {
                 .map(|_| [Repeats::new(), Repeats::new()])
                 .collect(),
             routes: Routes::new(topology, guide),
+            connection_error: watch::Sender::default(),
             bytes: 0,
             serial: 0,
             worried: false,
@@ -245,6 +250,9 @@ impl Driver {
         for link in 0..self.links.len() {
             while let Poll::Ready(replies) = self.links[link].poll_replies(context, self.now) {
                 self.routes.set_trusted(link, self.links[link].is_trusted());
+                if let Some(why) = self.links[link].take_failure() {
+                    self.connection_error.send_replace(Some(why));
+                }
                 replies.into_iter().flatten().for_each(|reply| self.take_reply(link, reply));
             }
         }
@@ -252,6 +260,7 @@ impl Driver {
 
     fn take_reply(&mut self, from: usize, pb::Reply { tag, response }: pb::Reply) {
         if let Some(Response::Leaders(leaders)) = response {
+            self.connection_error.send_replace(None);
             return self.routes.set_view(from, leaders.into());
         }
         let place = (tag % (1 << PLACE_BITS)) as usize;

@@ -45,6 +45,8 @@ pub struct Link {
     window: usize,
     /// The last stream that was rejected as it opened, and so had none of its calls read.
     rejected: Option<(u32, Rejection)>,
+    /// Why the stream could not be opened, or broke, until the driver has asked.
+    failure: Option<String>,
     sweeps_since_probe: u32,
     /// `None` unless a probe is waiting for a sign of life.
     silent_sweeps: Option<u32>,
@@ -68,6 +70,7 @@ impl Link {
         Self {
             dialler,
             rejected: None,
+            failure: None,
             stream: None,
             opened: 0,
             trusted: true,
@@ -89,6 +92,10 @@ impl Link {
 
     pub fn rejection_of(&self, stream: u32) -> Option<&Rejection> {
         self.rejected.as_ref().filter(|(rejected, _)| *rejected == stream).map(|(_, why)| why)
+    }
+
+    pub fn take_failure(&mut self) -> Option<String> {
+        self.failure.take()
     }
 
     /// It has not broken or fallen silent since it last spoke.
@@ -144,8 +151,10 @@ impl Link {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let next = ready!(stream.replies.poll_next_unpin(context));
         let Some(Ok(pb::Replies { replies, window })) = next else {
-            if let Some(Err(Error::Rejected(why))) = next {
-                self.rejected = Some((self.opened, why));
+            match next {
+                Some(Err(Error::Rejected(why))) => self.rejected = Some((self.opened, why)),
+                Some(Err(Error::Unavailable(why))) => self.failure = Some(why),
+                _ => {}
             }
             self.close();
             return Poll::Ready(None);

@@ -8,10 +8,12 @@ mod chain;
 #[cfg(feature = "issue")]
 mod issue;
 mod keys;
+mod lifetime;
 pub mod tls;
 mod token;
 
 #[cfg(feature = "issue")]
 pub use issue::issue;
 pub use keys::Keys;
+pub use lifetime::{Lifetime, Phase, Position};
 pub use token::{APP_HEADER, ROOT_APP, Token, app_id};

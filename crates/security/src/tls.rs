@@ -3,6 +3,7 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -11,7 +12,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
 
-use crate::{Keys, chain::Short, keys::read_secret};
+use crate::{Keys, Lifetime, Position, chain::Short, keys::read_secret};
 
 /// The name in a node's certificate. It is never looked up. An authority may serve many clusters,
 /// so it includes the cluster's id.
@@ -24,6 +25,11 @@ pub fn is_for(chain: &[CertificateDer], identity: &str) -> bool {
     let leaf = chain.first().and_then(|leaf| ParsedCertificate::try_from(leaf).ok());
     leaf.zip(ServerName::try_from(identity).ok())
         .is_some_and(|(leaf, name)| verify_server_name(&leaf, &name).is_ok())
+}
+
+/// The host of a `host:port`, as a certificate names it.
+pub(crate) fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
 /// For calling a node's API. `authority` is one or more certificates, in PEM.
@@ -39,10 +45,13 @@ pub struct NodeTls {
     /// Between nodes, both ends show a certificate.
     pub accept: Arc<ServerConfig>,
     pub dial: Arc<ClientConfig>,
+    /// Of each certificate from its own up to the authority's.
+    pub lifetimes: Vec<Lifetime>,
+    pub(crate) chain: Vec<CertificateDer<'static>>,
 }
 
 impl NodeTls {
-    /// Fails now, and says why, if the other nodes would refuse this one.
+    /// Fails now, and says why, if other nodes or clients would refuse this one.
     pub fn load(authority: &str, cluster_id: &str, node: &str, keys: &Keys) -> Result<Self> {
         let path = keys.certificate(node);
         let read_chain = || certificates(&fs::read_to_string(&path)?);
@@ -52,15 +61,10 @@ impl NodeTls {
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes())
             .map_err(|_| anyhow!("{:?} holds no private key", keys.private_key(node)))?;
 
-        let roots = roots(authority)?;
-        let peers =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
-        let peers: Arc<dyn ClientCertVerifier> = Arc::new(Short(peers));
-        peers
-            .verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
+        let lifetimes = check_chain(&chain, &identity(cluster_id, node), authority)
             .with_context(|| format!("checking {path:?} against the cluster file's authority"))?;
-        let identity = identity(cluster_id, node);
-        ensure!(is_for(&chain, &identity), "{path:?} is not a certificate for {identity}");
+        let roots = roots(authority)?;
+        let peers = client_verifier(roots.clone())?;
 
         let server = |clients| -> Result<_> {
             let mut config = ServerConfig::builder_with_provider(provider())
@@ -74,9 +78,14 @@ impl NodeTls {
         };
         let (accept, mut api) = (server(peers)?, server(WebPkiClientVerifier::no_client_auth())?);
         api.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        let mut dial = client_builder(roots)?.with_client_auth_cert(chain, key)?;
+        let mut dial = client_builder(roots)?.with_client_auth_cert(chain.clone(), key)?;
         dial.resumption = Resumption::disabled();
-        Ok(Self { api: api.into(), accept: accept.into(), dial: dial.into() })
+        Ok(Self { api: api.into(), accept: accept.into(), dial: dial.into(), lifetimes, chain })
+    }
+
+    /// Whether a client that knows only this `host:port` would accept the certificate.
+    pub fn names_host_of(&self, address: &str) -> bool {
+        is_for(&self.chain, host_of(address))
     }
 }
 
@@ -84,9 +93,46 @@ fn client_builder(
     roots: Arc<RootCertStore>,
 ) -> Result<rustls::ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>> {
     let builder = ClientConfig::builder_with_provider(provider());
-    let servers = Short(WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?);
     let builder = builder.with_protocol_versions(&[&TLS13])?.dangerous();
-    Ok(builder.with_custom_certificate_verifier(Arc::new(servers)))
+    Ok(builder.with_custom_certificate_verifier(Arc::new(server_verifier(roots)?)))
+}
+
+fn server_verifier(roots: Arc<RootCertStore>) -> Result<Short<WebPkiServerVerifier>> {
+    Ok(Short(WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?))
+}
+
+fn client_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ClientCertVerifier>> {
+    Ok(Arc::new(Short(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)))
+}
+
+/// Checks a node's chain for both of its uses, and returns the lifetimes along it.
+fn check_chain(chain: &[CertificateDer], identity: &str, authority: &str) -> Result<Vec<Lifetime>> {
+    let (leaf, intermediates, now) = (&chain[0], &chain[1..], UnixTime::now());
+    let verify = |roots: Arc<RootCertStore>| -> Result<()> {
+        client_verifier(roots.clone())?.verify_client_cert(leaf, intermediates, now)?;
+        ensure!(is_for(chain, identity), "it is not a certificate for {identity}");
+        let name = identity.try_into()?;
+        server_verifier(roots)?.verify_server_cert(leaf, intermediates, &name, &[], now)?;
+        Ok(())
+    };
+    verify(roots(authority)?)?;
+    // Other authorities in the file, such as one that is being replaced, are not this node's concern.
+    let mut signers = certificates(authority)?;
+    signers.retain(|it| store_of(vec![it.clone()]).and_then(verify).is_ok());
+    let mut lifetimes = vec![Lifetime::of(leaf, Position::Node)];
+    lifetimes.extend(intermediates.iter().map(|it| Lifetime::of(it, Position::Intermediate)));
+    lifetimes.push(longest_valid(&signers));
+    lifetimes.into_iter().collect()
+}
+
+/// Of these authorities, the valid one that lasts longest. Unlike most clients, rustls never looks at their dates.
+pub(crate) fn longest_valid(authorities: &[CertificateDer]) -> Result<Lifetime> {
+    let lifetimes = authorities.iter().map(|it| Lifetime::of(it, Position::Authority));
+    let (lifetimes, now) = (lifetimes.collect::<Result<Vec<_>>>()?, UnixTime::now());
+    let best = lifetimes.into_iter().max_by_key(|it| (it.includes(now), it.end_unix_s()));
+    let best = best.context("there is no authority")?;
+    ensure!(best.includes(now), "the authority has expired, or is not valid yet: {best}");
+    Ok(best)
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
@@ -97,14 +143,18 @@ fn provider() -> Arc<CryptoProvider> {
 }
 
 pub(crate) fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
+    certificates(authority).and_then(store_of).context("the authority")
+}
+
+fn store_of(authorities: Vec<CertificateDer>) -> Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    for certificate in certificates(authority).context("the authority")? {
-        roots.add(certificate).context("the authority")?;
+    for certificate in authorities {
+        roots.add(certificate)?;
     }
     Ok(Arc::new(roots))
 }
 
-fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
     let found: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
     ensure!(!found.is_empty(), "there is no certificate in it");
     Ok(found)

@@ -45,6 +45,7 @@ fn issue_with(
         Some(theirs) => {
             ensure!(!theirs.contains("PRIVATE KEY"), "give the authority without its private key");
             tls::roots(&theirs)?;
+            tls::longest_valid(&tls::certificates(&theirs)?)?;
             (theirs, None)
         }
         None => {
@@ -89,9 +90,9 @@ fn issue_with(
 fn node_params(cluster_id: &str, node: &NodeEntry) -> Result<CertificateParams> {
     let identity = tls::identity(cluster_id, &node.name);
     ServerName::try_from(identity.as_str()).with_context(|| identity.clone())?;
-    let host = node.api.rsplit_once(':').map_or(node.api.as_str(), |(host, _)| host);
-    let mut names = vec![identity, host.trim_matches(['[', ']']).into()];
-    if host == "127.0.0.1" {
+    let host = tls::host_of(&node.api);
+    let mut names = vec![identity, host.into()];
+    if ["127.0.0.1", "::1"].contains(&host) {
         names.push("localhost".into());
     }
     let mut params = params(&node.name, names)?;
@@ -118,5 +119,7 @@ fn create(path: &Path, text: &str) -> Result<()> {
         .with_context(|| format!("writing {}", path.display()))
 }
 
+#[cfg(test)]
+mod own_authority_tests;
 #[cfg(test)]
 mod tests;
