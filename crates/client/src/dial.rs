@@ -30,14 +30,37 @@ pub struct Credentials {
 #[derive(Clone)]
 pub struct Dialler {
     address: String,
-    tls: Option<(ClientTlsConfig, Option<Token>)>,
+    tls: Option<(Expected, Option<Token>)>,
     app: Option<String>,
 }
 
+/// Whose certificate the other end must show.
+#[derive(Clone)]
+enum Expected {
+    Node(Box<ClientTlsConfig>),
+    AnyCoordinator { authority: String },
+}
+
+impl Expected {
+    fn secure(&self, endpoint: Endpoint) -> Result<Endpoint, String> {
+        let secured = match self {
+            Self::Node(config) => endpoint.tls_config((**config).clone()),
+            Self::AnyCoordinator { authority } => {
+                let verifier = tls::coordinator_verifier(authority);
+                let verifier = verifier.map_err(|error| root_cause(&*error))?;
+                endpoint.tls_config_with_verifier(ClientTlsConfig::new(), verifier)
+            }
+        };
+        secured.map_err(|error| root_cause(&error))
+    }
+}
+
 impl Dialler {
-    /// `address` is `host:port` or a URL. The certificate must be for that host.
+    /// `address` is `host:port` or a URL. The certificate must be for that host, and not a store node's.
     pub fn seed(address: &str, Credentials { token, authority, app }: &Credentials) -> Self {
-        let tls = authority.as_ref().map(|authority| (trusting(authority), token.clone()));
+        let tls = authority
+            .clone()
+            .map(|authority| (Expected::AnyCoordinator { authority }, token.clone()));
         Self { address: address.into(), tls, app: app.clone() }
     }
 
@@ -51,7 +74,10 @@ impl Dialler {
                 false => token.pass_for(&entry.name),
             };
             let identity = tls::identity(&file.id, &entry.name);
-            (config.domain_name(identity), credentials.token.as_ref().map(shown))
+            (
+                Expected::Node(config.domain_name(identity).into()),
+                credentials.token.as_ref().map(shown),
+            )
         });
         Self { address: entry.api.clone(), tls, app: credentials.app.clone() }
     }
@@ -73,9 +99,8 @@ impl Dialler {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES);
-        if let Some((config, _)) = tls {
-            let secured = endpoint.tls_config(config.clone());
-            endpoint = secured.map_err(|error| invalid("authority", root_cause(&error)))?;
+        if let Some((expected, _)) = tls {
+            endpoint = expected.secure(endpoint).map_err(|why| invalid("authority", why))?;
         }
         let unreachable = |error| format!("cannot reach {address}: {}", root_cause(&error));
         endpoint.connect().await.map_err(unreachable).map_err(Error::Unavailable)

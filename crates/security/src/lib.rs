@@ -5,6 +5,7 @@
 //! who it is with a certificate for its [`tls::identity`], and a caller with a [`Token`].
 
 mod chain;
+mod coordinator;
 #[cfg(feature = "issue")]
 mod issue;
 mod keys;

@@ -12,12 +12,14 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
 
-use crate::{Keys, Lifetime, Position, chain::Short, keys::read_secret};
+use crate::{Keys, Lifetime, Position, chain::Short, coordinator::NoStoreNode, keys::read_secret};
+
+pub(crate) const DOMAIN: &str = ".ledgerline.internal";
 
 /// The name in a node's certificate. It is never looked up. An authority may serve many clusters,
 /// so it includes the cluster's id.
 pub fn identity(cluster_id: &str, node: &str) -> String {
-    format!("{node}.{cluster_id}.ledgerline.internal")
+    format!("{node}.{cluster_id}{DOMAIN}")
 }
 
 /// Whether a chain that has been verified is that of this identity.
@@ -37,6 +39,11 @@ pub fn caller(authority: &str) -> Result<ClientConfig> {
     Ok(client_builder(roots(authority)?)?.with_no_client_auth())
 }
 
+/// For calling a coordinator, or a proxy before some, of which only an address is known.
+pub fn coordinator_verifier(authority: &str) -> Result<Arc<dyn ServerCertVerifier>> {
+    Ok(Arc::new(NoStoreNode(Arc::new(server_verifier(roots(authority)?)?))))
+}
+
 /// One node's three uses of its certificate.
 #[derive(Clone)]
 pub struct NodeTls {
@@ -47,7 +54,8 @@ pub struct NodeTls {
     pub dial: Arc<ClientConfig>,
     /// Of each certificate from its own up to the authority's.
     pub lifetimes: Vec<Lifetime>,
-    pub(crate) chain: Vec<CertificateDer<'static>>,
+    /// Its own certificate, then any intermediate ones.
+    pub chain: Vec<CertificateDer<'static>>,
 }
 
 impl NodeTls {

@@ -144,3 +144,17 @@ async fn a_command_shows_a_store_node_only_its_own_pass() {
     assert!(shown.contains(&root.pass_for(cluster.name(traitor)).reveal()));
     assert!(!shown.contains(&root.reveal()));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_with_no_cluster_file_shows_its_token_to_no_store_node() {
+    use ledgerline_client::{Client, Credentials};
+    let cluster = Cluster::secure().await;
+    let credentials = Credentials {
+        token: cluster.keys().read_root_token().ok(),
+        authority: std::fs::read_to_string(cluster.keys().authority()).ok(),
+        app: None,
+    };
+    let impostor = cluster.url(cluster.group("orders-0").members[0]);
+    let refusal = Client::connect_as(&[impostor], credentials).await.err().unwrap().to_string();
+    assert!(refusal.contains("orders-0a, which is not a coordinator"), "{refusal}");
+}

@@ -5,15 +5,15 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::{collections::BTreeSet, io, io::Write, path, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::Topology;
 use ledgerline_model::cluster::{NodeEntry, Security};
+use ledgerline_model::{NodeId, Topology};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::pki_types::ServerName;
 use time::{Duration, OffsetDateTime};
 
-use crate::{Keys, Token, tls};
+use crate::{Keys, Token, coordinator, tls};
 
 const LIFETIME: Duration = Duration::days(3650);
 /// A host whose clock is behind must not find its certificate to be from the future.
@@ -40,7 +40,8 @@ fn issue_with(
     let (id, nodes) = (&topology.file().id, &topology.file().nodes);
     let names: BTreeSet<_> = nodes.iter().map(|node| node.name.to_lowercase()).collect();
     ensure!(names.len() == nodes.len(), "certificates cannot tell names apart by case alone");
-    let wanted = nodes.iter().map(|node| node_params(id, node)).collect::<Result<Vec<_>>>()?;
+    let wanted = topology.nodes().map(|node| params_with_role(topology, node));
+    let wanted = wanted.collect::<Result<Vec<_>>>()?;
     let (authority, issuer) = match authority {
         Some(theirs) => {
             ensure!(!theirs.contains("PRIVATE KEY"), "give the authority without its private key");
@@ -84,6 +85,19 @@ fn issue_with(
         metrics_token: metrics.hash(),
         passes: names.map(|name| (name.clone(), root.pass_for(name).hash())).collect(),
     })
+}
+
+/// Clients that have no cluster file know a coordinator by its name. One that was named otherwise gets a second.
+fn params_with_role(topology: &Topology, node: NodeId) -> Result<CertificateParams> {
+    let (id, entry) = (&topology.file().id, topology.node(node));
+    let mut params = node_params(id, entry)?;
+    if coordinator::is_name(&entry.name) {
+        ensure!(topology.is_coordinator(node), "only a coordinator may be named {}", entry.name);
+    } else if topology.is_coordinator(node) {
+        let name = tls::identity(id, coordinator::NAME).try_into()?;
+        params.subject_alt_names.push(rcgen::SanType::DnsName(name));
+    }
+    Ok(params)
 }
 
 /// Nodes check the identity. The host is for clients that know only an address.

@@ -125,3 +125,17 @@ fn a_long_chain_is_refused_unread_from_either_end_and_a_short_one_is_accepted() 
         }
     }
 }
+
+#[test]
+fn of_the_nodes_on_one_host_only_coordinators_pass_for_one_whatever_their_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = Keys(dir.path().join("keys"));
+    let authority = issue(&topology(), &keys, None).unwrap().authority;
+    let verifier = tls::coordinator_verifier(&authority).unwrap();
+    let passes = |(node, host): (&str, &str)| {
+        let leaf = CertificateDer::from_pem_file(keys.certificate(node)).unwrap();
+        let now = rustls::pki_types::UnixTime::now();
+        verifier.verify_server_cert(&leaf, &[], &host.try_into().unwrap(), &[], now).is_ok()
+    };
+    assert_eq!([("c0", "host"), ("s0", "host"), ("c0", "other")].map(passes), [true, false, false]);
+}

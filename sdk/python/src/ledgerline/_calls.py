@@ -6,7 +6,6 @@ A call is a generator. It yields each `Step` that it wants taken, and is given w
 import math
 import os
 import random
-import ssl
 import time
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
@@ -21,6 +20,7 @@ from ._ids import DECIDING_HEADER, is_same_id, new_id_among
 from ._json import encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from ._stores import Json, Op, Page, Read
+from ._tls import trusting
 
 T = TypeVar("T")
 
@@ -150,7 +150,7 @@ class Cluster:
         self.http_options: dict[str, Any] = {
             "headers": {"Content-Type": "application/json"} | bearer,
             "limits": httpx.Limits(max_connections=1),
-            "verify": ssl.create_default_context(cafile=ca_file or None),
+            "verify": trusting(ca_file or None),
             "trust_env": False,
         }
 

@@ -1,0 +1,42 @@
+"""Whom the client trusts with its token.
+
+Every node's certificate names its host, and a store node may share one with a coordinator. So after
+the usual checks, and before anything is sent, the node's own name is checked too.
+"""
+
+import os
+import re
+import ssl
+from typing import Any
+
+NODE = re.compile(r"([^.]+)\..*\.ledgerline\.internal", re.IGNORECASE)
+COORDINATOR = re.compile(r"coordinator(-[0-9]+)?", re.IGNORECASE)
+
+
+def trusting(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=ca_file)
+    # The cluster's authority may be an intermediate one. This is the default from Python 3.13.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    context.sslsocket_class, context.sslobject_class = _Socket, _AsyncSession
+    return context
+
+
+def _refuse_store_node(certificate: dict[str, Any] | None) -> None:
+    """A certificate that names no node at all is a proxy's."""
+    names = (name for kind, name in (certificate or {}).get("subjectAltName", ()) if kind == "DNS")
+    nodes = [found[1] for name in names if (found := NODE.fullmatch(name))]
+    if nodes and not any(map(COORDINATOR.fullmatch, nodes)):
+        problem = f"its certificate is for {nodes[0]}, which is not a coordinator"
+        raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, problem)
+
+
+class _Socket(ssl.SSLSocket):
+    def do_handshake(self, block: bool = False) -> None:
+        super().do_handshake(block)
+        _refuse_store_node(self.getpeercert())
+
+
+class _AsyncSession(ssl.SSLObject):
+    def do_handshake(self) -> None:
+        super().do_handshake()
+        _refuse_store_node(self.getpeercert())
