@@ -1,15 +1,15 @@
 //! `ledgerline node`: one node, as one process.
 
 mod generation_id;
+mod logging;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::os::unix::process::CommandExt;
 use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_security::Keys;
 use ledgerline_server::{Config, Fault};
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use self::generation_id::GenerationIdArgs;
 use crate::cluster::{load, node_named};
@@ -35,7 +35,7 @@ pub struct Args {
     listen_api: Option<String>,
     /// How to write the log, which goes to standard error
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
-    log_format: LogFormat,
+    log_format: logging::Format,
     /// Where NAME.crt and NAME.key are [default: keys/ beside the cluster file]
     #[arg(long, env = "LEDGERLINE_KEYS", value_name = "DIR")]
     keys: Option<PathBuf>,
@@ -53,20 +53,23 @@ pub struct Args {
     exit_with_stdin: bool,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    /// One object on each line
-    Json,
+pub fn run(args: Args) -> Result<()> {
+    let result = serve(args);
+    logging::finish_for_last_words(|| process::exit(1));
+    result
 }
 
-pub fn run(args: Args) -> Result<()> {
+fn serve(args: Args) -> Result<()> {
     let Args { cluster, name, data_dir, listen_peer, listen_api, keys, insecure, .. } = args;
-    start_logging(args.log_format);
-    let hypervisor = args.generation_id.watch()?;
+    let (hypervisor, unreadable) = args.generation_id.watch()?;
     let had_raw_access =
         ledgerline_server::give_up_raw_access().context("dropping capabilities")?;
     let could_lose_the_id = had_raw_access && hypervisor.source().is_some();
+    // Only now, because it starts a thread, which would have kept the capabilities.
+    logging::start(args.log_format);
+    if let Some(error) = unreadable {
+        tracing::warn!("a resumed snapshot of this machine can go unnoticed: {error:#}");
+    }
     let keys = keys.map_or_else(|| Keys::beside(&cluster), Keys);
     let topology = load(&cluster)?;
     let me = node_named(&topology, &name)?;
@@ -107,22 +110,11 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::builder().with_env_var("LEDGERLINE_LOG");
-    let filter = filter.with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    // A full disk under the log must not be what stops the node.
-    let logger = logger.log_internal_errors(false).with_writer(io::stderr);
-    match format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
-}
-
 /// A broken invariant on any thread stops the node, in every kind of build.
 fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        logging::finish_for_last_words(process::abort);
         report(panic);
         process::abort();
     }));
@@ -130,6 +122,7 @@ fn abort_on_panic() {
 
 /// Keeps the process id, so that whatever supervises the node need not notice.
 fn restart() -> Result<()> {
+    logging::finish();
     let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
     Err(error).context("restarting")
 }

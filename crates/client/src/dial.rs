@@ -15,6 +15,8 @@ use crate::Error;
 
 /// How long one node has before the next is asked as well.
 const PATIENCE: Duration = Duration::from_millis(750);
+/// An idle connection is probed this often, so that no firewall on the way to a node or its proxy forgets it.
+const KEEPALIVE: Duration = Duration::from_secs(3);
 
 /// For a secure cluster. A token is never sent without TLS.
 #[derive(Clone, Debug, Default)]
@@ -96,6 +98,8 @@ impl Dialler {
         };
         let mut endpoint = Endpoint::from_shared(url)
             .map_err(|_| invalid("address", format!("`{address}` is not `host:port`")))?
+            .tcp_keepalive(Some(KEEPALIVE))
+            .tcp_keepalive_interval(Some(KEEPALIVE))
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES);

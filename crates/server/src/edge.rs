@@ -20,7 +20,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1000);
 /// For the last answers to be written to clients that are slow to take them.
 const FAREWELL_TIMEOUT: Duration = Duration::from_millis(100);
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
-/// An orderly exit needs the core thread, which may be stuck on a disk or a full log pipe. So this
+/// An orderly exit needs the core thread, which may be stuck on a disk. So this
 /// long after the signal the process ends regardless, which to the cluster is an ordinary crash.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -93,7 +93,7 @@ async fn serve_until_signal(
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    // It logs nothing, since the log may be what is stuck. Its status tells a supervisor enough.
+    // Its status tells a supervisor that the exit was not orderly.
     thread::Builder::new().name("exit".into()).spawn(|| {
         thread::sleep(EXIT_TIMEOUT);
         process::exit(1);

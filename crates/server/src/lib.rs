@@ -22,7 +22,7 @@ mod os;
 mod sleep;
 mod stopwatch;
 
-use std::net::{IpAddr, TcpListener, ToSocketAddrs};
+use std::net::ToSocketAddrs;
 use std::time::{Duration, Instant};
 use std::{io, path::PathBuf, sync::Arc, thread};
 
@@ -31,7 +31,6 @@ use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_node::Node;
 use ledgerline_protocol::seed_hash_maps_at_random;
 use ledgerline_security::{Keys, tls::NodeTls};
-use socket2::{Domain, Socket, Type};
 use tracing::info;
 
 pub use disk::witness_directory;
@@ -40,6 +39,7 @@ pub use ledgerline_node::HypervisorWatch;
 pub use ledgerline_storage::Fault;
 pub use os::give_up_raw_access;
 
+use crate::network::listen::{listen, local_address};
 use crate::{
     core_thread::CoreThread, disk::DataDir, files::Files, lanes::Lanes, network::Network,
     sleep::Sleeper,
@@ -115,34 +115,8 @@ pub fn run(config: Config) -> Result<()> {
     Ok(())
 }
 
-/// Where to listen in order to be reached at `advertised`. That name may belong to a NAT or
-/// resolve differently here, so anything but loopback means every interface.
-fn local_address(advertised: &str) -> String {
-    let Some((host, port)) = advertised.rsplit_once(':') else { return advertised.into() };
-    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
-        Ok(ip) if ip.is_loopback() => advertised.into(),
-        Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
-        _ if host == "localhost" => advertised.into(),
-        _ => format!("0.0.0.0:{port}"),
-    }
-}
-
 fn is_loopback(address: &str) -> bool {
     address.to_socket_addrs().is_ok_and(|mut found| found.all(|it| it.ip().is_loopback()))
-}
-
-fn listen(address: &str) -> Result<TcpListener> {
-    let bind = || {
-        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(4096)?;
-        Ok(socket.into())
-    };
-    outwait_predecessor(io::ErrorKind::AddrInUse, bind)
-        .with_context(|| format!("cannot listen on {address}"))
 }
 
 /// A process that was killed a moment ago may still hold its lock and its ports. On busy cores its threads
@@ -176,15 +150,5 @@ mod tests {
             drop(held);
         });
         outwait_predecessor(io::ErrorKind::AddrInUse, || bind(address)).unwrap();
-    }
-
-    #[test]
-    fn only_a_loopback_address_is_listened_on_as_it_is() {
-        for loopback in ["127.0.0.1:7000", "[::1]:7000", "localhost:7000"] {
-            assert_eq!(local_address(loopback), loopback);
-        }
-        assert_eq!(local_address("db3.example:7000"), "0.0.0.0:7000");
-        assert_eq!(local_address("10.0.0.3:7000"), "0.0.0.0:7000");
-        assert_eq!(local_address("[fd00::3]:7000"), "[::]:7000");
     }
 }

@@ -18,14 +18,16 @@ pub struct GenerationIdArgs {
 }
 
 impl GenerationIdArgs {
-    pub fn watch(&self) -> Result<HypervisorWatch> {
+    /// Also returns why an id that the machine has cannot be read. Logging has not begun yet.
+    pub fn watch(&self) -> Result<(HypervisorWatch, Option<anyhow::Error>)> {
+        let mut unreadable = None;
         let found = match self.generation_id.to_str() {
             Some("none") => None,
             Some("auto") if self.require_generation_id => {
                 MappedId::find().context("--require-generation-id")?
             }
             Some("auto") => MappedId::find().unwrap_or_else(|error| {
-                tracing::warn!("a resumed snapshot of this machine can go unnoticed: {error:#}");
+                unreadable = Some(error);
                 None
             }),
             _ => Some(MappedId::of_file(&self.generation_id).context("--generation-id")?),
@@ -37,6 +39,6 @@ impl GenerationIdArgs {
              module qemu_fw_cfg",
             self.generation_id.display()
         );
-        Ok(found.map(|it| HypervisorWatch::start(Arc::new(it))).unwrap_or_default())
+        Ok((found.map(|it| HypervisorWatch::start(Arc::new(it))).unwrap_or_default(), unreadable))
     }
 }

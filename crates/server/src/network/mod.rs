@@ -14,6 +14,7 @@ mod dial;
 mod frame;
 mod hello;
 mod intake;
+pub mod listen;
 mod outsider;
 mod peer;
 mod receipts;

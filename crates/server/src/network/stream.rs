@@ -6,12 +6,19 @@ use std::{net::SocketAddr, time::Duration};
 
 use ledgerline_security::tls;
 use mio::{Interest, Registry, Token, net::TcpStream};
+use socket2::{SockRef, TcpKeepalive};
 
 use crate::os;
 
 /// TCP's retransmissions back off for minutes, so a link that has healed could stay silent that
 /// long. Giving up early, and dialling again, notices at once.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Firewalls and NATs forget a silent connection, and followers say nothing to each other until their leader
+/// fails. Probes keep such a connection known, and find one that is dead before it is needed.
+pub const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// TLS may hold back most of one record, and give it up along with the next read's.
 const RECORD_BYTES: usize = 32 << 10;
@@ -39,6 +46,7 @@ impl Stream {
 
     pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
+        SockRef::from(&tcp).set_tcp_keepalive(&KEEPALIVE)?;
         os::limit_unacknowledged((&tcp).into(), UNACKNOWLEDGED_TIMEOUT)?;
         Ok(Self {
             socket: Socket { tcp, blocked: true },
@@ -150,5 +158,19 @@ fn or_nothing_yet(result: io::Result<usize>) -> io::Result<usize> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dialled_connection_is_never_silent_for_long() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = Stream::dial(listener.local_addr().unwrap(), None).unwrap();
+        let socket = SockRef::from(&stream.socket.tcp);
+        assert!(socket.keepalive().unwrap());
+        assert!(socket.tcp_keepalive_time().unwrap().as_secs() <= 5);
     }
 }
