@@ -159,3 +159,28 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.group }} keeps electing leaders: look at its network and disks."
+
+      - alert: LedgerlineCertificateDueForRenewal
+        # Thirty days before its end, or in the last third of a shorter life.
+        expr: >
+          ledgerline_certificate_expiry_timestamp_seconds - time() < clamp_max(
+            (ledgerline_certificate_expiry_timestamp_seconds - ledgerline_certificate_start_timestamp_seconds) / 3,
+            30 * 86400)
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left. See docs/security.md."
+
+      - alert: LedgerlineCertificateExpiring
+        expr: >
+          ledgerline_certificate_expiry_timestamp_seconds - time() < clamp_max(
+            (ledgerline_certificate_expiry_timestamp_seconds - ledgerline_certificate_start_timestamp_seconds) / 10,
+            3 * 86400)
+        labels: {severity: page}
+        annotations:
+          summary: "New connections to {{ $labels.instance }} fail in {{ $value | humanizeDuration }}, when its {{ $labels.certificate }} certificate expires."
+
+      - alert: LedgerlineLogLinesDropped
+        expr: increase(ledgerline_stderr_dropped_lines_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Whatever collects the standard error of {{ $labels.instance }} has stalled."

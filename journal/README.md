@@ -96,6 +96,7 @@ Read in this order, they explain the system.
 - [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
 - [One parser, and one spelling for each document](canonical-json.md)
 - [Telling a repeat from a reused id](content-digest.md)
+- [How a client knows a coordinator from a store node](knowing-a-coordinator.md)
 - [Tokens without a round trip](tokens-without-a-round-trip.md), and [cheap handshakes](cheap-handshakes.md)
 
 **Testing**

@@ -1,12 +1,18 @@
 """Whom clients trust, and what is said when a certificate is not good."""
 
 import asyncio
+import os
+import re
+import ssl
 import subprocess
+import time
 
+import httpx
 import pytest
 
-from harness import seats
+from harness import eventually, running, seats, tool
 from ledgerline import AsyncClient, Client, Unavailable
+from ledgerline._tls import trusting
 
 SALE = seats.put("A", "1", "ann")
 
@@ -30,3 +36,30 @@ def test_a_store_node_does_not_pass_for_a_coordinator_on_its_host(secure_cluster
     for attempt in (sell, lambda: asyncio.run(sell_async())):
         with pytest.raises(Unavailable, match="orders-0a, which is not a coordinator"):
             attempt()
+
+
+def test_an_intermediate_authority_is_trusted_as_nodes_trust_it():
+    assert trusting(None).verify_flags & ssl.VERIFY_X509_PARTIAL_CHAIN
+
+
+def test_the_end_of_each_certificate_is_exported_and_warned_of(secure_cluster, tmp_path):
+    node, given = secure_cluster.nodes["orders-0a"], credentials(secure_cluster)
+    token = (given["ca_file"].parent / "metrics.token").read_text().strip()
+    page = httpx.get(
+        f"{node['http']}/metrics",
+        headers={"Authorization": f"Bearer {token}"},
+        verify=ssl.create_default_context(cafile=given["ca_file"]),
+    ).text
+    ends = dict(re.findall(r'expiry_timestamp_seconds\{certificate="(\w+)".* (\d+)', page))
+    days = {whose: round((int(end) - time.time()) / 86400) for whose, end in ends.items()}
+    assert days == {"node": 3650, "authority": 3650}
+
+    secure_cluster.kill("orders-0a")
+    command = [tool("faketime"), "-f", "+3640d", *node["command"], "--exit-with-stdin"]
+    env, log = (
+        os.environ | {"LEDGERLINE_RUNTIME_DIR": str(secure_cluster.directory)},
+        tmp_path / "log",
+    )
+    env["FAKETIME_DONT_FAKE_MONOTONIC"] = "1"
+    with log.open("w") as file, running(command, stdin=subprocess.PIPE, stderr=file, env=env):
+        eventually("two warnings", lambda: log.read_text().count("certificate expires soon") >= 2)

@@ -91,6 +91,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [idle-connections-keep-frame-slots](idle-connections-keep-frame-slots.md): One token's idle connections kept all the slots for frames
 - [scrub-grows-a-new-node](scrub-grows-a-new-node.md): The scrub of the logs took 4 MiB for each replica
 - [ordinary-surroundings](ordinary-surroundings.md): A stalled log, a forgetful firewall and IPv6 each stopped sales
+- [own-authority-fails-in-silence](own-authority-fails-in-silence.md): Certificates failed without a word
 - [idle-strangers-delay-newcomers](idle-strangers-delay-newcomers.md): Strangers that only sat there delayed every new connection
 - [one-token-fills-a-gateway](one-token-fills-a-gateway.md): One token's connections left no place for another's
 

@@ -20,6 +20,7 @@ mod ids;
 mod inputs;
 mod latest;
 mod limits;
+mod process;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ use self::limits::uploads::Uploads;
 use self::routes::router;
 pub use channel::{Inbox, NodeHandle, channel};
 pub use limits::accept::Port;
+pub use process::{Count, Process};
 
 /// The HTTP API's JSON, for tools that take it and print it.
 pub mod json {
@@ -64,10 +66,11 @@ pub async fn serve(
     topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
+    process: Process,
 ) -> io::Result<()> {
     assert_eq!(tls.is_some(), topology.file().security.is_some(), "tokens travel only in TLS");
     let trusts_loopback = tls.is_none() && port.listener.local_addr()?.ip().is_loopback();
-    let api = Api { trusts_loopback, ..Api::new(topology, me, node) };
+    let api = Api { trusts_loopback, process: process.into(), ..Api::new(topology, me, node) };
     let Api { ids, node, .. } = api.clone();
     tokio::spawn(async move { ids.follow(me, &node).await });
     let Api { keyring, node, .. } = api.clone();
@@ -89,6 +92,7 @@ struct Api {
     costly: Costly,
     /// Whoever can connect is let in, on the grounds that they are on this machine.
     trusts_loopback: bool,
+    process: Arc<Process>,
     readiness: Arc<Latest<bool>>,
     metrics: Arc<Latest<Result<Bytes, Response>>>,
 }
@@ -107,6 +111,7 @@ impl Api {
             uploads,
             costly,
             trusts_loopback,
+            process: Arc::default(),
             readiness,
             metrics,
         }

@@ -66,7 +66,7 @@ fn serve(args: Args) -> Result<()> {
         ledgerline_server::give_up_raw_access().context("dropping capabilities")?;
     let could_lose_the_id = had_raw_access && hypervisor.source().is_some();
     // Only now, because it starts a thread, which would have kept the capabilities.
-    logging::start(args.log_format);
+    let dropped_lines = logging::start(args.log_format);
     if let Some(error) = unreadable {
         tracing::warn!("a resumed snapshot of this machine can go unnoticed: {error:#}");
     }
@@ -91,6 +91,7 @@ fn serve(args: Args) -> Result<()> {
         keys,
         insecure,
         memory_bytes,
+        dropped_lines,
         hypervisor,
     });
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {

@@ -62,14 +62,15 @@ pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
     let id = id.or(draft.id).unwrap_or_else(TxnId::generate);
     let timeout = draft.timeout.unwrap_or(limits::TIMEOUT_DEFAULT);
     let transaction = draft.under(id);
-    let verdict = crate::block_on(async {
+    let (verdict, cause) = crate::block_on(async {
         let client = common.cluster.client()?.with_timeout(timeout);
         // Whoever interrupts the wait needs the id to learn what happened.
         note!("sending {id}");
-        Ok(client.commit(transaction).await)
+        Ok((client.commit(transaction).await, client.connection_error()))
     })?;
+    let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
     Ok(common.tell(match verdict {
-        Ok(verdict) => outcome(id, verdict, "no outcome came in time"),
+        Ok(verdict) => outcome(id, verdict, &format!("no outcome came in time{cause}")),
         Err(rejection @ Rejection::IdExpired) => unknown(id, rejection),
         Err(rejection) => return Err(rejection.into()),
     }))

@@ -134,7 +134,7 @@ fn check_chain(chain: &[CertificateDer], identity: &str, authority: &str) -> Res
 }
 
 /// Of these authorities, the valid one that lasts longest. Unlike most clients, rustls never looks at their dates.
-pub(crate) fn longest_valid(authorities: &[CertificateDer]) -> Result<Lifetime> {
+fn longest_valid(authorities: &[CertificateDer]) -> Result<Lifetime> {
     let lifetimes = authorities.iter().map(|it| Lifetime::of(it, Position::Authority));
     let (lifetimes, now) = (lifetimes.collect::<Result<Vec<_>>>()?, UnixTime::now());
     let best = lifetimes.into_iter().max_by_key(|it| (it.includes(now), it.end_unix_s()));
@@ -162,7 +162,7 @@ fn store_of(authorities: Vec<CertificateDer>) -> Result<Arc<RootCertStore>> {
     Ok(Arc::new(roots))
 }
 
-pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
     let found: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
     ensure!(!found.is_empty(), "there is no certificate in it");
     Ok(found)

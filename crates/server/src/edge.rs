@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::{io, net::TcpListener, process, thread, time::Duration};
 
-use ledgerline_api::{Inbox, NodeHandle, Port};
+use ledgerline_api::{Inbox, NodeHandle, Port, Process};
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::{Admin, Request, Response};
 use rustls::ServerConfig;
@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use crate::{os, sleep::Bell};
+use crate::{expiry, os, sleep::Bell};
 
 /// Leaving is always safe, so a handover that takes longer than this is given up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -23,6 +23,14 @@ const HANDOVER_POLL: Duration = Duration::from_millis(20);
 /// An orderly exit needs the core thread, which may be stuck on a disk. So this
 /// long after the signal the process ends regardless, which to the cluster is an ordinary crash.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the API's threads serve clients with.
+pub struct Front {
+    pub listener: TcpListener,
+    pub connections: usize,
+    pub tls: Option<Arc<ServerConfig>>,
+    pub process: Process,
+}
 
 /// The core thread's end.
 pub struct Edge {
@@ -44,9 +52,7 @@ impl Edge {
 }
 
 pub fn start(
-    listener: TcpListener,
-    connections: usize,
-    tls: Option<Arc<ServerConfig>>,
+    front: Front,
     topology: Arc<Topology>,
     me: NodeId,
     bell: Arc<Bell>,
@@ -64,8 +70,7 @@ pub fn start(
     });
     let (end, ended) = mpsc::sync_channel(1);
     let unanswered = Arc::<AtomicUsize>::default();
-    let serving =
-        serve_until_signal(listener, connections, tls, topology, me, node, unanswered.clone());
+    let serving = serve_until_signal(front, topology, me, node, unanswered.clone());
     runtime.spawn(async move {
         let _ = end.send(serving.await);
         bell.ring();
@@ -74,9 +79,7 @@ pub fn start(
 }
 
 async fn serve_until_signal(
-    listener: TcpListener,
-    connections: usize,
-    tls: Option<Arc<ServerConfig>>,
+    Front { listener, connections, tls, process }: Front,
     topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
@@ -84,10 +87,13 @@ async fn serve_until_signal(
 ) -> io::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    for lifetime in &process.certificates {
+        tokio::spawn(expiry::watch(lifetime.clone()));
+    }
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let port = Port { listener, connections, age: |socket| os::connection_age(socket.into()) };
     tokio::select! {
-        result = ledgerline_api::serve(port, tls, topology, me, node.clone()) => {
+        result = ledgerline_api::serve(port, tls, topology, me, node.clone(), process) => {
             return result;
         }
         _ = terminate.recv() => {}

@@ -13,6 +13,7 @@
 mod core_thread;
 mod disk;
 mod edge;
+mod expiry;
 mod files;
 mod generation_id;
 mod lanes;
@@ -27,6 +28,7 @@ use std::time::{Duration, Instant};
 use std::{io, path::PathBuf, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_api::{Count, Process};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_node::Node;
 use ledgerline_protocol::seed_hash_maps_at_random;
@@ -58,6 +60,8 @@ pub struct Config {
     pub insecure: bool,
     /// For the whole node, apart from the page cache, if not the default.
     pub memory_bytes: Option<usize>,
+    /// How many lines the logger has dropped.
+    pub dropped_lines: Count,
     pub hypervisor: HypervisorWatch,
 }
 
@@ -70,6 +74,13 @@ pub fn run(config: Config) -> Result<()> {
     let ClusterFile { id, security, .. } = topology.file();
     let tls = security.as_ref().map(|it| NodeTls::load(&it.authority, id, &entry.name, &keys));
     let tls = tls.transpose()?;
+    if tls.as_ref().is_some_and(|tls| !tls.names_host_of(&entry.api)) {
+        tracing::warn!(
+            address = entry.api,
+            "the node's certificate does not name its host, so clients that have no cluster file \
+             will refuse it there. Run `ledgerline rekey`"
+        );
+    }
     let listen_peer = listen_peer.unwrap_or_else(|| local_address(&entry.peer));
     let listen_api = listen_api.unwrap_or_else(|| local_address(&entry.api));
     ensure!(
@@ -106,8 +117,14 @@ pub fn run(config: Config) -> Result<()> {
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 
     let sleeper = Sleeper::new()?;
-    let api_tls = tls.as_ref().map(|tls| tls.api.clone());
-    let edge = edge::start(clients, connections, api_tls, topology.clone(), me, sleeper.bell())?;
+    let certificates = tls.iter().flat_map(|tls| tls.lifetimes.clone()).collect();
+    let front = edge::Front {
+        listener: clients,
+        connections,
+        tls: tls.as_ref().map(|tls| tls.api.clone()),
+        process: Process { certificates, dropped_lines: config.dropped_lines },
+    };
+    let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
         .with_strangers(files.strangers);
     CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;

@@ -14,11 +14,13 @@ use prometheus_client::{collector::Collector, metrics::MetricType, registry::Reg
 use tokio::time::Instant;
 
 use super::Problem;
-use crate::{Api, NodeHandle, channel::Shed};
+use crate::{Api, NodeHandle, Process, channel::Shed};
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Buckets end at these powers of two of microseconds (64 µs to 17 s), as the status's own do.
 const BUCKET_POWERS: std::ops::RangeInclusive<u32> = 6..=24;
+/// The end of the year 9999, which is how X.509 says that something does not expire.
+const NEVER_UNIX_S: u64 = 253_402_300_799;
 
 /// Metrics, for Prometheus
 #[utoipa::path(get, path = "/metrics", responses(
@@ -36,11 +38,12 @@ pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], text))
 }
 
-fn render(Api { topology, node: channel, .. }: &Api, status: &NodeStatus) -> String {
+fn render(Api { topology, node: channel, process, .. }: &Api, status: &NodeStatus) -> String {
     let mut families = Families::default();
     let mut node = Labelled { families: &mut families, labels: Vec::new() };
     node.gauge("ready", "Whether this node can do its work", status.ready.into());
     node.gauge("resident_bytes", "The process's memory", resident_bytes().unwrap_or(0));
+    node.process(process);
     node.turns(&status.turns);
     if topology.is_coordinator(status.node) {
         node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
@@ -63,6 +66,24 @@ fn resident_bytes() -> Option<u64> {
 }
 
 impl Labelled<'_> {
+    fn process(&mut self, process: &Process) {
+        let help = "Lines that were dropped because standard error was not being read";
+        self.counter("stderr_dropped_lines", help, (process.dropped_lines)());
+        for (depth, lifetime) in process.certificates.iter().enumerate() {
+            let mut position = self.with("certificate", lifetime.position.as_str());
+            let (start, end) = (lifetime.start_unix_s(), lifetime.end_unix_s());
+            position.with("depth", &depth.to_string()).certificate(start, end);
+        }
+        if process.certificates.is_empty() {
+            self.with("certificate", "none").certificate(0, NEVER_UNIX_S);
+        }
+    }
+
+    fn certificate(&mut self, start_unix_s: u64, end_unix_s: u64) {
+        self.gauge("certificate_start_timestamp_seconds", "When it became valid", start_unix_s);
+        self.gauge("certificate_expiry_timestamp_seconds", "When it expires", end_unix_s);
+    }
+
     fn api(&mut self, channel: &NodeHandle) {
         for (name, why) in [
             ("beyond_window", Shed::BeyondWindow),

@@ -4,10 +4,11 @@
 //! the writing, and the lines that do not fit in its queue are dropped and counted.
 
 use std::io::{self, IsTerminal};
-use std::sync::{Mutex, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::{thread, time::Duration};
 
-use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
+use ledgerline_api::Count;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 /// About a megabyte of ordinary lines.
@@ -26,7 +27,7 @@ pub enum Format {
 }
 
 /// Returns the count of dropped lines.
-pub fn start(format: Format) -> ErrorCounter {
+pub fn start(format: Format) -> Count {
     let queue = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(QUEUED_LINES);
     let (queue, writer) = queue.thread_name("stderr").finish(io::stderr());
     *WRITER.lock().expect("nothing panics under it") = Some(writer);
@@ -41,7 +42,7 @@ pub fn start(format: Format) -> ErrorCounter {
         Format::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
         Format::Json => logger.json().flatten_event(true).init(),
     }
-    dropped
+    Arc::new(move || dropped.dropped_lines() as u64)
 }
 
 /// Waits a little for the queued lines to be written. Nothing can be logged afterwards.

@@ -46,7 +46,6 @@ fn issue_with(
         Some(theirs) => {
             ensure!(!theirs.contains("PRIVATE KEY"), "give the authority without its private key");
             tls::roots(&theirs)?;
-            tls::longest_valid(&tls::certificates(&theirs)?)?;
             (theirs, None)
         }
         None => {

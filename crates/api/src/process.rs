@@ -1,0 +1,21 @@
+//! What `/metrics` reports of the process around the node, which the node itself knows nothing of.
+
+use std::sync::Arc;
+
+use ledgerline_security::Lifetime;
+
+/// Reads a count that is kept elsewhere.
+pub type Count = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+pub struct Process {
+    /// From the node's own up to the authority's.
+    pub certificates: Vec<Lifetime>,
+    /// The lines that could not be written to standard error in time.
+    pub dropped_lines: Count,
+}
+
+impl Default for Process {
+    fn default() -> Self {
+        Self { certificates: Vec::new(), dropped_lines: Arc::new(|| 0) }
+    }
+}
