@@ -25,3 +25,8 @@ def test_a_write_that_would_never_be_sent_is_an_error(client):
         client.transact(body)
     with pytest.raises(Aborted, match="condition_failed"):
         client.commit(seats.add("p", "n", 1, if_=Equals(7)))
+
+
+def test_a_token_is_never_sent_in_the_clear():
+    with pytest.raises(ValueError, match="https"):
+        Client(["https://127.0.0.1:1", "http://127.0.0.1:2"], token="secret")

@@ -8,7 +8,7 @@ sends them. A commit returns `Committed`, or raises an `Error` if it changed not
 from ._async import AsyncClient, AsyncTransaction
 from ._calls import Results
 from ._ids import new_id
-from ._json import Number
+from ._json import Json, Number
 from ._outcomes import (
     Aborted,
     Committed,
@@ -27,7 +27,6 @@ from ._stores import (
     Entry,
     Equals,
     Item,
-    Json,
     Kv,
     Ledger,
     Op,

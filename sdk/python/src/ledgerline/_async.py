@@ -3,12 +3,11 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
-from ._connections import AsyncConnections, Local, import_early, this_process
-from ._outcomes import Aborted, Committed
+from ._connections import AsyncConnections, Local, Sort, import_early, this_process
+from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
 
 T = TypeVar("T")
@@ -40,7 +39,7 @@ class AsyncClient:
         return self._cluster.new_id()
 
     async def commit(self, *ops: Op, id: str | None = None) -> Committed:
-        return await self._run(self._cluster.commit(ops, id))
+        return await self._run(self._cluster.commit(ops, id), "commit")
 
     @overload
     async def transact(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T: ...
@@ -97,24 +96,31 @@ class AsyncClient:
         while True:
             transaction = AsyncTransaction(self)
             try:
-                return await body(transaction), await self._run(transaction._commit(id))
+                return await body(transaction), await self._run(transaction._commit(id), "commit")
             except Aborted as abort:
                 await asyncio.sleep(retries.pause_after(abort))
 
     async def _ask(self, question: Call[T]) -> T:
-        return await self._run(question, is_question=True)
+        return await self._run(question, "question")
 
-    async def _run(self, call: Call[T], is_question: bool = False) -> T:
-        connections, result = self._connections.get(), None
-        # A call's time starts with its first step, so none is lost in this queue.
-        async with connections.place(is_question):
-            with closing(call):
-                while True:
-                    try:
-                        step = call.send(result)
-                    except StopIteration as end:
-                        return cast(T, end.value)
-                    result = await connections.take(step)
+    async def _run(self, call: Call[T], sort: Sort = "read") -> T:
+        connections, result, is_answered = self._connections.get(), None, False
+        window, ticket = connections.windows[sort], connections.loop.create_future()
+        try:
+            # A call's time starts with its first step, so none is lost in this queue.
+            window.enter(ticket)
+            await ticket
+            while True:
+                result = await connections.take(call.send(result))
+        except StopIteration as end:
+            is_answered = True
+            return cast(T, end.value)
+        except (Aborted, Rejected):
+            is_answered = True
+            raise
+        finally:
+            window.leave(ticket, is_answered)
+            call.close()
 
 
 class AsyncTransaction(Interactive):

@@ -15,11 +15,11 @@ from urllib.parse import quote
 
 import httpx
 
-from ._connections import Answer, Kind, Pending, Send, Silence, Start, Step, Wait
-from ._ids import DECIDING_HEADER, is_same_id, new_id_among
-from ._json import encode
+from ._ids import is_same_id, new_id_among
+from ._json import Json, encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
-from ._stores import Json, Op, Page, Read
+from ._sends import COMMIT_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
+from ._stores import Op, Page, Read
 from ._tls import trusting
 
 T = TypeVar("T")
@@ -143,6 +143,8 @@ class Cluster:
         scheme = "https://" if token or ca_file else "http://"
         given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
         self._urls = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
+        if token and not all(url.lower().startswith("https://") for url in self._urls):
+            raise ValueError("a token is never sent in the clear, so every URL must be https://")
         self._favourite = Favourite(len(self._urls))
         self._deciding = ""
         self.timeout = timeout
@@ -172,9 +174,9 @@ class Cluster:
         self, ops: Sequence[Op], basis: dict[str, Json], given_id: str | None = None
     ) -> Call[Committed]:
         id = self.new_id() if given_id is None else given_id
-        # Every resend must have the same content, whatever the caller does to its documents.
-        body = encode({"id": id, "ops": [op.json for op in ops], **basis})
-        exchange = yield from self._exchange("POST", "/v1/transactions", body, id)
+        texts = ",".join([op.text for op in ops])
+        body = f'{{"ops":[{texts}],' + encode({"id": id, **basis})[1:]
+        exchange = yield from self._exchange("POST", COMMIT_PATH, body, id)
         rejection = exchange.rejection()
         if rejection:
             # A rejection speaks only of the send that it answers. An earlier one, ours or the
@@ -244,13 +246,13 @@ class Cluster:
         patient: Pending | None = None
 
         def send_to(index: int, wait: float, kind: Kind) -> Send:
-            url, left = self._urls[index] + path, max(deadline - time.monotonic(), 0.001)
+            target, left = path, max(deadline - time.monotonic(), 0.001)
             timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
             if body is None:
-                url, content = f"{url}?timeout_ms={timeout_ms}", None
+                target, content = f"{path}?timeout_ms={timeout_ms}", None
             else:
                 content = f'{body[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
-            return Send(method, url, content, min(wait, left), accepts, kind)
+            return Send(method, self._urls[index], target, content, min(wait, left), accepts, kind)
 
         try:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
@@ -280,7 +282,7 @@ class Cluster:
                         exchange.status, exchange.body = reply.status, reply.body
                         self._favourite.note_answer(index, time.monotonic() - sent)
                         if body is not None:
-                            self._deciding = reply.headers.get(DECIDING_HEADER, "")
+                            self._deciding = reply.deciding
                         break
                     reply = Silence(reply.body["detail"], reply.status not in NOT_TAKEN)
                 exchange.unanswered |= reply.may_have_arrived
@@ -294,8 +296,10 @@ class Cluster:
         return exchange
 
     def _is_up(self, index: int, left: float) -> Call[bool]:
-        url, wait = f"{self._urls[index]}/healthz", min(left, PATIENCE)
-        reply = yield Send("GET", url, None, wait, lambda status, _: status < 500, "again")
+        url, wait = self._urls[index], min(left, PATIENCE)
+        reply = yield Send(
+            "GET", url, "/healthz", None, wait, lambda status, _: status < 500, "again"
+        )
         return isinstance(reply, Answer)
 
 
@@ -303,7 +307,8 @@ def _is_answer(id: str | None, results: int, status: int, body: Json) -> bool:
     """False for what a proxy may have written, and for the answer to any other request."""
     if not isinstance(body, dict):
         return False
-    if "outcome" in body:
+    # In a batch, a commit whose id cannot be read is rejected under none.
+    if "outcome" in body and (body["outcome"], body.get("id")) != ("rejected", None):
         return id is not None and is_same_id(body.get("id"), id)
     if "results" in body:
         return id is None and len(body["results"]) == results

@@ -12,97 +12,31 @@ import os
 import threading
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import aclosing, closing, suppress
+from functools import partial
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
 import httpx
 
-from ._json import decode
-from ._stores import Json
+from . import _batches
+from ._batches import GRACE, OVERDUE, Batch, Batches
+from ._sends import COMMIT_PATH, Answer, Pending, Reply, Send, Silence, Start, Step, Wait
+from ._window import Window
 
 C = TypeVar("C")
+# Each sort of call has a window of its own.
+Sort: TypeAlias = Literal["commit", "read", "question"]
 
 MOST_IDLE = 64
-# So many calls begin at once, which is enough to keep one event loop busy.
+# So many reads, or questions about ids, begin at once. That keeps one event loop busy.
 WINDOW = 32
-# A call that has taken this long waits for the cluster, and must keep no other from beginning.
 STUCK = 0.1
 # For each `Kind`, of questions and of other calls. In all that fits the usual 1,024 open files.
 MOST_SENDS = 150
-
-
-@dataclass(frozen=True)
-class Answer:
-    status: int
-    body: Json
-    headers: httpx.Headers
-
-
-@dataclass(frozen=True)
-class Silence:
-    """No answer, or only something that says nothing about the request's fate."""
-
-    why: str
-    may_have_arrived: bool = True
-    timed_out: bool = False
-
-
-Reply: TypeAlias = Answer | Silence
-Kind: TypeAlias = Literal["first", "again", "patient"]
-Pending: TypeAlias = "concurrent.futures.Future[Reply] | asyncio.Future[Reply]"
-
-
-@dataclass(frozen=True)
-class Send:
-    method: str
-    url: str
-    content: bytes | None
-    timeout: float
-    # Whether a status and a body can be Ledgerline's answer to this very request.
-    accepts: Callable[[int, Json], bool]
-    kind: Kind
-
-    def request(
-        self, connection: httpx.Client | httpx.AsyncClient, timeout: float
-    ) -> httpx.Request:
-        return connection.build_request(
-            self.method, self.url, content=self.content, timeout=timeout
-        )
-
-    def reply_in(self, response: httpx.Response) -> Reply:
-        try:
-            body = decode(response.content)
-        except ValueError:
-            body = None
-        if self.accepts(response.status_code, body):
-            return Answer(response.status_code, body, response.headers)
-        return Silence(f"HTTP {response.status_code}, which was no answer to this request")
-
-
-@dataclass(frozen=True)
-class Start:
-    """Begins a send, and gives its `Pending` reply at once."""
-
-    send: Send
-
-
-@dataclass(frozen=True)
-class Wait:
-    pending: Any
-    at_most: float
-
-
-# A `Send` gives its `Reply`. A number is so many seconds of sleep.
-Step: TypeAlias = Send | Start | Wait | float
-
-
-def _silence(failure: Exception) -> Silence:
-    is_unsent = isinstance(failure, httpx.ConnectError | httpx.ConnectTimeout)
-    why = f"{type(failure).__name__} {failure}".strip()
-    return Silence(why, not is_unsent, isinstance(failure, httpx.TimeoutException))
-
+# Threads that were answered together come back one at a time, so a batch waits this long for each.
+THREADS_TURN = 0.00005
+UNANSWERED = Silence("the answer to its batch had no result for it")
 
 _forks = 0
 
@@ -152,12 +86,45 @@ class Local(Generic[C]):
         return made[1]
 
 
+class Idle(Generic[C]):
+    """Open connections that carry no request, by their coordinators."""
+
+    def __init__(self) -> None:
+        self._kept: dict[str, list[C]] = defaultdict(list)
+        self._most = MOST_IDLE
+
+    def take(self, coordinator: str) -> C | None:
+        try:
+            return self._kept[coordinator].pop()
+        except IndexError:
+            return None
+
+    def keep(self, coordinator: str, connection: C) -> C | None:
+        """Returns a connection to close, if there are too many. It is another's if possible."""
+        self._kept[coordinator].append(connection)
+        kept = self._kept.copy()
+        if sum(map(len, kept.values())) <= self._most:
+            return None
+        return self.take(next((it for it in kept if it != coordinator and kept[it]), coordinator))
+
+    def close(self) -> list[C]:
+        self._most = 0
+        return [it for url in list(self._kept) for it in iter(partial(self.take, url), None)]
+
+
+def _in_thread(delay: float, work: Callable[[], object]) -> None:
+    thread = threading.Timer(delay, work)
+    thread.daemon = True
+    thread.start()
+
+
 class Connections:
     """For the threads of one process. They bound the number of connections."""
 
     def __init__(self, options: dict[str, Any]) -> None:
-        self._options, self._most_idle = options, MOST_IDLE
-        self._idle: list[httpx.Client] = []
+        self.window = Window(_batches.FIRST_WINDOW, _batches.STUCK, _in_thread)
+        self._options, self._batches = options, Batches(self.window)
+        self._idle: Idle[httpx.Client] = Idle()
 
     def take(self, step: Step) -> "Reply | Pending | None":
         if isinstance(step, Send):
@@ -170,6 +137,10 @@ class Connections:
             time.sleep(step)
         return None
 
+    def close(self) -> None:
+        for connection in self._idle.close():
+            connection.close()
+
     def _start(self, send: Send) -> Pending:
         """A thread cannot be cancelled, so it runs until the send ends."""
 
@@ -181,80 +152,144 @@ class Connections:
 
         pending: concurrent.futures.Future[Reply] = concurrent.futures.Future()
         pending.set_running_or_notify_cancel()
-        threading.Thread(target=run, daemon=True).start()
+        _in_thread(0, run)
         return pending
 
     def _send(self, send: Send) -> Reply:
-        connection, reply = self._take_idle() or httpx.Client(**self._options), None
+        if send.path != COMMIT_PATH:
+            return self._send_alone(send)
+        pending: concurrent.futures.Future[Reply] = concurrent.futures.Future()
+        batch, is_new = self._batches.join(send, pending)
+        linger = batch.linger + THREADS_TURN * max(len(self.window) - 1, 0)
+        if is_new:
+            try:
+                if linger:
+                    time.sleep(linger)
+            finally:
+                # Other threads depend on this, even if this one is interrupted.
+                self._dispatch(batch)
+        try:
+            return pending.result(linger + send.timeout + GRACE)
+        except concurrent.futures.TimeoutError:
+            return OVERDUE
+
+    def _dispatch(self, batch: Batch) -> None:
+        """Several commits need a thread, since each caller goes on as soon as it has its reply."""
+
+        def carry() -> None:
+            reply: Reply = UNANSWERED
+            try:
+                reply = self._send_alone(batch.members[0][0]) if is_lone else self._send_all(batch)
+            finally:
+                self._batches.end(batch, reply)
+
+        self._batches.depart(batch)
+        if is_lone := len(batch.members) == 1:
+            carry()
+        else:
+            _in_thread(0, carry)
+
+    def _send_alone(self, send: Send) -> Reply:
+        connection, reply = self._connect(send.coordinator), None
         try:
             reply = send.reply_in(connection.send(send.request(connection, send.timeout)))
         except (httpx.RequestError, OSError) as failure:
-            reply = _silence(failure)
+            reply = Silence.after(failure)
         finally:
-            if isinstance(reply, Answer) and len(self._idle) < self._most_idle:
-                self._idle.append(connection)
-            else:
-                connection.close()
+            self._release(send.coordinator, connection, isinstance(reply, Answer))
         return reply
 
-    def close(self) -> None:
-        self._most_idle = 0
-        while connection := self._take_idle():
-            connection.close()
-
-    def _take_idle(self) -> httpx.Client | None:
+    def _send_all(self, batch: Batch) -> Reply:
+        """Returns the reply for the members that have had none."""
+        connection = self._connect(batch.route[0])
         try:
-            return self._idle.pop()
-        except IndexError:
-            return None
+            with closing(connection.send(batch.request(connection), stream=True)) as response:
+                if response.status_code != 200:
+                    batch.hear_problem(response.status_code, response.read())
+                else:
+                    for chunk in response.iter_bytes():
+                        self._batches.hear(batch, response, chunk)
+                    self._batches.hear(batch, response, b"\n")
+        except (httpx.RequestError, OSError) as failure:
+            return Silence.after(failure)
+        finally:
+            self._release(batch.route[0], connection, batch.is_answered())
+        return UNANSWERED
+
+    def _connect(self, coordinator: str) -> httpx.Client:
+        return self._idle.take(coordinator) or httpx.Client(**self._options)
+
+    def _release(self, coordinator: str, connection: httpx.Client, has_answered: bool) -> None:
+        if spare := self._idle.keep(coordinator, connection) if has_answered else connection:
+            spare.close()
 
 
 class AsyncConnections:
     """For the tasks of one event loop.
 
-    Questions about ids never queue behind commits and reads, nor first sends behind resends.
-    So a crowd that waits for one shard holds up nobody who has no need of it.
+    Commits, reads and questions about ids never queue behind each other, nor first sends behind
+    resends. So a crowd that waits for one shard holds up nobody who has no need of it.
     """
 
     def __init__(self, options: dict[str, Any]) -> None:
-        self._options, self._most_idle = options, MOST_IDLE
-        self._idle: list[httpx.AsyncClient] = []
-        self._windows = {is_question: asyncio.Semaphore(WINDOW) for is_question in (False, True)}
+        self.loop = asyncio.get_running_loop()
+        self.windows: dict[Sort, Window] = {
+            "commit": Window(_batches.FIRST_WINDOW, _batches.STUCK, self.loop.call_later),
+            "read": Window(WINDOW, STUCK, self.loop.call_later),
+            "question": Window(WINDOW, STUCK, self.loop.call_later),
+        }
+        self._options, self._batches = options, Batches(self.windows["commit"])
+        self._idle: Idle[httpx.AsyncClient] = Idle()
         self._rooms: dict[object, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MOST_SENDS)
         )
         # The event loop keeps no task alive.
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    @asynccontextmanager
-    async def place(self, is_question: bool) -> AsyncIterator[None]:
-        """Waits for a call's turn to begin."""
-        window, is_counted = self._windows[is_question], True
-
-        def leave() -> None:
-            nonlocal is_counted
-            if is_counted:
-                is_counted = False
-                window.release()
-
-        await window.acquire()
-        timer = asyncio.get_running_loop().call_later(STUCK, leave)
-        try:
-            yield
-        finally:
-            timer.cancel()
-            leave()
-
     async def take(self, step: Step) -> "Reply | Pending | None":
         if isinstance(step, Send):
-            return await self._send_in_turn(step)
+            return await self._send(step)
         if isinstance(step, Start):
-            return asyncio.create_task(self._send_in_turn(step.send))
+            return asyncio.ensure_future(self._send(step.send))
         if isinstance(step, Wait):
             await asyncio.wait([step.pending], timeout=step.at_most)
         else:
             await asyncio.sleep(step)
         return None
+
+    async def close(self) -> None:
+        for connection in self._idle.close():
+            await connection.aclose()
+
+    def _send(self, send: Send) -> Awaitable[Reply]:
+        if send.path != COMMIT_PATH:
+            return self._send_in_turn(send)
+        pending: asyncio.Future[Reply] = self.loop.create_future()
+        batch, is_new = self._batches.join(send, pending)
+        if is_new:
+            self._spawn(self._carry(batch))
+        return pending
+
+    async def _carry(self, batch: Batch) -> None:
+        reply: Reply = OVERDUE
+        try:
+            try:
+                await asyncio.sleep(batch.linger)
+            finally:
+                self._batches.depart(batch)
+            match batch.members:
+                case []:
+                    return
+                case [(send, pending)]:
+                    task = self._spawn(self._send_alone(send, send.timeout))
+                    pending.add_done_callback(lambda _: task.cancel())
+                case _:
+                    task = self._spawn(self._send_all(batch))
+            await asyncio.wait([task], timeout=batch.timeout + GRACE)
+            if not task.cancel() and not task.cancelled():
+                reply = task.result()
+        finally:
+            self._batches.end(batch, reply)
 
     async def _send_in_turn(self, send: Send) -> Reply:
         room, began = self._rooms[send.content is None, send.kind], time.monotonic()
@@ -264,12 +299,9 @@ class AsyncConnections:
             nonlocal has_left
             async with room:
                 has_left, waited = True, time.monotonic() - began
-                return await self._send(send, max(send.timeout - waited, send.timeout / 2))
+                return await self._send_alone(send, max(send.timeout - waited, send.timeout / 2))
 
-        # `httpx` can swallow a cancellation, so it runs in a task that nobody need wait for.
-        task = asyncio.create_task(in_turn())
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task = self._spawn(in_turn())
         try:
             await asyncio.wait([task], timeout=send.timeout)
             if not has_left:
@@ -278,21 +310,46 @@ class AsyncConnections:
         finally:
             task.cancel()
 
-    async def close(self) -> None:
-        self._most_idle = 0
-        while self._idle:
-            await self._idle.pop().aclose()
+    def _spawn(self, work: Coroutine[Any, Any, C]) -> "asyncio.Task[C]":
+        """`httpx` can swallow a cancellation, so it runs in a task that nobody need wait for."""
+        task = self.loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
 
-    async def _send(self, send: Send, timeout: float) -> Reply:
-        connection = self._idle.pop() if self._idle else httpx.AsyncClient(**self._options)
-        reply = None
+    async def _send_alone(self, send: Send, timeout: float) -> Reply:
+        connection, reply = self._connect(send.coordinator), None
         try:
             reply = send.reply_in(await connection.send(send.request(connection, timeout)))
         except (httpx.RequestError, OSError) as failure:
-            reply = _silence(failure)
+            reply = Silence.after(failure)
         finally:
-            if isinstance(reply, Answer) and len(self._idle) < self._most_idle:
-                self._idle.append(connection)
-            else:
-                await connection.aclose()
+            await self._release(send.coordinator, connection, isinstance(reply, Answer))
         return reply
+
+    async def _send_all(self, batch: Batch) -> Reply:
+        """Returns the reply for the members that have had none."""
+        connection = self._connect(batch.route[0])
+        try:
+            response = await connection.send(batch.request(connection), stream=True)
+            async with aclosing(response):
+                if response.status_code != 200:
+                    batch.hear_problem(response.status_code, await response.aread())
+                else:
+                    async for chunk in response.aiter_bytes():
+                        self._batches.hear(batch, response, chunk)
+                    self._batches.hear(batch, response, b"\n")
+        except (httpx.RequestError, OSError) as failure:
+            return Silence.after(failure)
+        finally:
+            await self._release(batch.route[0], connection, batch.is_answered())
+        return UNANSWERED
+
+    def _connect(self, coordinator: str) -> httpx.AsyncClient:
+        return self._idle.take(coordinator) or httpx.AsyncClient(**self._options)
+
+    async def _release(
+        self, coordinator: str, connection: httpx.AsyncClient, has_answered: bool
+    ) -> None:
+        if spare := self._idle.keep(coordinator, connection) if has_answered else connection:
+            await spare.aclose()

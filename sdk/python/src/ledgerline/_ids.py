@@ -4,7 +4,7 @@ An id's hash chooses the decision group that decides it. While some group is dow
 say so with each answer, and an id that nobody has seen yet is drawn again until it avoids it.
 """
 
-import secrets
+import os
 import time
 import uuid
 
@@ -17,9 +17,9 @@ def new_id() -> str:
 
     A client's own `new_id` is better, because it avoids the decision groups that are down.
     """
-    unix_ms = time.time_ns() // 1_000_000
-    random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
-    return str(uuid.UUID(int=unix_ms << 80 | 7 << 76 | 0b10 << 62 | random_bits))
+    date, rest = f"{time.time_ns() // 1_000_000:012x}", os.urandom(10).hex()
+    variant = "89ab"[int(rest[0], 16) % 4]
+    return f"{date[:8]}-{date[8:]}-7{rest[1:4]}-{variant}{rest[4:7]}-{rest[8:]}"
 
 
 def new_id_among(deciding: str) -> str:
@@ -33,7 +33,7 @@ def new_id_among(deciding: str) -> str:
 def is_same_id(told: object, asked: str) -> bool:
     """The cluster takes any spelling of a UUID, and answers with the usual one."""
     try:
-        return told == str(uuid.UUID(asked))
+        return told == asked or told == str(uuid.UUID(asked))
     except ValueError:
         return False
 

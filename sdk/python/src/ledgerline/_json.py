@@ -1,10 +1,16 @@
 """JSON that keeps every number as it was written, as the document stores do."""
 
 import json
+import re
 from collections.abc import Mapping
 from decimal import Decimal
+from json.encoder import encode_basestring as _string
+from typing import Any, TypeAlias
 
-from ._stores import Json
+Json: TypeAlias = Any
+"""Whatever the `json` module can write, or a `Decimal`."""
+
+_NUMBER = re.compile(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]+)?")
 
 
 class Number(float):
@@ -17,6 +23,8 @@ class Number(float):
     text: str
 
     def __new__(cls, text: str) -> "Number":
+        if not _NUMBER.fullmatch(text):
+            raise ValueError(f"JSON has no number {text!r}")
         number = super().__new__(cls, text)
         number.text = text
         return number
@@ -37,13 +45,25 @@ def _fraction(text: str) -> float:
 
 
 def _integer(text: str) -> int | float:
+    if len(text) < 20 and text != "-0":
+        return int(text)
     # Python limits the digits that `int` and `str` convert between each other, but not a `Decimal`.
     return Number(text) if text == "-0" else int(Decimal(text))
 
 
 def encode(value: Json) -> str:
-    if isinstance(value, Mapping):
-        members = (f"{_name(name)}:{encode(member)}" for name, member in value.items())
+    if isinstance(value, str):
+        return _string(value)
+    if type(value) is int and value.bit_length() <= 64:
+        return str(value)
+    if type(value) is dict or isinstance(value, Mapping):
+        # Most members are strings, for which two more calls would be most of the cost.
+        members = [
+            f"{_string(name)}:{_string(member)}"
+            if type(member) is type(name) is str
+            else f"{_name(name)}:{encode(member)}"
+            for name, member in value.items()
+        ]
         return "{" + ",".join(members) + "}"
     if isinstance(value, list | tuple):
         return "[" + ",".join(map(encode, value)) + "]"
@@ -58,9 +78,11 @@ def encode(value: Json) -> str:
 
 def _name(name: object) -> str:
     """As the `json` module does, this takes a number, a `bool` or None for its spelling."""
-    if not isinstance(name, str | int | float | None):
+    if isinstance(name, str):
+        return _string(name)
+    if not isinstance(name, int | float | None):
         raise TypeError(f"a {type(name).__name__} cannot name a member of a JSON object")
-    return _plain(name if isinstance(name, str) else encode(name))
+    return _plain(encode(name))
 
 
 _plain = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode

@@ -5,10 +5,9 @@ from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
-T = TypeVar("T")
+from ._json import Json, decode, encode
 
-Json: TypeAlias = Any
-"""Whatever the `json` module can write, or a `Decimal`."""
+T = TypeVar("T")
 
 ABSENT: Literal["absent"] = "absent"
 PRESENT: Literal["present"] = "present"
@@ -59,11 +58,21 @@ class Page(Generic[T]):
     next: str | None
 
 
-@dataclass(frozen=True)
+@dataclass(init=False, slots=True)
 class Op:
-    """One operation of a transaction, as the HTTP API takes it."""
+    """One operation of a transaction, as the HTTP API takes it.
 
-    json: Mapping[str, Json]
+    It is written out at once, so the caller may go on changing a document that it has given.
+    """
+
+    text: str
+
+    def __init__(self, json: Mapping[str, Json]) -> None:
+        self.text = encode(json)
+
+    @property
+    def json(self) -> Mapping[str, Json]:
+        return dict(decode(self.text.encode()))
 
 
 @dataclass(frozen=True)
@@ -83,15 +92,14 @@ class _Store:
         return {"op": op, "store": self.name, **given}
 
     def _change(self, op: str, partition: str, key: str, if_: Condition | None, **rest: Json) -> Op:
-        json = self._json(op, partition=partition, key=key) | rest
+        json = {"op": op, "store": self.name, "partition": partition, "key": key, **rest}
         if isinstance(if_, Equals):
             json["if"] = {"equals": if_.value}
         elif isinstance(if_, Version):
             json["if"] = {"version": if_.timestamp}
         elif if_ is not None:
             json["if"] = if_
-        # The caller may go on changing its document before the operation is sent.
-        return Op(deepcopy(json))
+        return Op(json)
 
 
 def _item(key: str, field: str) -> Callable[[Json], Item[Any] | None]:

@@ -5,12 +5,13 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
 from ._connections import Connections, Local, import_early, this_process
-from ._outcomes import Aborted, Committed
+from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
 
 T = TypeVar("T")
@@ -49,7 +50,7 @@ class Client:
         Raises `Aborted`, another `Error`, or `OutcomeUnknown`. Without an `id`, a transient abort
         is tried again under a new one. With one, the same operations always get the same outcome.
         """
-        return self._run(self._cluster.commit(ops, id))
+        return self._run_in_turn(self._cluster.commit(ops, id))
 
     @overload
     def transact(self, body: Callable[["Transaction"], T]) -> T: ...
@@ -120,9 +121,23 @@ class Client:
         while True:
             transaction = Transaction(self)
             try:
-                return body(transaction), self._run(transaction._commit(id))
+                return body(transaction), self._run_in_turn(transaction._commit(id))
             except Aborted as abort:
                 time.sleep(retries.pause_after(abort))
+
+    def _run_in_turn(self, commit: Call[T]) -> T:
+        window, is_answered = self._connections.get().window, False
+        ticket: Future[None] = Future()
+        try:
+            window.enter(ticket)
+            ticket.result()
+            value, is_answered = self._run(commit), True
+            return value
+        except (Aborted, Rejected):
+            is_answered = True
+            raise
+        finally:
+            window.leave(ticket, is_answered)
 
     def _run(self, call: Call[T]) -> T:
         result = None

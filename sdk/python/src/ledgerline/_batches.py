@@ -1,0 +1,126 @@
+"""Gathers commits that are sent at about the same time into one `POST /v1/batch`.
+
+A request costs Python many times what a commit in it does. A call knows nothing of this: it gets
+the reply that it would have got alone, as soon as the coordinator has it. Nothing here does I/O.
+"""
+
+import math
+import threading
+from collections import Counter
+from contextlib import suppress
+
+import httpx
+
+from ._ids import DECIDING_HEADER
+from ._sends import Answer, Kind, Pending, Reply, Send, Silence, json_or_none
+from ._window import Window
+
+# A batch takes in commits for this long for each earlier one that is unanswered. So a lone commit
+# does not wait, and a slow cluster gets larger batches rather than more connections.
+LINGER = 0.001
+# Proxies refuse bodies of over 1 MiB by default.
+MOST_BYTES = 512 << 10
+MOST_COMMITS = 1024
+FIRST_WINDOW, LEAST_WINDOW, LARGEST_WINDOW = 256, 32, 2048
+# The coordinator stops counting a commit after this long.
+STUCK = 0.5
+# The library's timeout starts afresh with each line. A batch is given up this long after its own.
+GRACE = 0.25
+OVERDUE = Silence("ReadTimeout", timed_out=True)
+
+
+class Batch:
+    def __init__(self, first: Send, pending: Pending) -> None:
+        self.members = [(first, pending)]
+        self.route, self.timeout = (first.coordinator, first.kind), first.timeout
+        self.bytes = len(first.content or b"")
+        self.linger, self._unread = 0.0, b""
+        self._answered: set[int] = set()
+
+    def take(self, send: Send, pending: Pending) -> bool:
+        size = self.bytes + len(send.content or b"")
+        if size > MOST_BYTES or len(self.members) == MOST_COMMITS:
+            return False
+        self.members.append((send, pending))
+        self.bytes, self.timeout = size, min(self.timeout, send.timeout)
+        return True
+
+    def request(self, connection: httpx.Client | httpx.AsyncClient) -> httpx.Request:
+        transactions = b",".join([send.content or b"" for send, _ in self.members])
+        return connection.build_request(
+            "POST",
+            f"{self.route[0]}/v1/batch",
+            content=b'{"transactions":[%b]}' % transactions,
+            headers={"Accept": "application/x-ndjson"},
+            timeout=self.timeout,
+        )
+
+    def hear(self, response: httpx.Response, chunk: bytes) -> int | None:
+        """Takes the next part of the answer, and returns the window if that names one."""
+        *lines, self._unread = (self._unread + chunk).split(b"\n")
+        deciding, window = response.headers.get(DECIDING_HEADER, ""), None
+        for line in map(json_or_none, lines):
+            # A line of any other shape is not Ledgerline's, and answers nothing.
+            with suppress(TypeError, LookupError, ValueError):
+                for result in line["results"]:
+                    send, _ = self.members[index := result["index"]]
+                    self._tell(index, send.reply(int(result["status"]), result, deciding))
+                window = int(line["window"])
+        return window
+
+    def hear_problem(self, status: int, body: bytes) -> None:
+        """What is said of the whole batch is true of each member."""
+        problem = json_or_none(body)
+        for index, (send, _) in enumerate(self.members):
+            self._tell(index, send.reply(status, problem, ""))
+
+    def is_answered(self) -> bool:
+        return len(self._answered) == len(self.members)
+
+    def end(self, reply: Reply) -> None:
+        """Gives this to each member that has had no reply."""
+        for index in set(range(len(self.members))) - self._answered:
+            self._tell(index, reply)
+
+    def _tell(self, index: int, reply: Reply) -> None:
+        if isinstance(reply, Answer):
+            self._answered.add(index)
+        if not (pending := self.members[index][1]).done():
+            pending.set_result(reply)
+
+
+class Batches:
+    """Those that still take in commits, and how many are unanswered."""
+
+    def __init__(self, window: Window) -> None:
+        self._window, self._lock = window, threading.Lock()
+        self._open: dict[tuple[str, Kind, int], Batch] = {}
+        self._unanswered: Counter[tuple[str, Kind]] = Counter()
+
+    def join(self, send: Send, pending: Pending) -> tuple[Batch, bool]:
+        """If the batch is new, the caller must send it once it has lingered."""
+        # A batch has the shortest of its members' timeouts, so those must be much the same.
+        key = send.coordinator, send.kind, round(4 * math.log2(send.timeout))
+        with self._lock:
+            if (batch := self._open.get(key)) and batch.take(send, pending):
+                return batch, False
+            batch = self._open[key] = Batch(send, pending)
+            batch.linger = LINGER * self._unanswered[batch.route]
+            return batch, True
+
+    def depart(self, batch: Batch) -> None:
+        with self._lock:
+            self._open = {key: it for key, it in self._open.items() if it is not batch}
+            self._unanswered[batch.route] += 1
+        batch.members = [it for it in batch.members if not it[1].cancelled()]
+
+    def hear(self, batch: Batch, response: httpx.Response, chunk: bytes) -> None:
+        """The coordinator gives each batch a window, and this client has their sum."""
+        if (window := batch.hear(response, chunk)) is not None:
+            total = window * sum(list(self._unanswered.values()))
+            self._window.size = max(LEAST_WINDOW, min(total, LARGEST_WINDOW))
+
+    def end(self, batch: Batch, reply: Reply) -> None:
+        with self._lock:
+            self._unanswered[batch.route] -= 1
+        batch.end(reply)

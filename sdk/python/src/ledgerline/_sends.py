@@ -1,0 +1,94 @@
+"""What a call asks the connections to do, and what it gets back."""
+
+import asyncio
+import concurrent.futures
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal, TypeAlias
+
+import httpx
+
+from ._ids import DECIDING_HEADER
+from ._json import Json, decode
+
+COMMIT_PATH = "/v1/transactions"
+
+
+@dataclass(slots=True)
+class Answer:
+    status: int
+    body: Json
+    # Which decision groups have leaders. It is empty if all have.
+    deciding: str
+
+
+@dataclass(slots=True)
+class Silence:
+    """No answer, or only something that says nothing about the request's fate."""
+
+    why: str
+    may_have_arrived: bool = True
+    timed_out: bool = False
+
+    @staticmethod
+    def after(failure: Exception) -> "Silence":
+        is_unsent = isinstance(failure, httpx.ConnectError | httpx.ConnectTimeout)
+        why = f"{type(failure).__name__} {failure}".strip()
+        return Silence(why, not is_unsent, isinstance(failure, httpx.TimeoutException))
+
+
+Reply: TypeAlias = Answer | Silence
+Kind: TypeAlias = Literal["first", "again", "patient"]
+Pending: TypeAlias = "concurrent.futures.Future[Reply] | asyncio.Future[Reply]"
+
+
+@dataclass(slots=True)
+class Send:
+    method: str
+    coordinator: str
+    path: str
+    content: bytes | None
+    timeout: float
+    # Whether a status and a body can be Ledgerline's answer to this very request.
+    accepts: Callable[[int, Json], bool]
+    kind: Kind
+
+    def request(
+        self, connection: httpx.Client | httpx.AsyncClient, timeout: float
+    ) -> httpx.Request:
+        return connection.build_request(
+            self.method, self.coordinator + self.path, content=self.content, timeout=timeout
+        )
+
+    def reply_in(self, response: httpx.Response) -> Reply:
+        deciding = response.headers.get(DECIDING_HEADER, "")
+        return self.reply(response.status_code, json_or_none(response.content), deciding)
+
+    def reply(self, status: int, body: Json, deciding: str) -> Reply:
+        if self.accepts(status, body):
+            return Answer(status, body, deciding)
+        return Silence(f"HTTP {status}, which was no answer to this request")
+
+
+@dataclass(frozen=True)
+class Start:
+    """Begins a send, and gives its `Pending` reply at once."""
+
+    send: Send
+
+
+@dataclass(frozen=True)
+class Wait:
+    pending: Any
+    at_most: float
+
+
+# A `Send` gives its `Reply`. A number is so many seconds of sleep.
+Step: TypeAlias = Send | Start | Wait | float
+
+
+def json_or_none(text: bytes) -> Json:
+    try:
+        return decode(text)
+    except ValueError:
+        return None
