@@ -86,8 +86,8 @@ impl View<'_> {
 
         let ClusterStatus { nodes, in_doubt, .. } = self.status;
         let up = nodes.iter().filter(|node| node.status.is_some()).count();
-        lines.push(format!("\n{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
-        lines.push(generation_ids::summary(self.status));
+        lines.push(format!("\n{}", generation_ids::summary(self.status)));
+        lines.push(format!("{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
         for (group, status) in self.groups() {
             let why = self.why_waiting(group, status);
             lines.extend(why.map(|why| format!("{} waits: {why}", group.name)));
