@@ -1,6 +1,6 @@
 //! `ledgerline rekey`: new keys for a cluster, or its first.
 
-use std::{fs, path::Path, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::Path, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_local::say;
@@ -18,6 +18,9 @@ pub struct Args {
     cluster: PathBuf,
     #[command(flatten)]
     authority: AuthorityArg,
+    /// Accept an edited id, node names, groups or stores, because no node has been started yet
+    #[arg(long)]
+    new_cluster: bool,
 }
 
 #[derive(clap::Args)]
@@ -27,8 +30,15 @@ pub struct AuthorityArg {
     authority: Option<PathBuf>,
 }
 
-pub fn run(Args { cluster, authority }: Args) -> Result<()> {
-    let mut file = crate::cluster::load(&cluster)?.file().clone();
+pub fn run(Args { cluster, authority, new_cluster }: Args) -> Result<()> {
+    let topology = crate::cluster::load(&cluster)?;
+    ensure!(
+        new_cluster || is_layout_as_written(&topology, &fs::read_to_string(&cluster)?),
+        "the layout in {} has been edited: its id, node names, groups or stores. Nodes that have \
+         data would refuse it, so undo that. If no node has been started yet, pass --new-cluster",
+        cluster.display()
+    );
+    let mut file = topology.file().clone();
     let advice = authority.issue(&mut file, &cluster)?;
     crate::cluster::save(&file, &cluster)?;
     say!(
@@ -36,6 +46,16 @@ pub fn run(Args { cluster, authority }: Args) -> Result<()> {
         cluster.display()
     );
     Ok(())
+}
+
+/// A file that does not record its layout still shows which store nodes its keys were made for.
+fn is_layout_as_written(topology: &Topology, text: &str) -> bool {
+    let stores = topology.nodes().filter(|&node| !topology.is_coordinator(node));
+    let stores = BTreeSet::from_iter(stores.map(|node| &topology.node(node).name));
+    match ClusterFile::layout_as_written(text) {
+        Some(written) => written == topology.fingerprint(),
+        None => topology.file().security.as_ref().is_none_or(|it| it.passes.keys().eq(stores)),
+    }
 }
 
 impl AuthorityArg {

@@ -20,6 +20,7 @@ mod large;
 mod links;
 mod mishaps;
 mod on_sale;
+mod rekey;
 mod safe_defaults;
 mod sales;
 mod stuck;
