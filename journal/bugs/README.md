@@ -22,7 +22,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
 - [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
 - [bursts-clear-slowly](bursts-clear-slowly.md): A burst can take over five seconds to clear
-- [stalled-handshakes-delay-newcomers](stalled-handshakes-delay-newcomers.md): Handshakes that are begun and left delay every new connection
 
 **Fixed: lost commits**
 
@@ -92,6 +91,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [scrub-grows-a-new-node](scrub-grows-a-new-node.md): The scrub of the logs took 4 MiB for each replica
 - [ordinary-surroundings](ordinary-surroundings.md): A stalled log, a forgetful firewall and IPv6 each stopped sales
 - [own-authority-fails-in-silence](own-authority-fails-in-silence.md): Certificates failed without a word
+- [stalled-handshakes-delay-newcomers](stalled-handshakes-delay-newcomers.md): Handshakes that were begun and left delayed every new connection
 - [idle-strangers-delay-newcomers](idle-strangers-delay-newcomers.md): Strangers that only sat there delayed every new connection
 - [one-token-fills-a-gateway](one-token-fills-a-gateway.md): One token's connections left no place for another's
 

@@ -1,19 +1,33 @@
-# Handshakes that are begun and left delay every new connection
+# Handshakes that were begun and left delayed every new connection
 
-**Open.** It costs time, and only to new connections.
+**How it showed.** A stranger sent one whole TLS record, or a whole handshake, and then nothing. It kept one of the 512 strangers' places for half a second. So a thousand such connections a second
+filled the system's queue, and a newcomer waited behind up to 4,096 of them. With 8,000 the queue overflowed, and an independent check waited for up to 24 s.
 
-**How it shows.** A stranger sends one whole TLS record, which may have six bytes, or a whole handshake, and then nothing. It keeps one of the 512 strangers' places for half a second. So a thousand such connections a second
-fill the system's queue, and a newcomer waits behind up to 4,096 of them, for 4 s. With 8,000 the queue overflows, and an independent check waited for up to 24 s. A token's connections beyond [its share](one-token-fills-a-gateway.md) can do the same.
+**Cause.** Until it has had time to answer, such a stranger looks just like an honest client that is far away or short of CPU. The node stopped accepting while it found out, and the system's queue serves strictly in order.
 
-**Cause.** Until it has had time to answer, such a stranger looks just like an honest client that is far away or short of CPU. [Those that send less](idle-strangers-delay-newcomers.md) are told apart.
-
-**Test.** `connections::strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer` is expected to fail.
-
-**Considered, and not built.**
+**Fix** (`crates/api/src/limits/crowd.rs`). Once a connection has waited for half a second, the node no longer waits for a place. Each new connection displaces the oldest stranger of the worst address:
+first those that have stalled a handshake, and then the one with most strangers. An address whose connections are showing tokens loses none.
+While the node is 50 ms behind, connections from an address that has stalled are closed without a handshake, which keeps the queue from overflowing.
 
 | idea | why not |
 |---|---|
-| Demanding a whole first message, and not just a record | It is as easy to replay one. |
-| Less than half a second for each | A distant or busy client would then never get in during a flood, where now it waits. |
-| More places | It raises what anybody can make a node hold, and how many signatures a second they can have it make. |
-| A share for each address | An honest pool, or a proxy, opens hundreds of connections from one address. A firewall can do it where that is known not to happen. |
+| Demanding a whole first message | It is as easy to replay one. |
+| Less than half a second for each | A distant client would never get in during a flood. |
+| More places, or a queue of our own for each address | It raises what anybody can make a node hold, and 10,000 addresses make it one queue again. |
+| A fixed share for each address | An honest pool, or a proxy, opens hundreds of connections from one. |
+| Always displacing, flood or not | A pool of over 512 would close its own handshakes within milliseconds. |
+
+**Measured** with `testing/defects/stalled-handshakes-delay-newcomers.py`: one run of a debug build, with the cluster and the strangers on three cores. These are the slowest callers beside 10,000 strangers.
+
+| strangers' addresses | 1 | 250 | 10,000 |
+|---|---|---|---|
+| left closed | 0.09 s | 0.16 s | 0.05 s |
+| opened again at once | 0.07 s | 0.10 s | 0.11 s |
+
+**Tests.** `connections::strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer`, unchanged, and those in `crowd.rs`.
+
+**Cost.** A flood is no longer held to a thousand signatures a second, so it can keep the API's threads busy. A caller that shares its address with the flood may be closed, and must connect again.
+In a flood's first half second the system's queue can still overflow, which costs a caller one second.
+
+**What stays.** A slow client that opens over 512 connections at once, and sends no request for half a second, loses some of them, as it did before. Python's `asyncio` kept 512 of 1,000 and of 3,000 with either build.
+Of 1,200 it kept 688 before, and 512 now. A flood from very many addresses can displace a distant caller before its handshake ends.

@@ -2,8 +2,8 @@
 //!
 //! A connection is a [stranger](crate::limits::stranger) until a request on it has shown an application's or
 //! an operator's token. Strangers have few places and little time, and the oldest gives way to a
-//! newcomer. So a flood costs bounded memory, and displaces no caller. A newcomer waits for its turn among some
-//! thousand a second, but not for those that have sat in the system's queue without beginning a handshake.
+//! newcomer. So a flood costs bounded memory, and displaces no caller. The [crowd](crate::limits::crowd) says who gives
+//! way when that is too slow, so that a newcomer never waits behind strangers that have stalled.
 //!
 //! Callers never take the strangers' places: when theirs are full, they are [shared out](crate::limits::shares), and a token's
 //! connections beyond its share are served as strangers. So an application that leaks connections shuts out nobody else.
@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, rustls::server::Acceptor};
 use tower::ServiceExt;
 
 use crate::auth::caller::Need;
@@ -29,6 +29,7 @@ use crate::auth::keyring::Bearer;
 use crate::channel::{Arrival, Multiplexed};
 use crate::limits::answers::{Account, Collection};
 use crate::limits::batched::Batched;
+use crate::limits::crowd::{Admission, Crowd, GRACE as STRANGER_GRACE, Source, Ticket};
 use crate::limits::frames::SLOTS;
 use crate::limits::held::holding;
 use crate::limits::shares::Shares;
@@ -42,8 +43,6 @@ const STRANGERS: usize = 512;
 const SHARED_CALLS: usize = 32_768;
 /// A caller's connection that has been asked to close has this long for the requests that are under way.
 const LAST_CALLS: Duration = Duration::from_secs(5);
-/// Time for a handshake and a request, during which a stranger is safe from newcomers.
-const STRANGER_GRACE: Duration = Duration::from_millis(500);
 const STRANGER_LIFE: Duration = Duration::from_secs(10);
 /// This long before its end, a stranger's connection is asked to finish its requests and close.
 /// Health checks and scrapes keep theirs open, and must not be cut off in mid-answer.
@@ -71,6 +70,7 @@ struct Door {
     router: Router,
     tls: Option<TlsAcceptor>,
     http: auto::Builder<TokioExecutor>,
+    crowd: Arc<Crowd>,
     /// Wakes the oldest stranger that has had its grace.
     crowded: Notify,
     /// Likewise a connection that has lost its place to another token's, and has yet to close.
@@ -91,6 +91,7 @@ pub async fn for_ever(port: Port, tls: Option<TlsAcceptor>, api: Api) {
         api,
         tls,
         http: http(),
+        crowd: Arc::default(),
         crowded: Notify::new(),
         overfull: Notify::new(),
         callers: Shares::new(connections - strangers),
@@ -103,19 +104,27 @@ pub async fn for_ever(port: Port, tls: Option<TlsAcceptor>, api: Api) {
     let [strangers, places] = [strangers, connections].map(|it| Arc::new(Semaphore::new(it)));
     loop {
         let accepted = listener.accept().await;
-        match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-            Ok(mut socket) => {
+        match accepted.and_then(|(socket, from)| socket.set_nodelay(true).map(|()| (socket, from)))
+        {
+            Ok((mut socket, from)) => {
+                let source = Source::from(from.ip());
                 let is_crowded = strangers.available_permits().min(places.available_permits()) == 0;
-                if is_crowded && door.tls.is_some() && age(&socket) >= STRANGER_GRACE {
-                    let Some(spoken) = if_it_has_spoken(socket) else { continue };
-                    socket = spoken;
+                if is_crowded && door.tls.is_some() {
+                    let waited = age(&socket);
+                    if waited >= STRANGER_GRACE {
+                        let Some(spoken) = if_it_has_spoken(socket) else { continue };
+                        socket = spoken;
+                    }
+                    if door.crowd.admit(source, waited) == Admission::Close {
+                        continue;
+                    }
                 }
                 let stranger = door.make_room(&strangers).await;
                 if places.available_permits() == 0 {
                     door.overfull.notify_one();
                 }
                 let place = door.make_room(&places).await;
-                tokio::spawn(door.clone().host(socket, stranger, place));
+                tokio::spawn(door.clone().host(socket, door.crowd.join(source), stranger, place));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
@@ -164,33 +173,48 @@ impl Door {
     async fn host(
         self: Arc<Self>,
         socket: TcpStream,
+        mut ticket: Ticket,
         stranger: OwnedSemaphorePermit,
         _place: OwnedSemaphorePermit,
     ) {
         let standing = Arc::new(Standing::default());
         let eviction = async {
-            tokio::select! {
+            let is_welcome = tokio::select! {
                 biased;
-                _ = standing.welcomed() => drop(stranger),
-                () = self.outstay() => return,
+                _ = standing.welcomed() => true,
+                () = ticket.displaced() => false,
+                () = self.outstay() => false,
+            };
+            if is_welcome {
+                ticket.note_welcome();
+                drop(stranger);
+                pending().await
+            } else if standing.owes_a_request() {
+                ticket.note_stall();
             }
-            pending().await
         };
         let service = async {
             let socket = Batched::new(socket, standing.excess.clone());
             match &self.tls {
                 None => self.serve(socket, &standing).await,
                 Some(tls) => {
-                    if let Ok(stream) = tls.accept(socket).await {
+                    let Ok(hello) = LazyConfigAcceptor::new(Acceptor::default(), socket).await
+                    else {
+                        return;
+                    };
+                    standing.note_handshake();
+                    if let Ok(stream) = hello.into_stream(tls.config().clone()).await {
                         self.serve(stream, &standing).await;
                     }
                 }
             }
         };
         tokio::select! {
-            () = service => {}
+            // One that is displaced before it has had a turn must cost no handshake.
+            biased;
             () = eviction => {}
             () = standing.inflow.overflowed(&self.unread) => {}
+            () = service => {}
         }
     }
 

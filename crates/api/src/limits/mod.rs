@@ -4,6 +4,7 @@ pub mod accept;
 pub mod answers;
 pub mod batched;
 pub mod costly;
+pub mod crowd;
 pub mod frames;
 pub mod held;
 pub mod shares;

@@ -7,6 +7,7 @@
 //! is at once cut down to the headers that matter, and given one of a few places or turned away.
 //! Other callers' requests are cut down too, and may also take places that all connections share.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::{io, io::IoSlice, mem, pin::Pin};
@@ -37,6 +38,7 @@ pub struct Standing {
     welcome: OnceLock<(Place, Lease)>,
     welcomed: Notify,
     bought_slots: Notify,
+    owes_a_request: AtomicBool,
     places: Arc<Semaphore>,
     pub inflow: Arc<Inflow>,
     pub excess: Excess,
@@ -45,14 +47,23 @@ pub struct Standing {
 impl Default for Standing {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
-        let (welcome, welcomed, bought_slots, inflow, excess) = Default::default();
-        Self { welcome, welcomed, bought_slots, places, inflow, excess }
+        let (welcome, welcomed, bought_slots, owes_a_request, inflow, excess) = Default::default();
+        Self { welcome, welcomed, bought_slots, owes_a_request, places, inflow, excess }
     }
 }
 
 impl Standing {
     pub fn is_stranger(&self) -> bool {
         self.welcome.get().is_none()
+    }
+
+    pub fn note_handshake(&self) {
+        self.owes_a_request.store(true, Relaxed);
+    }
+
+    /// Whether it has cost the node a handshake, and has asked for nothing since.
+    pub fn owes_a_request(&self) -> bool {
+        self.owes_a_request.load(Relaxed)
     }
 
     pub fn welcome(&self, place: Place, lease: Lease) {
@@ -98,6 +109,7 @@ impl Standing {
         request: &mut Request<B>,
         shared: &Arc<Semaphore>,
     ) -> Result<OwnedSemaphorePermit, StatusCode> {
+        self.owes_a_request.store(false, Relaxed);
         let mut place = self.places.clone().try_acquire_owned();
         if !self.is_stranger() {
             place = place.or_else(|_| shared.clone().try_acquire_owned());

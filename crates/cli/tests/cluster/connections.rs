@@ -176,10 +176,7 @@ async fn strangers_that_begin_no_handshake_do_not_hold_up_a_newcomer() {
     assert!(waited < Duration::from_secs(30), "the newcomer waited for {waited:?}");
 }
 
-// The node's own timers make the wait at least 4 s, however quick or slow the machine is.
-// Known issue: stalled-handshakes-delay-newcomers
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the newcomer waited")]
 async fn strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer() {
     let waited = wait_behind(240, Wire::hello).await;
     assert!(waited < Duration::from_secs(2), "the newcomer waited for {waited:?}");
