@@ -92,6 +92,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [ordinary-surroundings](ordinary-surroundings.md): A stalled log, a forgetful firewall and IPv6 each stopped sales
 - [own-authority-fails-in-silence](own-authority-fails-in-silence.md): Certificates failed without a word
 - [stalled-handshakes-delay-newcomers](stalled-handshakes-delay-newcomers.md): Handshakes that were begun and left delayed every new connection
+- [assumed-file-systems](assumed-file-systems.md): A node assumed too much of its file system and its container
 - [idle-strangers-delay-newcomers](idle-strangers-delay-newcomers.md): Strangers that only sat there delayed every new connection
 - [one-token-fills-a-gateway](one-token-fills-a-gateway.md): One token's connections left no place for another's
 

@@ -10,6 +10,7 @@
 //! reads and writes the peer sockets itself, and whatever crosses to another thread crosses once
 //! a turn.
 
+mod container;
 mod core_thread;
 mod disk;
 mod edge;
@@ -95,6 +96,8 @@ pub fn run(config: Config) -> Result<()> {
              TLS and no tokens. Run `ledgerline rekey`, or pass --insecure"
         );
     }
+    let replicas = topology.groups_of(me).count().max(1);
+    container::check_limits(replicas)?;
     let files = Files::share(os::raise_open_file_limit(), topology.nodes().len())?;
     seed_hash_maps_at_random();
     let data = DataDir::open(&data_dir, &topology, me, files.stored, &config.hypervisor)
@@ -104,10 +107,10 @@ pub fn run(config: Config) -> Result<()> {
 
     let (started, seed) = (Instant::now(), fastrand::u64(..));
     let clock = os::clock(Default::default());
-    let replicas = topology.groups_of(me).count().max(1);
-    let tuning = memory::tuning(config.memory_bytes, replicas);
+    let budget_bytes = config.memory_bytes.filter(memory::is_possible);
+    let tuning = memory::tuning(budget_bytes, replicas);
     let connections = files.clients.min(memory::connections(&tuning, replicas));
-    let is_default = config.memory_bytes.is_none();
+    let is_default = budget_bytes.is_none();
     let tuning = if is_default { memory::shared(tuning, &topology, me) } else { tuning };
     let node = Node::open(topology.clone(), me, tuning, seed, clock, config.hypervisor, |group| {
         data.disk(group.id)

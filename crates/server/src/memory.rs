@@ -5,6 +5,8 @@ use std::{fs, path::Path};
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::Tuning;
 
+use crate::container::lowest_limit;
+
 /// What the HTTP and TLS libraries can keep for one client, which they do not report: a frame, a request's
 /// head, a record each way, and what waits to be written. Estimated. An idle connection has a tenth of it.
 const CONNECTION_BYTES: usize = 256 << 10;
@@ -51,20 +53,23 @@ pub fn connections(tuning: &Tuning, replicas: usize) -> usize {
 
 /// The machine's memory, or the lowest limit of this process's control groups. Only Linux says.
 fn available(root: &Path) -> Option<usize> {
-    let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
-    let kib = read("proc/meminfo".as_ref()).split_whitespace().nth(1)?.parse::<usize>().ok()?;
-    let mut least = kib << 10;
-    for line in read("proc/self/cgroup".as_ref()).lines() {
-        let (mount, group, file) = match Vec::from_iter(line.splitn(3, ':'))[..] {
-            [_, "", group] => ("sys/fs/cgroup", group, "memory.max"),
-            [_, "memory", group] => ("sys/fs/cgroup/memory", group, "memory.limit_in_bytes"),
-            _ => continue,
-        };
-        let groups = Path::new(group.trim_start_matches('/')).ancestors();
-        let limits = groups.map(|group| read(&Path::new(mount).join(group).join(file)));
-        least = limits.filter_map(|limit| limit.trim().parse().ok()).fold(least, usize::min);
+    let machine = fs::read_to_string(root.join("proc/meminfo")).ok()?;
+    let kib = machine.split_whitespace().nth(1)?.parse::<usize>().ok()?;
+    let limit = lowest_limit(root, "memory", ["memory.limit_in_bytes", "memory.max"]);
+    Some(limit.unwrap_or(usize::MAX).min(kib << 10))
+}
+
+/// The system would kill a node that used a budget beyond its machine or container. It gets the default instead.
+pub fn is_possible(&budget_bytes: &usize) -> bool {
+    let limit = available(Path::new("/")).filter(|&limit| limit < budget_bytes);
+    if let Some(limit_bytes) = limit {
+        tracing::warn!(
+            budget_bytes,
+            limit_bytes,
+            "ignoring a memory budget that is over the limit"
+        );
     }
-    Some(least)
+    limit.is_none()
 }
 
 #[cfg(test)]
@@ -98,6 +103,12 @@ mod tests {
         );
         let loopback = ["127.0.0.1", "127.0.0.2", "127.0.0.3", "[::1]", "localhost", "127.0.0.1"];
         assert_eq!(shares(loopback), [4; 6]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_budget_beyond_the_machine_is_not_taken() {
+        assert!(is_possible(&(1 << 20)) && !is_possible(&usize::MAX));
     }
 
     #[test]

@@ -190,6 +190,46 @@ mod linux {
         Ok(rustix::io::preadv2(file, &mut [io::IoSliceMut::new(into)], offset, flags)?)
     }
 
+    /// Whether the page cache has all of a range, for a file system that rejects [`read_without_waiting`].
+    /// If not, this begins to read it.
+    #[allow(unsafe_code)]
+    pub fn is_cached(file: &fs::File, offset: u64, bytes: usize) -> io::Result<bool> {
+        let page = rustix::param::page_size();
+        let skipped = offset as usize % page;
+        let (start, length) = (offset - skipped as u64, skipped + bytes);
+        let mut pages = vec![0_u8; length.div_ceil(page)];
+        // SAFETY: the mapping is never read, and is gone at the end. `pages` has a byte for each page of it.
+        let found = unsafe {
+            let (anywhere, file) = (std::ptr::null_mut(), file.as_raw_fd());
+            let map =
+                libc::mmap(anywhere, length, libc::PROT_READ, libc::MAP_SHARED, file, start as _);
+            if map == libc::MAP_FAILED {
+                return Err(io::Error::last_os_error());
+            }
+            let has_failed = libc::mincore(map, length, pages.as_mut_ptr()) != 0;
+            let found = if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) };
+            libc::munmap(map, length);
+            found
+        };
+        let is_cached = found.map(|()| pages.iter().all(|flags| flags & 1 == 1))?;
+        if !is_cached {
+            let _ = fadvise(file, start, (length as u64).try_into().ok(), Advice::WillNeed);
+        }
+        Ok(is_cached)
+    }
+
+    /// What ends the files at this path, if their file system is not meant to last.
+    pub fn end_of_file_system(path: &std::path::Path) -> Option<&'static str> {
+        const RAMFS: u32 = 0x8584_58f6;
+        const TMPFS: u32 = libc::TMPFS_MAGIC as u32;
+        const OVERLAYFS: u32 = libc::OVERLAYFS_SUPER_MAGIC as u32;
+        match rustix::fs::statfs(path).ok()?.f_type as u32 {
+            RAMFS | TMPFS => Some("the machine reboots"),
+            OVERLAYFS => Some("its container is replaced"),
+            _ => None,
+        }
+    }
+
     /// Sends a range to the device and waits for it, without making it durable. An error is
     /// reported here *instead of* by the next sync.
     #[allow(unsafe_code)]
@@ -272,6 +312,14 @@ mod portable {
 
     pub fn read_without_waiting(_: &fs::File, _offset: u64, _: &mut [u8]) -> io::Result<usize> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn is_cached(_: &fs::File, _offset: u64, _bytes: usize) -> io::Result<bool> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn end_of_file_system(_: &std::path::Path) -> Option<&'static str> {
+        None
     }
 
     pub fn write_back(_: &fs::File, _offset: u64, _bytes: u64) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The two ways of writing a file. Both serve one end: a short wait for a sync of the log.
 
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{cell::Cell, cell::RefCell, fs, io, sync::Arc, thread};
 
@@ -69,6 +70,31 @@ pub fn lost_if_unreadable(error: io::Error) -> io::Error {
 pub struct RealFile {
     file: fs::File,
     access: Access,
+    residence: Residence,
+}
+
+/// Finds out what the page cache has, on a file system that has no reads without waiting, such as overlayfs.
+#[derive(Default)]
+struct Residence {
+    has_missed: AtomicBool,
+    /// Some, such as ZFS, keep their cache elsewhere. Every read would miss for ever, so it waits instead.
+    is_unknown: AtomicBool,
+}
+
+impl Residence {
+    fn would_wait(&self, file: &fs::File, offset: u64, bytes: usize) -> bool {
+        let misses = !self.is_unknown.load(Relaxed)
+            && os::is_cached(file, offset, bytes).is_ok_and(|it| !it);
+        self.has_missed.fetch_or(misses, Relaxed);
+        misses
+    }
+
+    /// What has just been read must be in the cache, if the answers are of any use.
+    fn note_read(&self, file: &fs::File, offset: u64, bytes: usize) {
+        if self.has_missed.load(Relaxed) {
+            self.is_unknown.store(!os::is_cached(file, offset, bytes).unwrap_or(false), Relaxed);
+        }
+    }
 }
 
 impl RealFile {
@@ -76,7 +102,11 @@ impl RealFile {
         if access == Access::Log {
             os::bypass_page_cache(&file)?;
         }
-        Ok(Arc::new(Self { file, access }))
+        Ok(Arc::new(Self::new(file, access)))
+    }
+
+    fn new(file: fs::File, access: Access) -> Self {
+        Self { file, access, residence: Residence::default() }
     }
 
     /// Each piece goes to the device once it is whole. Left in the page cache, the file would all
@@ -108,7 +138,9 @@ impl File for RealFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.access == Access::Bulk {
-            return self.file.read_exact_at(buffer, offset).map_err(lost_if_unreadable);
+            self.file.read_exact_at(buffer, offset).map_err(lost_if_unreadable)?;
+            self.residence.note_read(&self.file, offset, buffer.len());
+            return Ok(());
         }
         // Checked first, since reading on after a short, unaligned read would be refused.
         if offset + buffer.len() as u64 > self.size()? {
@@ -128,7 +160,13 @@ impl File for RealFile {
             // If the file is cut short, the read that waits for the rest will say so.
             Ok(read) => Ok(read == buffer.len()),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
-            // Some file systems cannot tell. Any other error comes again.
+            Err(error)
+                if error.kind() == io::ErrorKind::Unsupported
+                    && self.residence.would_wait(&self.file, offset, buffer.len()) =>
+            {
+                Ok(false)
+            }
+            // It is cached, or there is no telling. Any other error comes again.
             Err(_) => self.read_at(offset, buffer).map(|()| true),
         }
     }
@@ -205,8 +243,7 @@ mod tests {
     #[test]
     fn a_read_error_counts_as_damage_which_the_others_repair() {
         // Nothing is mapped at address zero, so this read fails as one of a bad sector does.
-        let file =
-            RealFile { file: fs::File::open("/proc/self/mem").unwrap(), access: Access::Bulk };
+        let file = RealFile::new(fs::File::open("/proc/self/mem").unwrap(), Access::Bulk);
         let fault = Fault::from(file.read_at(0, &mut [0; 8]).unwrap_err());
         assert!(matches!(fault, Fault::Damaged(_)), "{fault}");
     }
@@ -227,7 +264,7 @@ mod tests {
     #[test]
     fn a_write_that_can_be_given_up_does_not_wait_for_room() {
         let file = fs::File::options().write(true).open("/dev/full").unwrap();
-        let error = RealFile { file, access: Access::Bulk }.write_if_room(0, b"rows").unwrap_err();
+        let error = RealFile::new(file, Access::Bulk).write_if_room(0, b"rows").unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 
@@ -235,7 +272,7 @@ mod tests {
     fn a_hole_takes_no_room_and_leaves_the_rest_of_the_file_as_it_was() {
         use std::os::unix::fs::MetadataExt;
         let bytes: Vec<u8> = (0..4 * PIECE_BYTES).map(|_| fastrand::u8(..)).collect();
-        let file = RealFile { file: tempfile::tempfile().unwrap(), access: Access::Bulk };
+        let file = RealFile::new(tempfile::tempfile().unwrap(), Access::Bulk);
         file.write_at(0, &bytes).unwrap();
         file.sync().unwrap();
         let (before, hole) = (file.file.metadata().unwrap().blocks(), 3 * PIECE_BYTES);
@@ -248,6 +285,19 @@ mod tests {
         assert!(rest == bytes[hole..]);
     }
 
+    /// A hole that has not been read is in no cache, on any file system.
+    #[test]
+    fn a_miss_is_known_without_reading_unless_reads_do_not_fill_the_cache() {
+        let (file, residence, hole) =
+            (tempfile::tempfile().unwrap(), Residence::default(), 64 << 20);
+        file.write_all_at(&[1; 3 * PAGE_BYTES], 0).unwrap();
+        file.set_len(4 * hole).unwrap();
+        assert!(!residence.would_wait(&file, 7, 2 * PAGE_BYTES));
+        assert!(residence.would_wait(&file, hole, 9));
+        residence.note_read(&file, 2 * hole, 9);
+        assert!(!residence.would_wait(&file, 3 * hole, 9));
+    }
+
     /// What this thread has had the system fetch from a device.
     fn fetched_bytes() -> Option<usize> {
         let figures = fs::read_to_string("/proc/thread-self/io").ok()?;
@@ -257,7 +307,7 @@ mod tests {
     #[test]
     fn a_read_from_the_device_goes_there_although_the_file_is_cached() {
         let bytes: Vec<u8> = (0..2 * PIECE_BYTES + 99).map(|_| fastrand::u8(..)).collect();
-        let file = RealFile { file: tempfile::tempfile().unwrap(), access: Access::Bulk };
+        let file = RealFile::new(tempfile::tempfile().unwrap(), Access::Bulk);
         file.write_at(0, &bytes).unwrap();
         file.sync().unwrap();
         let mut read = vec![0; bytes.len() - 7];

@@ -3,6 +3,7 @@
 //! Only its owner can read anything in it.
 
 mod file;
+mod file_system;
 mod label;
 mod warm;
 mod witness;
@@ -41,6 +42,7 @@ impl DataDir {
     ) -> Result<Self> {
         let path = path::absolute(path)?;
         create_durably(&path)?;
+        file_system::warn_of_shortcomings(&path)?;
         let lock = fs::File::open(&path)?;
         outwait_predecessor(io::ErrorKind::WouldBlock, || Ok(lock.try_lock()?))
             .context("another process is using it")?;
@@ -154,11 +156,7 @@ impl Disk for ReplicaDir {
     }
 
     fn space(&self) -> io::Result<Space> {
-        // As `df` does, this leaves out the blocks that only root may use.
-        let it = rustix::fs::statvfs(&self.path)?;
-        let blocks = [it.f_blocks - it.f_bfree + it.f_bavail, it.f_bavail];
-        let [total_bytes, free_bytes] = blocks.map(|count| count * it.f_frsize);
-        Ok(Space { total_bytes, free_bytes })
+        file_system::space(&self.path)
     }
 
     fn can_punch_holes(&self) -> bool {

@@ -1,0 +1,13 @@
+# A node assumed too much of its file system and its container
+
+**How it showed.** `testing/defects/overlayfs-blocks-the-leader.py`: overlayfs rejects `RWF_NOWAIT`, so the core thread read from the disk, with no warning.
+Trying other file systems found one more. On those that report no size (ramfs, tmpfs with `size=0`), groups formed and no commit ever ended. Sizes from 256 KiB to 15 EiB worked.
+
+**Fix.** Where that flag is rejected, the node asks `mincore` whether the range is cached, and treats a miss as it does elsewhere (`crates/server/src/disk/file.rs`). That costs three more system calls for each block, on those file systems only.
+Calling every read a miss would have been simpler, but a caller that keeps no blocks would repeat its lookup for ever. The same would happen where reads do not fill the page cache,
+so a file that is not cached just after a read goes back to waiting. That case has a unit test, and has not been tried on ZFS.
+
+A size of zero counts as unlimited. The start warns of a file system that does not last, and refuses limits on threads and on a file's size, which would otherwise end the node at some later merge (`crates/server/src/container.rs`).
+Refusing overlayfs and tmpfs was rejected: `dev` and `demo` must run there.
+
+**Tests.** `a_miss_is_known_without_reading_unless_reads_do_not_fill_the_cache`, `a_file_system_that_reports_no_size_is_not_taken_to_be_full` and `a_limit_that_would_end_the_node_later_is_named_at_the_start`.
