@@ -86,15 +86,20 @@ fn issue_with(
     })
 }
 
-/// Clients that have no cluster file know a coordinator by its name. One that was named otherwise gets a second.
+/// Clients that have no cluster file know a coordinator by its name. All coordinators also share a second,
+/// for clients and proxies that can check only one name.
 fn params_with_role(topology: &Topology, node: NodeId) -> Result<CertificateParams> {
     let (id, entry) = (&topology.file().id, topology.node(node));
     let mut params = node_params(id, entry)?;
-    if coordinator::is_name(&entry.name) {
-        ensure!(topology.is_coordinator(node), "only a coordinator may be named {}", entry.name);
-    } else if topology.is_coordinator(node) {
+    if topology.is_coordinator(node) {
         let name = tls::identity(id, coordinator::NAME).try_into()?;
         params.subject_alt_names.push(rcgen::SanType::DnsName(name));
+    } else {
+        ensure!(
+            !coordinator::is_name(&entry.name),
+            "only a coordinator may be named {}",
+            entry.name
+        );
     }
     Ok(params)
 }
