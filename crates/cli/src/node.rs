@@ -124,6 +124,10 @@ fn abort_on_panic() {
 /// Keeps the process id, so that whatever supervises the node need not notice.
 fn restart() -> Result<()> {
     logging::finish();
-    let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+    // An upgrade may have replaced the program's file, and this is not the moment to change builds.
+    let program = env::current_exe().ok().filter(|it| it.exists());
+    let mut command = process::Command::new(program.unwrap_or("/proc/self/exe".into()));
+    let mut arguments = env::args_os();
+    let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
     Err(error).context("restarting")
 }

@@ -42,7 +42,7 @@ fn is_run(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"run-"))
 }
 
-/// A data directory has one subdirectory for each replica.
+/// A data directory has one subdirectory for each replica. Damage to its other one would prove nothing.
 fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for replica in fs::read_dir(dir)? {
@@ -50,6 +50,7 @@ fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
             files.push(file?.path());
         }
     }
+    files.retain(|file| !file.starts_with(dir.join("runtime")));
     files.sort();
     Ok(files)
 }

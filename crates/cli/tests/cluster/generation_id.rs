@@ -100,3 +100,43 @@ fn a_node_refuses_to_start_without_the_generation_id_that_it_was_told_to_use() {
     }
     assert!(!fs::exists(data).unwrap());
 }
+
+/// In a user namespace, an ordinary user can have capabilities, as it has under the systemd unit.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_thread_of_a_node_keeps_the_capabilities_for_mapping_the_generation_id() {
+    use rustix::thread::CapabilitySet;
+    use std::process::{Command, Stdio};
+
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-user=900", "--map-group=900", "--keep-caps"]);
+        command
+    };
+    if !unshare().arg("true").output().is_ok_and(|it| it.status.success()) {
+        return skip("no_thread_of_a_node_keeps_the_capabilities", "there are no user namespaces");
+    }
+    let cluster = LocalCluster::prepare(BINARY.as_ref(), None, &Shape::Small).unwrap();
+    let (node, mut command) = (NodeId(0), unshare());
+    command.args([BINARY, "node", "--exit-with-stdin", "--generation-id", "none", "--name"]);
+    command.arg(&cluster.topology().node(node).name).arg("--cluster").arg(cluster.cluster_file());
+    command
+        .arg("--data-dir")
+        .arg(cluster.data_dir(node))
+        .env("LEDGERLINE_RUNTIME_DIR", cluster.dir());
+    let mut process = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let client = ledgerline_client::Client::new(cluster.topology().clone());
+    until("the node to answer", async || client.node(node).status().await.is_ok()).await;
+
+    let threads = fs::read_dir(format!("/proc/{}/task", process.id())).unwrap().flatten();
+    let statuses =
+        Vec::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("status"))));
+    process.wait().unwrap();
+    assert!(statuses.len() > 2);
+    let raw = CapabilitySet::SYS_RAWIO | CapabilitySet::DAC_READ_SEARCH;
+    for status in statuses {
+        let permitted = status.lines().find_map(|line| line.strip_prefix("CapPrm:")).unwrap();
+        let permitted = u64::from_str_radix(permitted.trim(), 16).unwrap();
+        assert!(permitted != 0 && permitted & raw.bits() == 0, "{status}");
+    }
+}

@@ -21,6 +21,7 @@ mod links;
 mod mishaps;
 mod on_sale;
 mod rekey;
+mod removed_files;
 mod safe_defaults;
 mod sales;
 mod stuck;

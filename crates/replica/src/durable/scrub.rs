@@ -7,7 +7,8 @@
 //! from the device.
 //!
 //! A damaged run has the replica rebuilt from the others. But all that the log and the identity hold is in
-//! memory too, which may be its last good copy, so those are written again.
+//! memory too, which may be its last good copy, so those are written again. Every read also lists the
+//! directory, so that their removal does not go unnoticed until their turn comes.
 
 use std::{ops::Range, sync::Arc};
 
@@ -61,8 +62,14 @@ enum State {
     Reading,
 }
 
-/// The result of one read.
-pub enum Scrubbed {
+/// What one read, and the listing that goes with it, have shown.
+pub struct Findings {
+    read: Scrubbed,
+    has_identity_file: bool,
+    missing_segments: Vec<Inspection>,
+}
+
+enum Scrubbed {
     Identity { is_intact: bool },
     Run(RunInfo, Result<Box<Verification>, Fault>),
     Segment(Inspection),
@@ -127,23 +134,25 @@ impl Replica {
             if self.log.is_damaged() {
                 self.scrub.progress.intact_unix_ms = intact_unix_ms;
             }
-            self.spawn(read, Finished::Scrubbed);
+            let (disk, find_missing) = (self.disk.clone(), self.log.find_missing());
+            let look = read.map(move |read| {
+                let (read, listing) = (read?, disk.list()?);
+                let has_identity_file = listing.iter().any(|name| name == directory::IDENTITY);
+                let missing_segments = find_missing(&listing);
+                Ok::<_, Fault>(Findings { read, has_identity_file, missing_segments })
+            });
+            self.spawn(look, Finished::Scrubbed);
             (self.scrub.state, self.scrub.ticks) = (State::Reading, 0);
         }
     }
 
-    pub(crate) fn handle_scrubbed(&mut self, scrubbed: Scrubbed) -> Result<(), Fault> {
+    pub(crate) fn handle_scrubbed(&mut self, findings: Findings) -> Result<(), Fault> {
         let (group, chunk_bytes) = (&self.group.name, self.tuning.chunk_bytes as u64);
+        let (mut has_identity, mut inspections) =
+            (findings.has_identity_file, findings.missing_segments);
         self.scrub.rest(1, None);
-        match scrubbed {
-            // One that is not sound may just have condemned its directory, and is no last copy.
-            Scrubbed::Identity { is_intact } if is_intact || !self.standing.is_sound() => {}
-            Scrubbed::Identity { .. } => {
-                tracing::error!(group, "the identity is damaged or missing: writing it again");
-                let (disk, own) = (self.disk.clone(), self.scrub.identity.clone());
-                let write = Job::new(Lane::Log, move || directory::write_identity(&*disk, &own));
-                self.spawn(write, |()| Finished::Chore);
-            }
+        match findings.read {
+            Scrubbed::Identity { is_intact } => has_identity &= is_intact,
             Scrubbed::Run(_, Ok(verification)) if !verification.is_complete() => {
                 self.scrub.rest(1, Some(verification));
             }
@@ -153,13 +162,23 @@ impl Replica {
             }
             Scrubbed::Run(info, Err(fault)) => self.blame_run(info, fault)?,
             Scrubbed::Segment(inspection) => {
-                if self.log.handle_inspected(&inspection) {
-                    tracing::error!(group, inspection.name, "a file of the log is damaged");
-                }
                 self.scrub.progress.segments.start = inspection.name + 1;
                 self.scrub
                     .rest((inspection.read_bytes / BYTES_PER_REST).clamp(1, MOST_RESTS), None);
+                inspections.push(inspection);
             }
+        }
+        for inspection in inspections {
+            if self.log.handle_inspected(&inspection) {
+                tracing::error!(group, inspection.name, "a file of the log is damaged");
+            }
+        }
+        // One that is not sound may just have condemned its directory, and is no last copy.
+        if !has_identity && self.standing.is_sound() {
+            tracing::error!(group, "the identity is damaged or missing: writing it again");
+            let (disk, own) = (self.disk.clone(), self.scrub.identity.clone());
+            let write = Job::new(Lane::Log, move || directory::write_identity(&*disk, &own));
+            self.spawn(write, |()| Finished::Chore);
         }
         if self.scrub.unrecorded_bytes > NOTEWORTHY_CHUNKS * chunk_bytes {
             self.scrub.unrecorded_bytes = 0;

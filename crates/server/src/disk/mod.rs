@@ -4,32 +4,38 @@
 
 mod file;
 mod file_system;
+mod held_path;
+mod keeper;
 mod label;
+mod runtime_directory;
 mod warm;
 mod witness;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, OpenOptions};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
-use std::{io, sync::Arc};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_model::{Group, GroupId, NodeId, Topology};
 use ledgerline_node::HypervisorWatch;
 use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory};
 
 pub use file::stand_back_as;
-pub use witness::witness_directory;
+pub use runtime_directory::witness_directory;
 
 use self::file::{RealFile, lost_if_unreadable, wait_for_room};
-use self::witness::Witness;
+use self::{held_path::HeldPath, keeper::WitnessKeeper};
+use self::{runtime_directory::RuntimeDirectory, witness::Witness};
 use crate::{os, outwait_predecessor};
 
 pub struct DataDir {
     replicas: BTreeMap<GroupId, Arc<dyn Disk>>,
     /// The replicas' directories that have not been used since the machine booted.
     cold: Vec<PathBuf>,
+    _keeper: WitnessKeeper,
 }
 
 impl DataDir {
@@ -71,13 +77,15 @@ impl DataDir {
             ensure!(is_usable, "it holds {owner}, so it is another node's");
         }
 
-        let witnesses = witness_directory(&topology.file().id)?;
+        let witness_of = |group: &Group| format!("{}.{}", topology.node(me).name, group.name);
+        let names = Vec::from_iter(topology.groups_of(me).map(witness_of));
+        let runtime = RuntimeDirectory::choose(&path, &topology.file().id, &names)?;
         let mut replicas = BTreeMap::new();
         for group in topology.groups_of(me) {
-            let witness = witnesses.join(format!("{}.{}", topology.node(me).name, group.name));
+            let witness = runtime.path.join(witness_of(group));
             let witness = Witness::open(&witness, hypervisor)
                 .with_context(|| format!("opening {witness:?}"))?;
-            let replica = ReplicaDir { path: path.join(&group.name), witness };
+            let replica = ReplicaDir::new(path.join(&group.name), witness);
             if replica.path.exists() {
                 directory::check_owner(&replica, &topology.describe_replica(group, me))?;
             }
@@ -87,17 +95,20 @@ impl DataDir {
         for group in topology.groups_of(me) {
             let path = &replicas[&group.id].path;
             create_durably(path)?;
+            replicas[&group.id].hold()?;
             // A node must start on a full disk too.
             if let Err(error) = label::put(path, &topology.describe_replica(group, me)) {
                 tracing::warn!(%error, ?path, "cannot label a directory with its owner");
             }
         }
+        let witnesses = replicas.values().map(|it| it.witness.clone()).collect();
+        let _keeper = WitnessKeeper::start(runtime, witnesses)?;
         // Witnesses last as long as the boot, and so does the page cache.
         let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
         let cold = cold.map(|replica| replica.path.clone()).collect();
         let files = OpenFiles::new(most_files);
         let shared = replicas.into_iter().map(|(group, disk)| Ok((group, files.share(disk)?)));
-        Ok(Self { replicas: shared.collect::<Result<_>>()?, cold })
+        Ok(Self { replicas: shared.collect::<Result<_>>()?, cold, _keeper })
     }
 
     /// For when the logs have been read, which would otherwise share the disk with this.
@@ -112,13 +123,33 @@ impl DataDir {
 
 struct ReplicaDir {
     path: PathBuf,
-    witness: Witness,
+    /// From when the directory has been checked and made.
+    held: OnceLock<HeldPath>,
+    witness: Arc<Witness>,
+}
+
+impl ReplicaDir {
+    fn new(path: PathBuf, witness: Witness) -> Self {
+        Self { path, held: OnceLock::new(), witness: Arc::new(witness) }
+    }
+
+    fn hold(&self) -> io::Result<()> {
+        let held = HeldPath::open(&self.path, OpenOptions::new().read(true))?;
+        self.held.get_or_init(|| held);
+        Ok(())
+    }
+
+    /// A directory that has taken this one's place is not locked, and may be anybody's. So nothing in
+    /// it is touched: the error counts as damage, and the node's restart checks what is there.
+    fn own_path(&self) -> io::Result<&Path> {
+        self.held.get().map_or(Ok(()), HeldPath::check).map(|()| &*self.path)
+    }
 }
 
 impl Disk for ReplicaDir {
     fn list(&self) -> io::Result<Vec<String>> {
-        let names =
-            fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().display().to_string()));
+        let names = fs::read_dir(self.own_path()?)?
+            .map(|entry| Ok(entry?.file_name().display().to_string()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.sort();
         Ok(names)
@@ -127,13 +158,13 @@ impl Disk for ReplicaDir {
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         // Not by truncating: whoever has the old file open must still be able to read it.
         self.remove_if_there(name)?;
-        let create = || private_file().create_new(true).open(self.path.join(name));
+        let create = || private_file().create_new(true).open(self.own_path()?.join(name));
         RealFile::wrap(wait_for_room(create)?, access)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         RealFile::wrap(
-            private_file().open(self.path.join(name)).map_err(lost_if_unreadable)?,
+            private_file().open(self.own_path()?.join(name)).map_err(lost_if_unreadable)?,
             access,
         )
     }
@@ -143,16 +174,16 @@ impl Disk for ReplicaDir {
     }
 
     fn rename_if_room(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.own_path()?.join(from), self.path.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         // A file system that copies on write may need room even for this.
-        wait_for_room(|| fs::remove_file(self.path.join(name)))
+        wait_for_room(|| fs::remove_file(self.own_path()?.join(name)))
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.path)?.sync_all()
+        fs::File::open(self.own_path()?)?.sync_all()
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -223,10 +254,7 @@ mod tests {
     fn replica_in(dir: &Path) -> ReplicaDir {
         let path = dir.join("data/replica");
         create_durably(&path).unwrap();
-        ReplicaDir {
-            path,
-            witness: Witness::open(&dir.join("witness"), &Default::default()).unwrap(),
-        }
+        ReplicaDir::new(path, Witness::open(&dir.join("witness"), &Default::default()).unwrap())
     }
 
     #[test]

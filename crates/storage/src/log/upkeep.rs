@@ -19,6 +19,12 @@ pub struct Inspection {
     missing: Option<u64>,
 }
 
+impl Inspection {
+    fn of_unreadable(name: u64) -> Self {
+        Self { name, read_bytes: 0, missing: Some(u64::MAX) }
+    }
+}
+
 impl Log {
     pub fn segment_names(&self) -> impl Iterator<Item = u64> {
         self.segments.iter().map(|segment| segment.name)
@@ -32,11 +38,18 @@ impl Log {
             segment.first_frame.max(self.needed_from)..segment.last_frame.min(self.synced) + 1;
         let (disk, salt) = (self.disk.clone(), self.salt);
         Job::new(Lane::Merge, move || match read(&*disk, name, frames, salt).map_err(Fault::from) {
-            Err(Fault::Damaged(_)) => {
-                Ok(Inspection { name, read_bytes: 0, missing: Some(u64::MAX) })
-            }
+            Err(Fault::Damaged(_)) => Ok(Inspection::of_unreadable(name)),
             result => result,
         })
+    }
+
+    /// Gives the verdict on each of the present segments that a later [listing](Disk::list) lacks.
+    pub fn find_missing(&self) -> impl FnOnce(&[String]) -> Vec<Inspection> + use<> {
+        let names = Vec::from_iter(self.segment_names());
+        move |listing| {
+            let is_missing = |&name: &u64| !listing.contains(&Segment::file_name(name));
+            names.into_iter().filter(is_missing).map(Inspection::of_unreadable).collect()
+        }
     }
 
     /// Returns whether the segment is damaged. Frames that have been released since the job began

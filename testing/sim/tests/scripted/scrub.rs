@@ -145,3 +145,28 @@ fn a_run_that_is_moved_from_under_its_replica_is_missed() -> Result<()> {
         directory.edit(Edit { remove: Some(run), add });
     })
 }
+
+/// A pass over a large table takes a day, and until then the replica would sync into a file with no name.
+#[test]
+fn a_deleted_log_and_identity_are_written_again_without_waiting_for_their_turn() -> Result<()> {
+    let mut setup = with_a_table()?.setup.clone();
+    setup.tuning.chunk_bytes = 16;
+    let mut script = Script::with(setup);
+    (0..40).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.commit(C0, vec![ops::take("block", "last", "the only copies")])?;
+    // So that a pass over these runs has begun.
+    script.run_for(ms(20_000));
+    for node in SEATS {
+        script.harm(node, |directory| {
+            let names = directory.files.clone().into_keys();
+            for name in names.filter(|it| it.starts_with("log-") || it == "identity") {
+                directory.edit(Edit { remove: Some(name), add: None });
+            }
+        });
+    }
+    script.run_for(ms(3_000));
+    SEATS.into_iter().for_each(|node| script.cluster.cut_power(node));
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.commit(C0, vec![ops::take("block", "next", "ann")])?;
+    script.finish()
+}

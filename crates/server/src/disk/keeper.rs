@@ -1,0 +1,49 @@
+//! Puts a running node's witnesses back, if something removes or replaces them. The end of a login
+//! can empty the runtime directory, and the node's next restart would then count as a reboot.
+
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::{io, mem, time::Duration};
+
+use super::{runtime_directory::RuntimeDirectory, witness::Witness};
+
+/// A process that is killed this soon after the loss still starts as after a reboot, which is safe.
+const PERIOD: Duration = Duration::from_millis(250);
+
+/// A thread of its own, so that no sync of the log waits for it. It looks once more when it is dropped.
+pub struct WitnessKeeper {
+    stop: mpsc::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl WitnessKeeper {
+    pub fn start(directory: RuntimeDirectory, witnesses: Vec<Arc<Witness>>) -> io::Result<Self> {
+        witnesses.iter().try_for_each(|witness| witness.erase_if_of_another_boot())?;
+        let mut is_failing = false;
+        let mut look = move || {
+            let restored = witnesses.iter().try_for_each(|witness| witness.restore());
+            let result = restored.and_then(|()| Ok(directory.record()?));
+            if let (false, Err(error)) = (mem::replace(&mut is_failing, result.is_err()), result) {
+                tracing::warn!(
+                    "cannot keep the witnesses, or the record of their place: {error:#}"
+                );
+            }
+        };
+        look();
+        let (stop, stopped) = mpsc::channel();
+        let thread = thread::Builder::new().name("witnesses".into()).spawn(move || {
+            while stopped.recv_timeout(PERIOD) == Err(mpsc::RecvTimeoutError::Timeout) {
+                look();
+            }
+            look();
+        })?;
+        Ok(Self { stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for WitnessKeeper {
+    fn drop(&mut self) {
+        let _ = self.stop.send(());
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}

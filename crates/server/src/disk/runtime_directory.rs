@@ -1,0 +1,101 @@
+//! Which directory holds a node's witnesses.
+//!
+//! A witness that is left behind in one directory, while the node goes on with another, would later
+//! speak for an old copy of the disk. So the data directory records where the witnesses are, and a
+//! node uses no other place for as long as they are there.
+
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{self, Path, PathBuf};
+use std::{env, ffi::OsStr, fs, io, io::Write};
+
+use anyhow::{Context, Result, ensure};
+
+use super::{create_private_directory, private_file, witness};
+
+const VARIABLE: &str = "LEDGERLINE_RUNTIME_DIR";
+/// Under the data directory. It has that directory's own path, since a copy elsewhere is another
+/// machine's disk, and then the witnesses', each on a line. It matters only until the next reboot.
+const RECORD: &str = "runtime/directory";
+
+pub struct RuntimeDirectory {
+    pub path: PathBuf,
+    data: PathBuf,
+}
+
+impl RuntimeDirectory {
+    /// `names` are those of the node's witnesses. The other variables and defaults differ between
+    /// a login, `sudo` and `cron`, so they give way to the record without a word.
+    pub fn choose(data: &Path, cluster_id: &str, names: &[String]) -> Result<Self> {
+        let data = data.canonicalize()?;
+        let is_in_use =
+            |path: &PathBuf| names.iter().any(|it| witness::is_of_this_boot(&path.join(it)));
+        let Some(recorded) = recorded_in(&data).filter(is_in_use) else {
+            return Ok(Self { path: witness_directory(cluster_id)?, data });
+        };
+        let recorded_base = recorded.ancestors().nth(2).unwrap_or(&recorded);
+        let path = under(&named(VARIABLE).unwrap_or(recorded_base.into()), cluster_id)?;
+        ensure!(
+            path.canonicalize().ok() == Some(recorded.canonicalize()?),
+            "its witnesses are in {recorded:?}, and this start would keep them in {path:?}. Start it \
+             as the same user, with {VARIABLE}={}. Or remove {} from there, which counts as a reboot",
+            recorded_base.display(),
+            names.join(" and ")
+        );
+        create(&path)?;
+        Ok(Self { path, data })
+    }
+
+    /// Writes only if the record differs, and does not wait for room.
+    pub fn record(&self) -> io::Result<()> {
+        let (path, lines) = (self.data.join(RECORD), [line(&self.data), line(&self.path)].concat());
+        if fs::read(&path).is_ok_and(|it| it == lines) {
+            return Ok(());
+        }
+        match fs::DirBuilder::new().mode(0o700).create(path.with_file_name("")) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => private_file().create(true).truncate(true).open(path)?.write_all(&lines),
+        }
+    }
+}
+
+/// The private directory, created if need be, that the environment gives for one cluster's witnesses.
+pub fn witness_directory(cluster_id: &str) -> Result<PathBuf> {
+    let in_memory = || Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir());
+    let base = [VARIABLE, "XDG_RUNTIME_DIR"].into_iter().find_map(named).or_else(in_memory);
+    let path = under(&base.unwrap_or_else(env::temp_dir), cluster_id)?;
+    create(&path)?;
+    Ok(path)
+}
+
+/// Anybody can make the directory above it, in a place such as `/dev/shm`.
+pub fn create(path: &Path) -> Result<()> {
+    let ours = path.parent().unwrap_or(path);
+    create_private_directory(ours).with_context(|| format!("creating {ours:?}"))?;
+    let (found, user) = (fs::symlink_metadata(ours)?, rustix::process::geteuid().as_raw());
+    ensure!(
+        found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0,
+        "{ours:?} is not private to this user; remove it, or set {VARIABLE}"
+    );
+    Ok(create_private_directory(path)?)
+}
+
+fn named(variable: &str) -> Option<PathBuf> {
+    env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+fn under(base: &Path, cluster_id: &str) -> io::Result<PathBuf> {
+    let ours = format!("ledgerline-{}", rustix::process::geteuid().as_raw());
+    let cluster = cluster_id.replace(|c: char| !c.is_ascii_alphanumeric(), "-");
+    Ok(path::absolute(base)?.join(ours).join(cluster))
+}
+
+fn line(path: &Path) -> Vec<u8> {
+    [path.as_os_str().as_bytes(), b"\n"].concat()
+}
+
+fn recorded_in(data: &Path) -> Option<PathBuf> {
+    let record = fs::read(data.join(RECORD)).ok()?;
+    let path = record.strip_prefix(&*line(data))?.strip_suffix(b"\n")?;
+    Some(OsStr::from_bytes(path).into())
+}
