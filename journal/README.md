@@ -57,6 +57,7 @@ Read in this order, they explain the system.
 - [Copies that starve, and disks that stay full](giving-room-back.md)
 - [A memory budget](a-memory-budget.md), and [outcomes that expire on time after an outage](outcomes-after-an-outage.md)
 - [Coming back on an old disk](old-disks.md)
+- [Asking the hypervisor](asking-the-hypervisor.md) whether a machine was resumed
 - [Never delete the last copy](the-last-copy.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md), and [for the price of what was missed](catching-up-from-the-log.md)

@@ -128,6 +128,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: hangs**
 
+- [deleted-witness-goes-unnoticed](deleted-witness-goes-unnoticed.md): A witness that was deleted under its node
 - [async-client-dies-of-cancels](async-client-dies-of-cancels.md): Cancelled calls killed the asyncio client
 - [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stopped on a cold cache
 - [cold-commit-starves](cold-commit-starves.md): A large commit starved on a cold cache

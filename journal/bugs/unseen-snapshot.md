@@ -1,6 +1,6 @@
 # A snapshot that nobody present saw go further
 
-Open. One machine that is resumed from a snapshot, or restarted on one that includes its runtime directory, can still lose commits if the nodes that it then talks to have heard nothing from it since the snapshot.
+Open where the hypervisor says nothing, and [closed where it tells](../asking-the-hypervisor.md). One machine that is resumed from a snapshot, or restarted on one that includes its runtime directory, can still lose commits if the nodes that it then talks to have heard nothing from it since the snapshot.
 
 **No fix is possible for a log.** C is down. B's snapshot is taken. A and B commit a sale, and no other node hears from B. A dies, B goes back to the snapshot, and C returns. Every running node now holds exactly what
 it would if A had died at the moment of the snapshot, and B had been suspended, with no disk harmed and no machine rebooted. Then B and C must serve. So they serve here too, without the sale.
@@ -58,7 +58,7 @@ A suspended leader that was replaced had a like gap, [which is closed](replaced-
 
 **A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the two cases on that page.
 
-Boot from a snapshot's disk, or better from an empty one. Never resume its memory.
+Under a silent hypervisor, boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
 Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, `resumed::but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot`,
 and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
