@@ -1,6 +1,6 @@
 # A resumed leader can leave its group without a leader
 
-**This is open.** It has lost no outcome in any test.
+**This is open** where the hypervisor says nothing, and [closed where it tells](../asking-the-hypervisor.md). It has lost no outcome in any test.
 
 **How it shows.** A leader is resumed from a snapshot of its memory. One follower has entries of its first life, and the other has entries of its second at the same positions. Nobody is then elected, and vouching does not help.
 An independent check tried 288 such histories, which differed in timing and in the number of entries. In 216 the group waited for an operator.
