@@ -91,6 +91,7 @@ fn main() -> Result<()> {
             plant::lint(root())?;
             cargo("fmt --all --check", &[])?;
             cargo("clippy --locked --workspace --all-targets -- -D warnings", &[])?;
+            cargo("doc --quiet --workspace --no-deps --document-private-items", &[])?;
             models::lint(root())?;
             python::lint()
         }
