@@ -136,7 +136,7 @@ impl Session {
                         self.aside.spawn(encode_costly(self.api.costly.clone(), delivery));
                         continue;
                     }
-                    Some(delivery) => reply(delivery),
+                    Some(delivery) => super::places::fill_in(&self.api, reply(delivery)),
                     None => break,
                 },
             };
