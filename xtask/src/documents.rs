@@ -58,7 +58,7 @@ fn read_pages(dir: &Path, pages: &mut BTreeMap<PathBuf, Page>) -> Result<()> {
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let (path, name) = (entry.path(), entry.file_name());
-        if name == "target" || name.as_encoded_bytes().starts_with(b".") {
+        if name == "target" || name == "node_modules" || name.as_encoded_bytes().starts_with(b".") {
             continue;
         } else if entry.file_type()?.is_dir() {
             read_pages(&path, pages)?;

@@ -7,6 +7,7 @@ mod explore;
 mod models;
 mod plant;
 mod python;
+mod sdk;
 mod search;
 
 use std::{ffi::OsString, path::Path, process::Command};
@@ -21,6 +22,12 @@ enum Task {
     Test(Rest),
     /// Run only the tests written in Python: the Python client, console, alerts and documents
     Pytest(Rest),
+    /// Run only the conformance suite, which tests all five clients: `-k java` picks one
+    Conformance(Rest),
+    /// Measure each client's checkouts a second, and its CPU time for one
+    BenchClients(Rest),
+    /// Bring the Go client's generated code up to date with the schema
+    Generate,
     /// Run the scripts of the open bugs, and expect them to fail. Needs root
     KnownIssues(Rest),
     /// Run every script in testing/defects on a release build. Needs root, and about an hour
@@ -61,8 +68,14 @@ fn main() -> Result<()> {
         Task::Test(rest) => {
             let rust = cargo("test --workspace --no-fail-fast", &rest.arguments);
             // Arguments pick out some of the Rust tests.
-            rust.and(if rest.arguments.is_empty() { python::test(&[]) } else { Ok(()) })
+            if !rest.arguments.is_empty() {
+                return rust;
+            }
+            rust.and(python::test(&[])).and(sdk::test(&[]))
         }
+        Task::Conformance(rest) => sdk::test(&rest.arguments),
+        Task::BenchClients(rest) => sdk::bench(&rest.arguments),
+        Task::Generate => sdk::generate(),
         Task::Pytest(rest) => {
             cargo("build --quiet", &[])?;
             python::test(&rest.arguments)
@@ -93,6 +106,7 @@ fn main() -> Result<()> {
             cargo("clippy --locked --workspace --all-targets -- -D warnings", &[])?;
             cargo("doc --quiet --workspace --no-deps --document-private-items", &[])?;
             models::lint(root())?;
+            sdk::lint()?;
             python::lint()
         }
     }

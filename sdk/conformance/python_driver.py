@@ -1,0 +1,193 @@
+"""The conformance suite's driver of the Python client. README.md has its protocol."""
+
+import asyncio
+import itertools
+import json
+import random
+import sys
+import time
+from decimal import Decimal
+from functools import cache
+from typing import Any
+
+import ledgerline
+from ledgerline import AsyncClient, AsyncTransaction, Documents, Entry, Item, Kv, Ledger, Op, Read
+from ledgerline._json import encode
+
+Message = dict[str, Any]
+
+seats, payments, orders = Kv("seats"), Ledger("payments"), Documents("orders")
+
+
+class SoldOut(Exception):
+    pass
+
+
+@cache
+def client_with(timeout_ms: int) -> AsyncClient:
+    return AsyncClient(timeout=timeout_ms / 1000)
+
+
+def document(text: str) -> Any:
+    return json.loads(text, parse_float=ledgerline.Number, parse_int=Decimal)
+
+
+def condition(step: Message) -> Any:
+    match step.get("if"):
+        case "text":
+            return ledgerline.Equals(step["operand"])
+        case "counter":
+            return ledgerline.Equals(int(step["operand"]))
+        case "document":
+            return ledgerline.Equals(document(step["operand"]))
+        case "version":
+            return ledgerline.Version(step["operand"])
+        case other:
+            return other
+
+
+def op(step: Message) -> Op:
+    kind, verb = step["op"].split(".")
+    if verb == "open":
+        return payments.open(step["account"], overdraft=step["overdraft"])
+    if verb == "transfer":
+        return payments.transfer(step["from"], step["to"], int(step["amount"]), memo=step["memo"])
+    if verb == "add":
+        delta, least, most = (int(step[name]) for name in ("delta", "min", "max"))
+        return seats.add(step["partition"], step["key"], delta, min=least, max=most)
+    content = [step["value"]] if "value" in step else []
+    content += [document(step["body"])] if "body" in step else []
+    build = getattr(seats if kind == "kv" else orders, verb)
+    built: Op = build(step["partition"], step["key"], *content, if_=condition(step))
+    return built
+
+
+def read(step: Message) -> Read[Any]:
+    match step["op"]:
+        case "kv.get":
+            return seats.get(step["partition"], step["key"])
+        case "doc.get":
+            return orders.get(step["partition"], step["key"])
+        case "ledger.balance":
+            return payments.balance(step["account"])
+        case "kv.scan":
+            return seats.scan(step["partition"], limit=step["limit"])
+        case "doc.scan":
+            where = document(step["where"])
+            return orders.scan(step["partition"], where=where, limit=step["limit"])
+        case _:
+            return payments.entries(step["account"], limit=step["limit"])
+
+
+def shown(step: Message, it: Any) -> Any:
+    if isinstance(it, Entry):
+        return [it.transaction, it.timestamp, str(it.amount), it.counterparty, it.memo]
+    if not isinstance(it, Item):
+        return None if it is None else str(it)
+    if step["op"].startswith("doc."):
+        return {"key": it.key, "body": encode(it.value), "version": it.version}
+    kind = "text" if isinstance(it.value, str) else "counter"
+    return {"key": it.key, kind: str(it.value), "version": it.version}
+
+
+async def perform(request: Message) -> Message:
+    client, id = client_with(request["timeout_ms"]), request.get("id")
+    ops, steps = [op(step) for step in request.get("ops", [])], request.get("reads", [])
+    match request["call"]:
+        case "new_id":
+            return {"id": client.new_id()}
+        case "commit":
+            committed = await client.commit(*ops, id=id)
+        case "lookup":
+            committed = await client.lookup(request["id"])
+        case "resolve":
+            committed = await client.resolve(request["id"])
+        case "read":
+            results = await client.read_all(*map(read, steps), snapshot=request.get("snapshot"))
+            return {"snapshot": results.snapshot, "results": list(map(shown, steps, results))}
+        case "scan":
+            items: list[Any] = []
+            async for item in client.scan(read(steps[0])):
+                if ops and not items:
+                    await client.commit(*ops)
+                items.append(shown(steps[0], item))
+            return {"results": items}
+        case "count":
+            return await count(client, request, ops)
+        case _:
+            return await sell(client, request)
+    return {"outcome": "committed", "id": committed.id, "timestamp": committed.timestamp}
+
+
+async def count(client: AsyncClient, request: Message, meanwhile: list[Op]) -> Message:
+    async def body(transaction: AsyncTransaction) -> Any:
+        found = await transaction.read(orders.get(request["partition"], request["key"]))
+        assert found
+        if found.value["count"] >= request["most"]:
+            raise SoldOut("sold out")
+        found.value["count"] += 1
+        transaction.write(orders.put(request["partition"], request["key"], found.value))
+        if meanwhile:
+            await client.commit(*meanwhile)
+            meanwhile.clear()
+        return found.value["count"]
+
+    return {"outcome": "committed", "value": await client.transact(body, id=request.get("id"))}
+
+
+async def sell(client: AsyncClient, request: Message) -> Message:
+    tally: Message = {"committed": 0, "failures": []}
+    end = time.monotonic() + request["for_ms"] / 1000
+
+    async def buy(caller: int) -> None:
+        for n in itertools.takewhile(lambda _: time.monotonic() < end, itertools.count()):
+            event = f"{request['sale']}/event-{int(64 * random.random() ** 3)}"
+            buyer, order = f"{request['sale']}/buyer-{random.randrange(1000)}", f"{caller}-{n}"
+            try:
+                await client.commit(
+                    seats.put(event, order, buyer, if_="absent"),
+                    payments.transfer(buyer, event, 4500),
+                    orders.put(buyer, order, {"event": event, "total": 4500}, if_="absent"),
+                )
+                tally["committed"] += 1
+            except Exception as error:
+                tally["failures"].append(failure(error, None))
+
+    await asyncio.gather(*map(buy, range(request["callers"])))
+    return tally
+
+
+def failure(error: Exception, id: str | None) -> Message:
+    match error:
+        case ledgerline.Aborted():
+            blamed = -1 if error.op is None else error.op
+            return {"outcome": "aborted", "reason": error.reason, "op": blamed}
+        case ledgerline.Rejected():
+            return {"outcome": "rejected", "field": error.field}
+        case ledgerline.Unavailable():
+            return {"outcome": "unavailable", "detail": str(error)}
+        case ledgerline.OutcomeUnknown():
+            return {"outcome": "unknown", "id": error.id, "detail": str(error)}
+        case asyncio.TimeoutError():
+            return {"outcome": "unknown", "id": id}
+    return {"outcome": str(error)}
+
+
+async def answer(request: Message) -> None:
+    patience = request["cancel_after_ms"] / 1000 if "cancel_after_ms" in request else None
+    try:
+        said = await asyncio.wait_for(perform(request), patience)
+    except Exception as error:
+        said = failure(error, request.get("id"))
+    print(json.dumps(said | {"n": request["n"]}), flush=True)
+
+
+async def main() -> None:
+    client_with(10_000)  # Bad settings end the driver at once.
+    tasks = []
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        tasks.append(asyncio.create_task(answer(json.loads(line))))
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

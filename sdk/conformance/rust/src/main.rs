@@ -1,0 +1,168 @@
+//! The conformance suite's driver of the Rust client. `sdk/conformance/README.md` has its protocol.
+
+mod steps;
+
+use std::time::{Duration, Instant};
+use std::{env, fs, io, sync::Arc};
+
+use anyhow::{Result, anyhow};
+use ledgerline_client::model::{Answer, Rejection, Topology, TxnId, cluster::ClusterFile};
+use ledgerline_client::{Client, Credentials, Error, Verdict, model::Transaction};
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use steps::{ops, orders, payments, read, seats, shown, text};
+
+fn main() -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let client = runtime.block_on(connect())?;
+    for line in io::stdin().lines() {
+        let request: Value = serde_json::from_str(&line?)?;
+        let client = client.with_timeout(milliseconds(&request["timeout_ms"]));
+        runtime.spawn(async move {
+            let patience = milliseconds(&request["cancel_after_ms"]);
+            let mut said = match tokio::time::timeout(patience, perform(&client, &request)).await {
+                Ok(said) => said.unwrap_or_else(failure),
+                Err(_) => json!({"outcome": "unknown", "id": request["id"]}),
+            };
+            said["n"] = request["n"].clone();
+            println!("{said}");
+        });
+    }
+    Ok(())
+}
+
+/// This client dials the addresses in the cluster file, so the suite writes its relays there.
+async fn connect() -> Result<Client> {
+    let file = ClusterFile::parse(&fs::read_to_string(env::var("LEDGERLINE_CLUSTER")?)?)?;
+    let credentials = Credentials {
+        token: env::var("LEDGERLINE_TOKEN").ok().map(|it| it.parse()).transpose()?,
+        authority: env::var("LEDGERLINE_CA").ok().map(fs::read_to_string).transpose()?,
+        app: None,
+    };
+    Ok(Client::new_as(Arc::new(Topology::new(file)?), credentials))
+}
+
+async fn perform(client: &Client, request: &Value) -> Result<Value> {
+    let saved: Option<TxnId> = request["id"].as_str().map(str::parse).transpose()?;
+    let id = saved.unwrap_or_else(|| client.new_id());
+    let verdict = match text(request, "call") {
+        "new_id" => return Ok(json!({"id": id})),
+        "commit" => client.commit(Transaction { id, ops: ops(request), basis: None }).await?,
+        "lookup" => client.lookup(id).await?.map_or(Verdict::Unknown(id), Verdict::from),
+        "resolve" => client.resolve(id).await?.into(),
+        "read" => {
+            let steps = steps::list(request, "reads");
+            let reads = steps.iter().map(|step| read(step, None)).collect();
+            let response = match request["snapshot"].as_str() {
+                Some(at) => client.read_at(at.parse()?, reads).await?,
+                None => client.read(reads).await?,
+            };
+            let results = steps.iter().zip(response.results).map(|(step, it)| shown(step, it).0);
+            return Ok(json!({"snapshot": response.snapshot, "results": Vec::from_iter(results)}));
+        }
+        "scan" => return scan(client, request).await,
+        "count" => return count(client, request, saved).await,
+        _ => return Ok(sell(client, request).await),
+    };
+    Ok(outcome(id, verdict))
+}
+
+async fn scan(client: &Client, request: &Value) -> Result<Value> {
+    let (step, mut items) = (&request["reads"][0], Vec::new());
+    let mut response = client.read(vec![read(step, None)]).await?;
+    if !ops(request).is_empty() {
+        let _ = client.commit(ops(request)).await?;
+    }
+    loop {
+        let (page, next) = shown(step, response.results.remove(0));
+        items.extend(page.as_array().into_iter().flatten().cloned());
+        if next.is_none() {
+            return Ok(json!({"results": items}));
+        }
+        response = client.read_at(response.snapshot, vec![read(step, next)]).await?;
+    }
+}
+
+async fn count(client: &Client, request: &Value, saved: Option<TxnId>) -> Result<Value> {
+    let (mut meanwhile, other, request) = (ops(request), client.clone(), request.clone());
+    let body = async move |transaction: &mut ledgerline_client::Interactive| {
+        let (partition, key) = (text(&request, "partition"), text(&request, "key"));
+        let answers = transaction.read(vec![orders().get(partition, key)]).await?;
+        let [Answer::Document(Some(found))] = &answers[..] else { return Err(anyhow!("absent")) };
+        let mut fields: steps::Fields = serde_json::from_str(found.value.as_str())?;
+        let count = fields["count"].get().parse::<i64>()? + 1;
+        if Some(count) > request["most"].as_i64() {
+            return Err(anyhow!("sold out"));
+        }
+        fields.insert("count".into(), serde_json::value::to_raw_value(&count)?);
+        let body = steps::document(&serde_json::to_string(&fields)?);
+        transaction.push(orders().put(partition, key, body));
+        if !meanwhile.is_empty() {
+            let _ = other.commit(std::mem::take(&mut meanwhile)).await?;
+        }
+        Ok(count)
+    };
+    let (verdict, value) = match saved {
+        Some(id) => client.transact_with_id(id, body).await?,
+        None => client.transact(body).await.map(|(verdict, value)| (verdict, Some(value)))?,
+    };
+    let mut said = outcome(saved.unwrap_or_else(TxnId::generate), verdict);
+    said["value"] = json!(value);
+    Ok(said)
+}
+
+async fn sell(client: &Client, request: &Value) -> Value {
+    let (end, mut callers) = (Instant::now() + milliseconds(&request["for_ms"]), JoinSet::new());
+    for caller in 0..request["callers"].as_u64().unwrap_or(0) {
+        let (client, sale) = (client.clone(), text(request, "sale").to_owned());
+        callers.spawn(async move {
+            let (mut committed, mut failures) = (0, Vec::new());
+            for n in (0..).take_while(|_| Instant::now() < end) {
+                let event = &*format!("{sale}/event-{}", (64.0 * fastrand::f64().powi(3)) as u32);
+                let buyer = &*format!("{sale}/buyer-{}", fastrand::u32(..1000));
+                let order = &*format!("{caller}-{n}");
+                let body = json!({"event": event, "total": 4500});
+                let checkout = vec![
+                    seats().put(event, order, buyer).if_absent().into(),
+                    payments().transfer(buyer, event, 4500).into(),
+                    orders().put(buyer, order, body).if_absent().into(),
+                ];
+                let id = client.new_id();
+                match client.commit(Transaction { id, ops: checkout, basis: None }).await {
+                    Ok(Verdict::Committed(_)) => committed += 1,
+                    Ok(verdict) => failures.push(outcome(id, verdict)),
+                    Err(rejection) => failures.push(failure(rejection.into())),
+                }
+            }
+            (committed, failures)
+        });
+    }
+    let (committed, failures): (Vec<u64>, Vec<_>) = callers.join_all().await.into_iter().unzip();
+    json!({"committed": committed.iter().sum::<u64>(), "failures": failures.concat()})
+}
+
+fn outcome(id: TxnId, verdict: Verdict) -> Value {
+    match verdict {
+        Verdict::Committed(at) => json!({"outcome": "committed", "id": id, "timestamp": at}),
+        Verdict::Aborted { reason, op } => {
+            json!({"outcome": "aborted", "reason": reason, "op": op.map_or(-1, i32::from)})
+        }
+        Verdict::Unknown(id) => json!({"outcome": "unknown", "id": id}),
+    }
+}
+
+fn failure(error: anyhow::Error) -> Value {
+    match (error.downcast_ref::<Error>(), error.downcast_ref::<Rejection>()) {
+        (Some(Error::Rejected(rejection)), _) | (_, Some(rejection)) => {
+            json!({"outcome": "rejected", "field": rejection.field()})
+        }
+        (Some(error), _) => json!({"outcome": "unavailable", "detail": error.to_string()}),
+        _ => json!({"outcome": error.to_string()}),
+    }
+}
+
+/// A time that is not given is a day.
+fn milliseconds(count: &Value) -> Duration {
+    Duration::from_millis(count.as_u64().unwrap_or(86_400_000))
+}

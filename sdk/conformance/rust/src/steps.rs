@@ -1,0 +1,134 @@
+//! Turns the suite's operations and reads into the client's, and their answers back.
+
+use std::{collections::BTreeMap, fmt::Debug, str::FromStr};
+
+use ledgerline_client::model::{Answer, Json, Op, Read, Text, Timestamp, json::Canonical, kv};
+use ledgerline_client::{Documents, Kv, Ledger};
+use serde_json::{Value, json, value::RawValue};
+
+/// A document's members, each with its numbers as they were written.
+pub type Fields = BTreeMap<String, Box<RawValue>>;
+
+pub fn seats() -> Kv {
+    Kv::new("seats")
+}
+
+pub fn payments() -> Ledger {
+    Ledger::new("payments")
+}
+
+pub fn orders() -> Documents {
+    Documents::new("orders")
+}
+
+pub fn text<'a>(message: &'a Value, field: &str) -> &'a str {
+    message[field].as_str().unwrap_or("")
+}
+
+pub fn list<'a>(message: &'a Value, field: &str) -> &'a [Value] {
+    message[field].as_array().map_or(&[], Vec::as_slice)
+}
+
+pub fn document(text: &str) -> Json {
+    Canonical::parse(text).expect("the suite sends JSON").into()
+}
+
+pub fn ops(request: &Value) -> Vec<Op> {
+    list(request, "ops").iter().map(op).collect()
+}
+
+fn parsed<T: FromStr<Err: Debug>>(step: &Value, field: &str) -> T {
+    text(step, field).parse().expect("the suite sends well-formed fields")
+}
+
+fn op(step: &Value) -> Op {
+    let field = |name| text(step, name);
+    let (partition, key) = (field("partition"), field("key"));
+    macro_rules! conditional {
+        ($change:expr, $operand:expr) => {
+            match field("if") {
+                "" => $change.into(),
+                "absent" => $change.if_absent().into(),
+                "present" => $change.if_present().into(),
+                "version" => $change.if_version(parsed(step, "operand")).into(),
+                _ => $change.if_equals($operand).into(),
+            }
+        };
+    }
+    let value = || match field("if") {
+        "counter" => kv::Value::Counter(parsed(step, "operand")),
+        _ => kv::Value::Text(field("operand").into()),
+    };
+    let (body, operand) = (|| document(field("body")), || document(field("operand")));
+    match field("op") {
+        "kv.put" => conditional!(seats().put(partition, key, field("value")), value()),
+        "kv.delete" => conditional!(seats().delete(partition, key), value()),
+        "kv.check" => conditional!(seats().check(partition, key), value()),
+        "kv.add" => {
+            let add = seats().add(partition, key, parsed(step, "delta"));
+            add.min(parsed(step, "min")).max(parsed(step, "max")).into()
+        }
+        "doc.put" => conditional!(orders().put(partition, key, body()), operand()),
+        "doc.patch" => conditional!(orders().patch(partition, key, body()), operand()),
+        "doc.delete" => conditional!(orders().delete(partition, key), operand()),
+        "doc.check" => conditional!(orders().check(partition, key), operand()),
+        "ledger.open" if step["overdraft"] == true => {
+            payments().open(field("account")).overdraft().into()
+        }
+        "ledger.open" => payments().open(field("account")).into(),
+        _ => {
+            let transfer = payments().transfer(field("from"), field("to"), parsed(step, "amount"));
+            transfer.memo(field("memo")).into()
+        }
+    }
+}
+
+pub fn read(step: &Value, after: Option<Text>) -> Read {
+    let field = |name| text(step, name);
+    macro_rules! page {
+        ($scan:expr) => {{
+            let scan = $scan.limit(step["limit"].as_u64().unwrap_or(0) as u32);
+            after.into_iter().fold(scan, |scan, after| scan.after(after)).into()
+        }};
+    }
+    match field("op") {
+        "kv.get" => seats().get(field("partition"), field("key")),
+        "doc.get" => orders().get(field("partition"), field("key")),
+        "ledger.balance" => payments().balance(field("account")),
+        "kv.scan" => page!(seats().scan(field("partition"))),
+        "doc.scan" => page!(orders().scan(field("partition")).matching(document(field("where")))),
+        _ => page!(payments().entries(field("account"))),
+    }
+}
+
+/// Also returns a page's `next`.
+pub fn shown(step: &Value, answer: Answer) -> (Value, Option<Text>) {
+    let item = |key: &str, value: &kv::Value, version: Timestamp| match value {
+        kv::Value::Text(text) => json!({"key": key, "text": text, "version": version}),
+        kv::Value::Counter(n) => json!({"key": key, "counter": n.to_string(), "version": version}),
+    };
+    let body = |key: &str, body: &Json, version: Timestamp| -> Value {
+        json!({"key": key, "body": body.as_str(), "version": version})
+    };
+    let key = text(step, "key");
+    #[allow(unreachable_patterns, reason = "the suite need not make every kind of read")]
+    match answer {
+        Answer::Value(it) => (json!(it.map(|it| item(key, &it.value, it.version))), None),
+        Answer::Document(it) => (json!(it.map(|it| body(key, &it.value, it.version))), None),
+        Answer::Balance(it) => (json!(it.map(|it| it.to_string())), None),
+        Answer::Values(page) => {
+            (page.items.iter().map(|it| item(&it.key, &it.value, it.version)).collect(), page.next)
+        }
+        Answer::Documents(page) => {
+            (page.items.iter().map(|it| body(&it.key, &it.body, it.version)).collect(), page.next)
+        }
+        Answer::Entries(page) => {
+            let entries = page.items.iter().map(|it| {
+                let amount = it.amount.to_string();
+                json!([it.transaction, it.timestamp, amount, it.counterparty, it.memo])
+            });
+            (entries.collect(), page.next)
+        }
+        other => unreachable!("the suite asked for no {other:?}"),
+    }
+}

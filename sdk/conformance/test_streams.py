@@ -1,0 +1,133 @@
+"""How the clients of the batched stream use it. Python's client speaks HTTP."""
+
+import time
+import uuid
+from contextlib import ExitStack, closing
+
+import grpc
+import pytest
+from xxhash import xxh3_64_intdigest
+
+from drivers import driving, finish
+from harness import eventually, seats
+from steps import add
+from streams import StreamRelay, pb, services
+
+# A call that has waited this long no longer counts against the window.
+STUCK = 0.5
+
+
+@pytest.fixture
+def relays(language, cluster):
+    if language == "python":
+        pytest.skip("it does not use the stream")
+    with ExitStack() as stack:
+        yield [stack.enter_context(closing(StreamRelay(url))) for url in cluster.urls]
+
+
+@pytest.fixture
+def relayed(language, cluster, relays):
+    with driving(language, cluster, [relay.url for relay in relays]) as driver:
+        yield driver
+
+
+def let_it_hear(driver, relays):
+    """A client sends no probe until it has the answer to the last."""
+    wanted = [relay.probes + 2 for relay in relays]
+
+    def has_heard():
+        for read in [driver.start("read", reads=[]) for _ in range(20)]:
+            finish(read)
+        return all(relay.probes >= count for relay, count in zip(relays, wanted, strict=True))
+
+    eventually("every coordinator to be asked", has_heard)
+
+
+def sent(relays):
+    return [id for relay in relays for id in relay.commits()]
+
+
+def test_a_client_keeps_to_its_window_and_then_sends_in_batches(relayed, relays, auditor, name):
+    for relay in relays:
+        relay.window = 5
+        relay.hold_commits()
+    let_it_hear(relayed, relays)
+    began = time.monotonic()
+    commits = [relayed.start("commit", ops=[add(name, "n", 1)]) for _ in range(600)]
+    # Calls that are stuck keep no others out, and a full window keeps no resolve out.
+    eventually("a third window", lambda: any(len(relay.commits()) > 10 for relay in relays))
+    assert relayed.call("resolve", id=relayed.new_id())["reason"] == "cancelled"
+    # A client may add the calls that are in the network, which on a slow machine can be a few.
+    most = max(len(relay.commits()) for relay in relays)
+    assert most <= 8 * (1 + (time.monotonic() - began) / STUCK)
+
+    for relay in relays:
+        relay.window = 1000
+        relay.release_commits()
+    outcomes = [finish(commit)["outcome"] for commit in commits]
+    assert outcomes == ["committed"] * 600
+    assert auditor.read(seats.get(name, "n")).value == 600
+    assert max(len(batch) for relay in relays for batch in relay.batches) >= 20
+
+
+def test_a_commit_that_is_cancelled_while_it_waits_for_room_is_never_sent(relayed, relays, name):
+    for relay in relays:
+        relay.window = 1
+        relay.hold_commits()
+    let_it_hear(relayed, relays)
+    ops = [add(name, "n", 1)]
+    for commit in [relayed.start("commit", ops=ops, cancel_after_ms=100) for _ in range(200)]:
+        assert finish(commit)["outcome"] in ("unknown", "unavailable")
+    for relay in relays:
+        relay.window = 1000
+        relay.release_commits()
+    let_it_hear(relayed, relays)
+    assert len(sent(relays)) < 100
+
+
+def test_a_commit_that_is_turned_away_comes_back_under_the_same_id(relayed, relays, name):
+    let_it_hear(relayed, relays)
+    for relay in relays:
+        relay.to_turn_away = 3
+    answer = relayed.commit(add(name, "n", 1))
+    assert answer["outcome"] == "committed"
+    assert len(sent(relays)) >= 4
+    assert set(sent(relays)) == {uuid.UUID(answer["id"]).bytes}
+
+
+def test_commits_go_to_their_leaders_and_avoid_a_group_with_none(language, relayed, relays, name):
+    if language == "rust":
+        pytest.skip("it routes by the cluster file")
+    # Of five groups, each coordinator leads one, one is led elsewhere, and one has no leader.
+    for index, relay in enumerate(relays):
+        places = [pb.Leaders.PLACE_ELSEWHERE] * 4 + [pb.Leaders.PLACE_NOWHERE]
+        places[index] = pb.Leaders.PLACE_HERE
+        relay.places = places
+    let_it_hear(relayed, relays)
+
+    # On a slow machine a client may distrust a coordinator for a moment, and rightly go round it.
+    def all_go_straight():
+        for relay in relays:
+            relay.batches.clear()
+        for commit in [relayed.start("commit", ops=[add(name, "n", 1)]) for _ in range(60)]:
+            assert finish(commit)["outcome"] == "committed"
+        groups = [{xxh3_64_intdigest(id) % 5 for id in relay.commits()} for relay in relays]
+        return groups == [{0}, {1}, {2}]
+
+    eventually("sixty commits on end to go straight to their leaders", all_go_straight)
+
+
+def test_each_decision_group_is_said_to_be_here_by_its_leader_alone(cluster):
+    def places_at(url):
+        with grpc.insecure_channel(url.split("//")[1], [("grpc.enable_http_proxy", 0)]) as channel:
+            probe = pb.Calls(calls=[pb.Call(leaders=pb.Empty())])
+            [message] = services.LedgerlineStub(channel).Stream(iter([probe]))
+            return message.replies[0].leaders
+
+    nodes = [it["http"] for it in cluster.nodes.values()]
+    for url in cluster.urls:
+        told = places_at(url)
+        places = {nodes.index(url): pb.Leaders.PLACE_HERE, -1: pb.Leaders.PLACE_NOWHERE}
+        # The catalog comes before the decision groups, and the three shards after.
+        expected = [places.get(node, pb.Leaders.PLACE_ELSEWHERE) for node in told.nodes[1:-3]]
+        assert expected and list(told.decision_groups) == expected

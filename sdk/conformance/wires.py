@@ -1,0 +1,63 @@
+"""A relay of bytes in front of each coordinator, which can lose or alter answers."""
+
+import socket
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+
+class Wires:
+    def __init__(self, urls: Sequence[str], host: str = "127.0.0.1") -> None:
+        self.urls: list[str] = []
+        self.heard = bytearray()
+        self.alter_answers: Callable[[bytes], bytes] = bytes
+        self._listeners: list[socket.socket] = []
+        self._sockets: list[socket.socket] = []
+        for url in map(urlsplit, urls):
+            self._listeners.append(listener := socket.create_server((host, 0)))
+            self.urls.append(f"{url.scheme}://{host}:{listener.getsockname()[1]}")
+            _spawn(self._accept, listener, (url.hostname, url.port))
+
+    def lose_answers(self) -> None:
+        self.alter_answers = lambda _: b""
+
+    def mend(self) -> None:
+        """Breaks every connection, and lets new ones work."""
+        broken, self._sockets = self._sockets, []
+        _shut(*broken)
+        self.alter_answers = bytes
+
+    def close(self) -> None:
+        """From now on connections are refused."""
+        _shut(*self._listeners, *self._sockets)
+
+    def _accept(self, listener: socket.socket, address: tuple[str, int]) -> None:
+        with suppress(OSError), listener:
+            while True:
+                client, server = listener.accept()[0], socket.create_connection(address)
+                self._sockets += [client, server]
+                _spawn(_pump, client, server, self._hear)
+                _spawn(_pump, server, client, lambda data: self.alter_answers(data))
+
+    def _hear(self, data: bytes) -> bytes:
+        self.heard += data
+        return data
+
+
+def _pump(source: socket.socket, sink: socket.socket, alter: Callable[[bytes], bytes]) -> None:
+    with suppress(OSError):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while data := source.recv(1 << 16):
+            sink.sendall(alter(data))
+    _shut(source, sink)
+
+
+def _shut(*sockets: socket.socket) -> None:
+    for each in sockets:
+        with suppress(OSError):
+            each.shutdown(socket.SHUT_RDWR)
+
+
+def _spawn(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, daemon=True).start()

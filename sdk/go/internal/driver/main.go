@@ -1,0 +1,303 @@
+// The conformance suite's driver of the Go client. sdk/conformance/README.md has its protocol.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"ledgerline"
+)
+
+const (
+	seats    = ledgerline.KV("seats")
+	payments = ledgerline.Ledger("payments")
+	orders   = ledgerline.Documents("orders")
+)
+
+type request struct {
+	N                    int
+	Call                 string
+	ID                   *uuid.UUID
+	Ops, Reads           []step
+	Snapshot             *ledgerline.Timestamp
+	Partition, Key, Sale string
+	Most                 int64
+	Callers              int
+	TimeoutMs            int `json:"timeout_ms"`
+	CancelAfterMs        int `json:"cancel_after_ms"`
+	ForMs                int `json:"for_ms"`
+}
+
+// A step is an operation or a read.
+type step struct {
+	Op, Partition, Key, Value, Body, Account, From, To, Memo, Where, If, Operand string
+
+	Amount, Delta int64  `json:",string"`
+	Min, Max      *int64 `json:",string"`
+	Overdraft     bool
+	Limit         uint32
+}
+
+type answer map[string]any
+
+var errSoldOut = errors.New("sold out")
+
+func main() {
+	client, err := ledgerline.New(ledgerline.Config{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	var printing sync.Mutex
+	for input := json.NewDecoder(os.Stdin); input.More(); {
+		var r request
+		if err := input.Decode(&r); err != nil {
+			log.Fatal(err)
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), milliseconds(r.TimeoutMs))
+			defer cancel()
+			if r.CancelAfterMs > 0 {
+				time.AfterFunc(milliseconds(r.CancelAfterMs), cancel)
+			}
+			said, err := perform(ctx, client, r)
+			if err != nil {
+				said = failure(err)
+			}
+			said["n"] = r.N
+			printing.Lock()
+			defer printing.Unlock()
+			_ = json.NewEncoder(os.Stdout).Encode(said)
+		}()
+	}
+	_ = client.Close()
+}
+
+func perform(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
+	switch r.Call {
+	case "new_id":
+		return answer{"id": client.NewID()}, nil
+	case "commit":
+		if r.ID != nil {
+			return outcome(client.CommitWithID(ctx, *r.ID, ops(r)...))
+		}
+		return outcome(client.Commit(ctx, ops(r)...))
+	case "lookup":
+		return outcome(client.Lookup(ctx, *r.ID))
+	case "resolve":
+		return outcome(client.Resolve(ctx, *r.ID))
+	case "read":
+		return read(ctx, client, r)
+	case "scan":
+		switch s := r.Reads[0]; s.Op {
+		case "kv.scan":
+			return scan(ctx, client, r, seats.Scan(s.Partition))
+		case "doc.scan":
+			return scan(ctx, client, r, orders.ScanWhere(s.Partition, json.RawMessage(s.Where)))
+		default:
+			return scan(ctx, client, r, payments.Entries(s.Account))
+		}
+	case "count":
+		return count(ctx, client, r)
+	default:
+		return sell(client, r), nil
+	}
+}
+
+func outcome(committed ledgerline.Committed, err error) (answer, error) {
+	return answer{"outcome": "committed", "id": committed.ID, "timestamp": committed.Timestamp}, err
+}
+
+func failure(err error) answer {
+	// Unknown comes last, so that the suite notices if it passes for any of the others.
+	if e, ok := errors.AsType[*ledgerline.AbortedError](err); ok {
+		return answer{"outcome": "aborted", "reason": e.Reason, "op": e.Op}
+	} else if e, ok := errors.AsType[*ledgerline.RejectedError](err); ok {
+		return answer{"outcome": "rejected", "field": e.Field}
+	} else if e, ok := errors.AsType[*ledgerline.UnavailableError](err); ok {
+		return answer{"outcome": "unavailable", "detail": e.Error()}
+	} else if e, ok := errors.AsType[*ledgerline.UnknownError](err); ok {
+		return answer{"outcome": "unknown", "id": e.ID, "detail": e.Error()}
+	}
+	return answer{"outcome": err.Error()}
+}
+
+func ops(r request) (ops []ledgerline.Op) {
+	for _, s := range r.Ops {
+		op := map[string]ledgerline.Op{
+			"kv.put":          seats.Put(s.Partition, s.Key, s.Value),
+			"kv.delete":       seats.Delete(s.Partition, s.Key),
+			"kv.add":          seats.Add(s.Partition, s.Key, s.Delta, ledgerline.Bounds{Min: s.Min, Max: s.Max}),
+			"ledger.open":     payments.Open(s.Account, ledgerline.AccountOptions{Overdraft: s.Overdraft}),
+			"ledger.transfer": payments.TransferWithMemo(s.From, s.To, s.Amount, s.Memo),
+			"doc.put":         orders.Put(s.Partition, s.Key, json.RawMessage(s.Body)),
+			"doc.patch":       orders.Patch(s.Partition, s.Key, json.RawMessage(s.Body)),
+			"doc.delete":      orders.Delete(s.Partition, s.Key),
+		}[s.Op]
+		if s.Op == "kv.check" {
+			op = seats.Check(s.Partition, s.Key, condition(s))
+		} else if s.Op == "doc.check" {
+			op = orders.Check(s.Partition, s.Key, condition(s))
+		} else if s.If != "" {
+			op = op.If(condition(s))
+		}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+func condition(s step) ledgerline.Condition {
+	var version ledgerline.Timestamp
+	_ = version.UnmarshalText([]byte(s.Operand))
+	counter, _ := strconv.ParseInt(s.Operand, 10, 64)
+	return map[string]ledgerline.Condition{
+		"absent":   ledgerline.Absent,
+		"present":  ledgerline.Present,
+		"text":     ledgerline.Equals(s.Operand),
+		"counter":  ledgerline.EqualsCounter(counter),
+		"document": ledgerline.EqualsDocument(json.RawMessage(s.Operand)),
+		"version":  ledgerline.Version(version),
+	}[s.If]
+}
+
+func read(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
+	var reads []ledgerline.Read
+	var shows []func() any
+	for _, s := range r.Reads {
+		read, show := asking(payments.Balance(s.Account))
+		if s.Op == "kv.get" {
+			read, show = asking(seats.Get(s.Partition, s.Key))
+		} else if s.Op == "doc.get" {
+			read, show = asking(orders.Get(s.Partition, s.Key))
+		}
+		reads, shows = append(reads, read), append(shows, show)
+	}
+	var reader ledgerline.Reader = client
+	if r.Snapshot != nil {
+		reader = client.At(*r.Snapshot)
+	}
+	snapshot, err := reader.Read(ctx, reads...)
+	results := []any{}
+	for _, show := range shows {
+		results = append(results, show())
+	}
+	return answer{"snapshot": snapshot, "results": results}, err
+}
+
+func asking[T any](query ledgerline.Query[*T]) (ledgerline.Read, func() any) {
+	var found *T
+	return query.Into(&found), func() any {
+		if found == nil {
+			return nil
+		}
+		return shown(*found)
+	}
+}
+
+func shown(found any) any {
+	switch it := found.(type) {
+	case ledgerline.Item:
+		if it.IsCounter {
+			return answer{"key": it.Key, "counter": fmt.Sprint(it.Counter), "version": it.Version}
+		}
+		return answer{"key": it.Key, "text": it.Text, "version": it.Version}
+	case ledgerline.Document:
+		return answer{"key": it.Key, "body": string(it.Body), "version": it.Version}
+	case ledgerline.Entry:
+		return []any{it.Transaction, it.Timestamp, fmt.Sprint(it.Amount), it.Counterparty, it.Memo}
+	}
+	return fmt.Sprint(found)
+}
+
+func scan[T any](
+	ctx context.Context, client *ledgerline.Client, r request, scan ledgerline.Scan[T],
+) (answer, error) {
+	items := []any{}
+	for item, err := range scan.Limit(r.Reads[0].Limit).All(ctx, client) {
+		if err == nil && len(items) == 0 && len(r.Ops) > 0 {
+			_, err = client.Commit(ctx, ops(r)...)
+		}
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, shown(item))
+	}
+	return answer{"results": items}, nil
+}
+
+func count(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
+	var value any
+	meanwhile := ops(r)
+	body := func(tx *ledgerline.Tx) error {
+		document, err := orders.Get(r.Partition, r.Key).From(ctx, tx)
+		if err != nil {
+			return err
+		}
+		var fields map[string]any
+		if err := document.Decode(&fields); err != nil {
+			return err
+		}
+		count, _ := fields["count"].(json.Number).Int64()
+		if count >= r.Most {
+			return errSoldOut
+		}
+		fields["count"], value = count+1, count+1
+		tx.Write(orders.Put(r.Partition, r.Key, fields))
+		if meanwhile != nil {
+			_, err = client.Commit(ctx, meanwhile...)
+			meanwhile = nil
+		}
+		return err
+	}
+	var committed ledgerline.Committed
+	var isEarlier bool
+	var err error
+	if r.ID == nil {
+		committed, err = client.Transact(ctx, body)
+	} else if committed, isEarlier, err = client.TransactWithID(ctx, *r.ID, body); isEarlier {
+		value = nil
+	}
+	said, err := outcome(committed, err)
+	said["value"] = value
+	return said, err
+}
+
+func sell(client *ledgerline.Client, r request) answer {
+	var callers sync.WaitGroup
+	var tallying sync.Mutex
+	committed, failures, end := 0, []answer{}, time.Now().Add(milliseconds(r.ForMs))
+	for caller := range r.Callers {
+		callers.Go(func() {
+			for n := 0; time.Now().Before(end); n++ {
+				event := r.Sale + "/event-" + strconv.Itoa(int(64*math.Pow(rand.Float64(), 3)))
+				buyer := r.Sale + "/buyer-" + strconv.Itoa(rand.N(1000))
+				order := strconv.Itoa(caller) + "-" + strconv.Itoa(n)
+				_, err := client.Commit(context.Background(),
+					seats.Put(event, order, buyer).If(ledgerline.Absent),
+					payments.Transfer(buyer, event, 4500),
+					orders.Put(buyer, order, answer{"event": event, "total": 4500}).If(ledgerline.Absent))
+				tallying.Lock()
+				if err == nil {
+					committed++
+				} else {
+					failures = append(failures, failure(err))
+				}
+				tallying.Unlock()
+			}
+		})
+	}
+	callers.Wait()
+	return answer{"committed": committed, "failures": failures}
+}
+
+func milliseconds(count int) time.Duration { return time.Duration(count) * time.Millisecond }

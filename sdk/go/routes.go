@@ -1,0 +1,98 @@
+package ledgerline
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/google/uuid"
+	"github.com/zeebo/xxh3"
+
+	pb "ledgerline/ledgerlinepb"
+)
+
+// routes says which coordinator a call goes to. It never changes once made. Any coordinator
+// forwards, so a wrong choice costs a hop and never an answer.
+type routes struct {
+	// usable has the healthiest of the links that are up.
+	usable []*link
+	// informed has those of them that know of a leader, if any does. The others may be cut off.
+	informed []*link
+	// groups is indexed by decision group.
+	groups []route
+	// best is the nearest that any group's leader is. New ids keep to such groups.
+	best nearness
+}
+
+// A route has the links that are nearest to a decision group's leader.
+type route struct {
+	links    []*link
+	nearness nearness
+}
+
+type nearness int
+
+const (
+	leaderless nearness = iota
+	forwarded
+	direct
+)
+
+func chooseRoutes(links []*link) *routes {
+	r, wanted, count := &routes{}, silent, 0
+	for _, l := range links {
+		wanted = max(wanted, l.health)
+	}
+	for _, l := range links {
+		if l.health == wanted {
+			r.usable, count = append(r.usable, l), max(count, len(l.leaders))
+		}
+	}
+	r.informed = slices.DeleteFunc(slices.Clone(r.usable), func(l *link) bool {
+		isLed := func(place pb.Leaders_Place) bool { return place != pb.Leaders_PLACE_NOWHERE }
+		return !slices.ContainsFunc(l.leaders, isLed)
+	})
+	if len(r.informed) == 0 {
+		r.informed = r.usable
+	}
+	for group := range count {
+		saying := func(place pb.Leaders_Place) []*link {
+			return slices.DeleteFunc(slices.Clone(r.usable), func(l *link) bool {
+				return group >= len(l.leaders) || l.leaders[group] != place
+			})
+		}
+		chosen := route{r.usable, leaderless}
+		here, elsewhere := saying(pb.Leaders_PLACE_HERE), saying(pb.Leaders_PLACE_ELSEWHERE)
+		// If two claim to lead, one has been cut off and deposed, and a third knows which.
+		if len(here) == 1 || len(here) > 1 && len(elsewhere) == 0 {
+			chosen = route{here, direct}
+		} else if len(elsewhere) > 0 {
+			chosen = route{elsewhere, forwarded}
+		}
+		r.groups, r.best = append(r.groups, chosen), max(r.best, chosen.nearness)
+	}
+	return r
+}
+
+func (r *routes) of(id []byte) route {
+	if id == nil || len(r.groups) == 0 {
+		return route{r.informed, r.best}
+	}
+	return r.groups[xxh3.Hash(id)%uint64(len(r.groups))]
+}
+
+// linkFor returns nil if no coordinator can be reached.
+func (r *routes) linkFor(c *call) *link {
+	links := r.of(c.id).links
+	if len(links) == 0 {
+		return nil
+	}
+	return slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(a.load(), b.load()) })
+}
+
+func (r *routes) newID() uuid.UUID {
+	for {
+		if id := uuid.Must(uuid.NewV7()); r.of(id[:]).nearness == r.best {
+			return id
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package dev.ledgerline;
+
+import static dev.ledgerline.Texts.whole;
+
+import dev.ledgerline.v1.Empty;
+import dev.ledgerline.v1.Get;
+import dev.ledgerline.v1.KvAdd;
+import dev.ledgerline.v1.KvOp;
+import java.util.Optional;
+
+/** A key-value store: strings and bounded counters, ordered by key within a partition. */
+public record Kv(String name) {
+  /** Sets a key to a string. */
+  public Op put(String partition, String key, String value) {
+    return op(partition, key, KvOp.newBuilder().setPut(whole(value)));
+  }
+
+  /** Removes a key, if it exists. */
+  public Op delete(String partition, String key) {
+    return op(partition, key, KvOp.newBuilder().setDelete(Empty.getDefaultInstance()));
+  }
+
+  /** Changes nothing: the operation is its condition. */
+  public Op check(String partition, String key, Condition condition) {
+    return op(partition, key, KvOp.newBuilder().setCheck(Empty.getDefaultInstance()))
+        .onlyIf(condition);
+  }
+
+  /** Adds to a counter. A missing key counts as 0. */
+  public Op add(String partition, String key, long delta) {
+    return op(partition, key, KvOp.newBuilder().setAdd(KvAdd.newBuilder().setDelta(delta)));
+  }
+
+  /** Adds to a counter, within inclusive bounds on the result. */
+  public Op add(String partition, String key, long delta, long min, long max) {
+    return op(
+        partition,
+        key,
+        KvOp.newBuilder().setAdd(KvAdd.newBuilder().setDelta(delta).setMin(min).setMax(max)));
+  }
+
+  /** Asks for a key. */
+  public Read<Optional<Item<Value>>> get(String partition, String key) {
+    Get.Builder get = Get.newBuilder().setPartition(whole(partition)).setKey(whole(key));
+    return new Read<>(
+        Read.in(name).setKvGet(get).build(),
+        answer -> Item.ifPresent(key, answer.getKvGet(), Kv::valueOf));
+  }
+
+  /** Asks for a partition's keys, in order. */
+  public Scan<Item<Value>> scan(String partition) {
+    return new Scan<>(
+        (after, limit) -> {
+          var scan =
+              dev.ledgerline.v1.Scan.newBuilder().setPartition(whole(partition)).setLimit(limit);
+          after.ifPresent(scan::setAfter);
+          return new Read<>(
+              Read.in(name).setKvScan(scan).build(),
+              answer -> Item.page(answer.getKvScan(), Kv::valueOf));
+        });
+  }
+
+  private Op op(String partition, String key, KvOp.Builder change) {
+    return new Op(
+        Op.in(name).setKv(change.setPartition(whole(partition)).setKey(whole(key))).build());
+  }
+
+  private static Value valueOf(dev.ledgerline.v1.Value value) {
+    return value.hasCounter()
+        ? new Value.Counter(value.getCounter())
+        : new Value.Text(value.getText());
+  }
+}

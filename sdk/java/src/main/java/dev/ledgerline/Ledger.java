@@ -1,0 +1,67 @@
+package dev.ledgerline;
+
+import static dev.ledgerline.Texts.whole;
+
+import dev.ledgerline.v1.Entries;
+import dev.ledgerline.v1.LedgerOpen;
+import dev.ledgerline.v1.LedgerTransfer;
+import java.util.OptionalLong;
+
+/** A ledger: accounts, and transfers that never change once made. */
+public record Ledger(String name) {
+  /** Opens an account at 0. It fails if the account exists. */
+  public Op open(String account) {
+    return opening(account, LedgerOpen.newBuilder());
+  }
+
+  /**
+   * Opens an account whose balance may fall below 0. Money enters the ledger from such accounts.
+   */
+  public Op openWithOverdraft(String account) {
+    return opening(account, LedgerOpen.newBuilder().setOverdraft(true));
+  }
+
+  /** Moves a positive amount from one account to another. */
+  public Op transfer(String from, String to, long amount) {
+    return moving(from, to, LedgerTransfer.newBuilder().setAmount(amount));
+  }
+
+  /** Moves an amount, with a note on both entries. */
+  public Op transfer(String from, String to, long amount, String memo) {
+    return moving(from, to, LedgerTransfer.newBuilder().setAmount(amount).setMemo(whole(memo)));
+  }
+
+  /** Asks for an account's balance. The answer is empty if it was never opened. */
+  public Read<OptionalLong> balance(String account) {
+    return new Read<>(
+        Read.in(name).setBalance(whole(account)).build(),
+        answer ->
+            answer.getBalance().hasBalance()
+                ? OptionalLong.of(answer.getBalance().getBalance())
+                : OptionalLong.empty());
+  }
+
+  /** Asks for an account's history, oldest first. */
+  public Scan<Entry> entries(String account) {
+    return new Scan<>(
+        (after, limit) -> {
+          Entries.Builder scan = Entries.newBuilder().setAccount(whole(account)).setLimit(limit);
+          after.ifPresent(scan::setAfter);
+          return new Read<>(
+              Read.in(name).setEntries(scan).build(),
+              answer ->
+                  Page.of(
+                      answer.getEntries().getItemsList(),
+                      Entry::of,
+                      answer.getEntries().getNext()));
+        });
+  }
+
+  private Op opening(String account, LedgerOpen.Builder open) {
+    return new Op(Op.in(name).setOpen(open.setAccount(whole(account))).build());
+  }
+
+  private Op moving(String from, String to, LedgerTransfer.Builder transfer) {
+    return new Op(Op.in(name).setTransfer(transfer.setFrom(whole(from)).setTo(whole(to))).build());
+  }
+}

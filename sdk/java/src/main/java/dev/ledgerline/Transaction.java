@@ -1,0 +1,109 @@
+package dev.ledgerline;
+
+import dev.ledgerline.v1.Aborted;
+import dev.ledgerline.v1.CommitRequest;
+import dev.ledgerline.v1.Reason;
+import dev.ledgerline.v1.Rejection;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * One run of an interactive transaction. Its reads share a snapshot, and its commit is aborted if
+ * any of them would then answer differently. The servers keep nothing for it.
+ */
+public final class Transaction extends Reader {
+  /** What a transaction does. It may be run several times. */
+  @FunctionalInterface
+  public interface Body<T, E extends Exception> {
+    T run(Transaction transaction) throws E;
+  }
+
+  private final LedgerlineClient client;
+  private final CommitRequest.Builder request = CommitRequest.newBuilder();
+  private Optional<Timestamp> snapshot = Optional.empty();
+
+  /** It stays set even if the body catches the exception of the read that found a conflict. */
+  private boolean isDoomed;
+
+  private boolean hasEnded;
+
+  Transaction(LedgerlineClient client) {
+    this.client = client;
+  }
+
+  /** The first read takes the snapshot. Reads do not see this transaction's own writes. */
+  @Override
+  public synchronized Results readAll(List<? extends Read<?>> reads) {
+    ensureNotEnded();
+    Results results;
+    try {
+      results = client.readAt(snapshot, reads);
+    } catch (RejectedException rejection) {
+      throw conflictIfExpired(rejection);
+    }
+    if (results.isStale()) {
+      throw doom();
+    }
+    snapshot = Optional.of(results.snapshot());
+    request.setSnapshot(results.snapshot().bits());
+    reads.forEach(read -> request.addReads(read.message()));
+    return results;
+  }
+
+  /** Adds operations. Nothing is sent until the body has returned. */
+  public synchronized void write(Op... ops) {
+    ensureNotEnded();
+    for (Op op : ops) {
+      request.addOps(op.message());
+    }
+  }
+
+  /**
+   * Lets the commit blame an operation that fails, even if a read is stale too. Ask for this only
+   * if the body would write the same whatever it had read.
+   */
+  public synchronized void putConditionsFirst() {
+    request.setConditionsFirst(true);
+  }
+
+  synchronized boolean writes() {
+    return request.getOpsCount() > 0;
+  }
+
+  synchronized void commit(Optional<UUID> savedId) throws OutcomeUnknownException {
+    // The cluster takes the same content for a resend, and tells both calls "committed". No two
+    // reads get the same snapshot, so with one this run's content is its own.
+    if (writes() && savedId.isPresent() && snapshot.isEmpty()) {
+      readAll(List.of());
+    }
+    hasEnded = true;
+    if (isDoomed) {
+      throw doom();
+    }
+    if (writes()) {
+      try {
+        Requests requests = client.blocking();
+        requests.awaitOutcome(requests.commit(request.build(), savedId));
+      } catch (RejectedException rejection) {
+        throw conflictIfExpired(rejection);
+      }
+    }
+  }
+
+  private LedgerlineException conflictIfExpired(RejectedException rejection) {
+    return rejection.kind() == Rejection.Kind.KIND_SNAPSHOT_EXPIRED ? doom() : rejection;
+  }
+
+  private AbortedException doom() {
+    isDoomed = true;
+    return new AbortedException(
+        null, Aborted.newBuilder().setReason(Reason.REASON_CONFLICT).build());
+  }
+
+  private void ensureNotEnded() {
+    if (hasEnded) {
+      throw new IllegalStateException("the transaction has ended");
+    }
+  }
+}

@@ -1,0 +1,361 @@
+package conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.annotations.SerializedName;
+import dev.ledgerline.AbortedException;
+import dev.ledgerline.Committed;
+import dev.ledgerline.Condition;
+import dev.ledgerline.Documents;
+import dev.ledgerline.Entry;
+import dev.ledgerline.Item;
+import dev.ledgerline.Kv;
+import dev.ledgerline.Ledger;
+import dev.ledgerline.LedgerlineClient;
+import dev.ledgerline.Op;
+import dev.ledgerline.OutcomeUnknownException;
+import dev.ledgerline.Read;
+import dev.ledgerline.Reader;
+import dev.ledgerline.RejectedException;
+import dev.ledgerline.Results;
+import dev.ledgerline.Scan;
+import dev.ledgerline.Timestamp;
+import dev.ledgerline.Transaction;
+import dev.ledgerline.UnavailableException;
+import dev.ledgerline.Value;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The conformance suite's driver of this client. sdk/conformance/README.md has its protocol. */
+public final class Driver {
+  /** An operation or a read. */
+  record Step(
+      String op,
+      String partition,
+      String key,
+      String value,
+      String body,
+      String account,
+      String from,
+      String to,
+      String memo,
+      String where,
+      @SerializedName("if") String condition,
+      String operand,
+      long amount,
+      long delta,
+      long min,
+      long max,
+      boolean overdraft,
+      int limit) {}
+
+  record Request(
+      int n,
+      String call,
+      UUID id,
+      List<Step> ops,
+      List<Step> reads,
+      String snapshot,
+      String partition,
+      String key,
+      String sale,
+      long most,
+      int callers,
+      long forMs,
+      long timeoutMs,
+      long cancelAfterMs) {}
+
+  private static final Gson GSON =
+      new GsonBuilder()
+          .serializeNulls()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .create();
+  private static final Kv SEATS = new Kv("seats");
+  private static final Ledger PAYMENTS = new Ledger("payments");
+  private static final Documents ORDERS = new Documents("orders");
+
+  private Driver() {}
+
+  public static void main(String[] arguments) {
+    PrintStream output = new PrintStream(System.out, true, UTF_8);
+    try (LedgerlineClient client = LedgerlineClient.builder().build()) {
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .forEach(line -> start(client, GSON.fromJson(line, Request.class), output));
+    }
+  }
+
+  private static void start(LedgerlineClient client, Request request, PrintStream output) {
+    Thread caller =
+        new Thread(
+            () -> {
+              Map<String, Object> said = new HashMap<>(Map.of("n", request.n()));
+              try {
+                said.putAll(
+                    perform(client.withTimeout(Duration.ofMillis(request.timeoutMs())), request));
+              } catch (OutcomeUnknownException | RuntimeException failure) {
+                said.putAll(failure(failure));
+              }
+              output.println(GSON.toJson(said));
+            });
+    caller.start();
+    if (request.cancelAfterMs() > 0) {
+      CompletableFuture.delayedExecutor(request.cancelAfterMs(), MILLISECONDS)
+          .execute(caller::interrupt);
+    }
+  }
+
+  private static Map<String, ?> perform(LedgerlineClient client, Request request)
+      throws OutcomeUnknownException {
+    List<Op> ops =
+        new ArrayList<>(
+            Stream.ofNullable(request.ops()).flatMap(List::stream).map(Driver::op).toList());
+    return switch (request.call()) {
+      case "new_id" -> Map.of("id", client.newId());
+      case "commit" ->
+          outcome(request.id() == null ? client.commit(ops) : client.commit(request.id(), ops));
+      case "lookup" -> outcome(client.lookup(request.id()));
+      case "resolve" -> outcome(client.resolve(request.id()));
+      case "read" -> read(client, request);
+      case "scan" -> scan(client, request.reads().get(0), ops);
+      case "count" -> count(client, request, ops);
+      default -> new Sale(client, request).run();
+    };
+  }
+
+  private static Map<String, ?> outcome(Committed committed) {
+    return Map.of(
+        "outcome",
+        "committed",
+        "id",
+        committed.id(),
+        "timestamp",
+        committed.timestamp().toString());
+  }
+
+  private static Map<String, ?> failure(Throwable failure) {
+    String detail = String.valueOf(failure.getMessage());
+    if (failure instanceof AbortedException abort) {
+      String reason = abort.reason().name().replace("REASON_", "").toLowerCase(Locale.ROOT);
+      return Map.of("outcome", "aborted", "reason", reason, "op", abort.op().orElse(-1));
+    } else if (failure instanceof RejectedException rejection) {
+      return Map.of("outcome", "rejected", "field", rejection.field());
+    } else if (failure instanceof OutcomeUnknownException unknown) {
+      return Map.of("outcome", "unknown", "id", unknown.id(), "detail", detail);
+    } else if (failure instanceof UnavailableException) {
+      return Map.of("outcome", "unavailable", "detail", detail);
+    }
+    return Map.of("outcome", detail);
+  }
+
+  private static Op op(Step step) {
+    String partition = step.partition();
+    String key = step.key();
+    Op op =
+        switch (step.op()) {
+          case "kv.put" -> SEATS.put(partition, key, step.value());
+          case "kv.delete" -> SEATS.delete(partition, key);
+          case "kv.check" -> SEATS.check(partition, key, condition(step));
+          case "kv.add" -> SEATS.add(partition, key, step.delta(), step.min(), step.max());
+          case "doc.put" -> ORDERS.put(partition, key, step.body());
+          case "doc.patch" -> ORDERS.patch(partition, key, step.body());
+          case "doc.delete" -> ORDERS.delete(partition, key);
+          case "doc.check" -> ORDERS.check(partition, key, condition(step));
+          case "ledger.open" ->
+              step.overdraft()
+                  ? PAYMENTS.openWithOverdraft(step.account())
+                  : PAYMENTS.open(step.account());
+          default -> PAYMENTS.transfer(step.from(), step.to(), step.amount(), step.memo());
+        };
+    return step.condition() == null || step.op().endsWith("check")
+        ? op
+        : op.onlyIf(condition(step));
+  }
+
+  private static Condition condition(Step step) {
+    return switch (step.condition()) {
+      case "absent" -> Condition.ABSENT;
+      case "present" -> Condition.PRESENT;
+      case "counter" -> Condition.equalTo(Long.parseLong(step.operand()));
+      case "version" -> Condition.version(Timestamp.parse(step.operand()));
+      default -> Condition.equalTo(step.operand());
+    };
+  }
+
+  private static Map<String, ?> read(LedgerlineClient client, Request request) {
+    List<Read<?>> reads = new ArrayList<>();
+    for (Step step : request.reads()) {
+      reads.add(
+          switch (step.op()) {
+            case "kv.get" -> SEATS.get(step.partition(), step.key());
+            case "doc.get" -> ORDERS.get(step.partition(), step.key());
+            default -> PAYMENTS.balance(step.account());
+          });
+    }
+    Reader reader =
+        request.snapshot() == null ? client : client.at(Timestamp.parse(request.snapshot()));
+    Results results = reader.readAll(reads);
+    return Map.of(
+        "snapshot",
+        results.snapshot().toString(),
+        "results",
+        reads.stream().map(read -> shown(results.get(read))).toList());
+  }
+
+  private static Object shown(Object found) {
+    if (found instanceof Optional<?> optional) {
+      return optional.map(Driver::shown).orElse(null);
+    } else if (found instanceof OptionalLong balance) {
+      return balance.isPresent() ? Long.toString(balance.getAsLong()) : null;
+    } else if (found instanceof Entry entry) {
+      return Stream.of(
+              entry.transaction(),
+              entry.timestamp(),
+              entry.amount(),
+              entry.counterparty(),
+              entry.memo().orElseThrow())
+          .map(Object::toString)
+          .toList();
+    }
+    Item<?> item = (Item<?>) found;
+    Map<String, Object> shown =
+        new HashMap<>(Map.of("key", item.key(), "version", item.version().toString()));
+    if (item.value() instanceof Value.Counter counter) {
+      shown.put("counter", Long.toString(counter.count()));
+    } else if (item.value() instanceof Value.Text text) {
+      shown.put("text", text.text());
+    } else {
+      shown.put("body", item.value());
+    }
+    return shown;
+  }
+
+  private static Map<String, ?> scan(LedgerlineClient client, Step step, List<Op> meanwhile)
+      throws OutcomeUnknownException {
+    Scan<?> scan =
+        switch (step.op()) {
+          case "kv.scan" -> SEATS.scan(step.partition());
+          case "doc.scan" -> ORDERS.scan(step.partition(), step.where());
+          default -> PAYMENTS.entries(step.account());
+        };
+    Stream<?> items = client.scan(scan.limit(step.limit()));
+    commitOnce(client, meanwhile);
+    return Map.of("results", items.map(Driver::shown).toList());
+  }
+
+  private static Map<String, ?> count(LedgerlineClient client, Request request, List<Op> meanwhile)
+      throws OutcomeUnknownException {
+    Transaction.Body<Long, OutcomeUnknownException> body =
+        transaction -> {
+          String text =
+              transaction
+                  .read(ORDERS.get(request.partition(), request.key()))
+                  .orElseThrow()
+                  .value();
+          // Gson cannot read a number of thousands of digits, so the text is edited in place.
+          MatchResult found =
+              Pattern.compile("(?<=\"count\":)[0-9]+")
+                  .matcher(text)
+                  .results()
+                  .findFirst()
+                  .orElseThrow();
+          long count = Long.parseLong(found.group()) + 1;
+          if (count > request.most()) {
+            throw new IllegalStateException("sold out");
+          }
+          String edited = text.substring(0, found.start()) + count + text.substring(found.end());
+          transaction.write(ORDERS.put(request.partition(), request.key(), edited));
+          commitOnce(client, meanwhile);
+          return count;
+        };
+    Map<String, Object> said = new HashMap<>(Map.of("outcome", "committed"));
+    said.put(
+        "value",
+        request.id() == null
+            ? client.transact(body)
+            : client.transact(request.id(), body).orElse(null));
+    return said;
+  }
+
+  private static void commitOnce(LedgerlineClient client, List<Op> ops)
+      throws OutcomeUnknownException {
+    if (!ops.isEmpty()) {
+      client.commit(ops);
+      ops.clear();
+    }
+  }
+
+  private static final class Sale {
+    private final LedgerlineClient client;
+    private final Request request;
+    private final long endMs;
+    private final LongAdder committed = new LongAdder();
+    private final Queue<Map<String, ?>> failures = new ConcurrentLinkedQueue<>();
+    private final Semaphore finished = new Semaphore(0);
+
+    Sale(LedgerlineClient client, Request request) {
+      this.client = client;
+      this.request = request;
+      endMs = System.currentTimeMillis() + request.forMs();
+    }
+
+    Map<String, ?> run() {
+      IntStream.range(0, request.callers()).forEach(caller -> buy(caller, 0));
+      finished.acquireUninterruptibly(request.callers());
+      return Map.of("committed", committed.sum(), "failures", failures);
+    }
+
+    private void buy(int caller, int n) {
+      if (System.currentTimeMillis() >= endMs) {
+        finished.release();
+        return;
+      }
+      ThreadLocalRandom random = ThreadLocalRandom.current();
+      String event = request.sale() + "/event-" + (int) (64 * Math.pow(random.nextDouble(), 3));
+      String buyer = request.sale() + "/buyer-" + random.nextInt(1000);
+      String order = caller + "-" + n;
+      String body = GSON.toJson(Map.of("event", event, "total", 4500));
+      List<Op> checkout =
+          List.of(
+              SEATS.put(event, order, buyer).onlyIf(Condition.ABSENT),
+              PAYMENTS.transfer(buyer, event, 4500),
+              ORDERS.put(buyer, order, body).onlyIf(Condition.ABSENT));
+      var unused =
+          client
+              .commitAsync(checkout)
+              .whenComplete(
+                  (done, failure) -> {
+                    if (failure == null) {
+                      committed.increment();
+                    } else {
+                      failures.add(failure(failure.getCause()));
+                    }
+                    buy(caller, n + 1);
+                  });
+    }
+  }
+}

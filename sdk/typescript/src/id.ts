@@ -1,0 +1,42 @@
+import { parse, stringify, v7, validate } from "uuid";
+
+/** A transaction's id: a UUIDv7. */
+export class Id {
+  #hash: bigint | undefined;
+
+  private constructor(readonly bytes: Buffer) {}
+
+  static generate(): Id {
+    return new Id(v7(undefined, Buffer.allocUnsafe(16)));
+  }
+
+  static parse(text: string): Id {
+    if (!validate(text)) throw new TypeError(`${text} is not a transaction id`);
+    return new Id(Buffer.from(parse(text)));
+  }
+
+  equals(bytes: Uint8Array): boolean {
+    return this.bytes.equals(bytes);
+  }
+
+  /** The position of its decision group, among so many. */
+  groupAmong(count: number): number {
+    this.#hash ??= xxh3(this.bytes);
+    return Number(this.#hash % BigInt(count));
+  }
+
+  toString(): string {
+    return stringify(this.bytes);
+  }
+}
+
+/** XXH3-64 for 16 bytes, which is not worth a compiled dependency. */
+function xxh3(bytes: Buffer): bigint {
+  const low = bytes.readBigUInt64LE(0) ^ 0x6782737bea4239b9n;
+  const lowSwapped = bytes.readBigUInt64BE(0) ^ 0xb93942ea7b738267n;
+  const high = bytes.readBigUInt64LE(8) ^ 0xaf56bc3b0996523an;
+  const product = low * high;
+  const sum = BigInt.asUintN(64, 16n + lowSwapped + high + (product ^ (product >> 64n)));
+  const mixed = BigInt.asUintN(64, (sum ^ (sum >> 37n)) * 0x165667919e3779f9n);
+  return mixed ^ (mixed >> 32n);
+}

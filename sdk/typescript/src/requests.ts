@@ -1,0 +1,96 @@
+/** What each kind of request makes of how its call ended. */
+
+import { Call, type Ending } from "./call.js";
+import type { Dispatcher } from "./dispatcher.js";
+import type { Id } from "./id.js";
+import {
+  abortedError,
+  type Committed,
+  OutcomeUnknownError,
+  rejectedError,
+  timestampOf,
+  UnavailableError,
+} from "./outcome.js";
+import * as pb from "./schema.js";
+
+export interface CallOptions {
+  /** Ends the wait. A commit that has been sent by then throws an `OutcomeUnknownError`. */
+  signal?: AbortSignal;
+  /** Resends included. The default is the client's. */
+  timeoutMs?: number;
+}
+
+const [COMMIT, READ] = [pb.CommitRequest.create(), pb.ReadRequest.create()];
+
+/** Makes requests that share a timeout and a signal. */
+export class Requests {
+  constructor(
+    readonly dispatcher: Dispatcher,
+    readonly timeoutMs: number,
+    readonly signal: AbortSignal | undefined,
+  ) {
+    if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) {
+      throw new RangeError("timeoutMs must be a positive number");
+    }
+  }
+
+  deadline(): number {
+    return performance.now() + this.timeoutMs;
+  }
+
+  async commit(
+    content: Partial<pb.CommitRequest>,
+    savedId: Id | undefined,
+    deadline: number = this.deadline(),
+  ): Promise<Committed> {
+    const id = savedId ?? this.dispatcher.routes.newId();
+    const value = { ...COMMIT, ...content, id: id.bytes };
+    const call = new Call({ $case: "commit", value }, id, deadline);
+    const ending = await this.dispatcher.send(call, this.signal);
+    if (ending.response?.$case === "rejected") {
+      // A rejection speaks only of the send that it answers. An earlier one, ours or the caller's,
+      // may have committed before the id, the snapshot or the token expired. But if other content
+      // has the id, none of them can.
+      const error = rejectedError(ending.response.value);
+      const hasExpired = error.kind === "id_expired" || error.kind === "snapshot_expired";
+      if (error.kind === "id_reused" || (ending.sends <= 1 && !(savedId && hasExpired)))
+        throw error;
+    } else if (ending.sends === 0 && !savedId) {
+      throw new UnavailableError(ending.cause);
+    }
+    return outcomeOf(id.toString(), ending);
+  }
+
+  async ask($case: "lookup" | "resolve", id: Id): Promise<Committed> {
+    const call = new Call(
+      { $case, value: pb.IdRequest.create({ id: id.bytes }) },
+      id,
+      this.deadline(),
+    );
+    return outcomeOf(id.toString(), await this.dispatcher.send(call, this.signal));
+  }
+
+  async read(reads: pb.Read[], snapshot: bigint | undefined): Promise<pb.ReadResponse> {
+    const call = new Call(
+      { $case: "read", value: { ...READ, reads, snapshot } },
+      undefined,
+      this.deadline(),
+    );
+    const { response, cause } = await this.dispatcher.send(call, this.signal);
+    if (response?.$case === "rejected") throw rejectedError(response.value);
+    if (response?.$case !== "read") throw new UnavailableError(cause);
+    return response.value;
+  }
+}
+
+/** Takes everything but a commit or an abort for "unknown". */
+function outcomeOf(id: string, { response, cause }: Ending): Committed {
+  if (response?.$case === "rejected") {
+    const refusal = rejectedError(response.value);
+    throw new OutcomeUnknownError(id, refusal.message, refusal);
+  }
+  const kind = response?.$case === "outcome" ? response.value.kind : undefined;
+  if (kind?.$case === "committed") return { id, timestamp: timestampOf(kind.value) };
+  if (kind?.$case === "aborted") throw abortedError(id, kind.value);
+  throw new OutcomeUnknownError(id, kind?.value ?? cause);
+}

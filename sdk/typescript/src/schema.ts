@@ -1,0 +1,1 @@
+export * from "./generated/ledgerline/v1/ledgerline.js";

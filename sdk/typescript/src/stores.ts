@@ -1,0 +1,270 @@
+/** Descriptions of operations and reads. Nothing here talks to a cluster. */
+
+import { stringify as uuidText } from "uuid";
+import { type Json, parseJson, stringifyJson } from "./json.js";
+import { only } from "./options.js";
+import { parseTimestamp, type Timestamp, timestampOf, UnavailableError } from "./outcome.js";
+import * as pb from "./schema.js";
+
+/** One operation of a transaction. Any that the schema has will do. */
+export type Op = pb.Op;
+
+/** A question whose answer is a `T`. */
+export interface Read<T> {
+  readonly message: pb.Read;
+  decode(answer: pb.Answer): T;
+}
+
+/** A read of the first page, which also says how to go on. */
+export interface Scan<T> extends Read<Page<T>> {
+  after(next: string): Scan<T>;
+}
+
+/** A short or empty page may still have a `next`. The last has none. */
+export interface Page<T> {
+  items: T[];
+  next: string | undefined;
+}
+
+/** A key, its value or document, and the commit that last changed it. */
+export interface Item<T> {
+  key: string;
+  value: T;
+  version: Timestamp;
+}
+
+/** One line of an account's history. A debit's amount is negative. */
+export interface Entry extends Omit<pb.Entry, "transaction" | "timestamp"> {
+  transaction: string;
+  timestamp: Timestamp;
+}
+
+/** A `number` must be a safe integer. Answers are always a `bigint`. */
+export type Int64 = bigint | number;
+
+export type Condition<T> = "absent" | "present" | { equals: T } | { version: Timestamp };
+
+export interface Conditional<T> {
+  /** Unless this holds, the transaction is aborted with `condition_failed`. */
+  if?: Condition<T>;
+}
+
+export interface ScanOptions {
+  after?: string;
+  /** The most items in one page. The default is 100. */
+  limit?: number;
+}
+
+type KvValue = string | Int64;
+
+/** A key-value store: strings and bounded counters, ordered by key within a partition. */
+export class Kv {
+  constructor(readonly name: string) {}
+
+  put(partition: string, key: string, value: string, options: Conditional<KvValue> = {}): Op {
+    return this.#op(partition, key, { $case: "put", value }, only(options, "if").if);
+  }
+
+  delete(partition: string, key: string, options: Conditional<KvValue> = {}): Op {
+    return this.#op(partition, key, { $case: "delete", value: {} }, only(options, "if").if);
+  }
+
+  /** Changes nothing: the operation is its condition. */
+  check(partition: string, key: string, condition: Condition<KvValue>): Op {
+    return this.#op(partition, key, { $case: "check", value: {} }, condition);
+  }
+
+  /** Adds to a counter, within inclusive bounds on the result. A missing key counts as 0. */
+  add(
+    partition: string,
+    key: string,
+    delta: Int64,
+    options: Conditional<KvValue> & { min?: Int64; max?: Int64 } = {},
+  ): Op {
+    only(options, "min", "max", "if");
+    const [min, max] = [options.min, options.max].map((it) => (it === undefined ? it : int64(it)));
+    const value = { delta: int64(delta), min, max };
+    return this.#op(partition, key, { $case: "add", value }, options.if);
+  }
+
+  get(partition: string, key: string): Read<Item<string | bigint> | undefined> {
+    return {
+      message: { store: this.name, query: { $case: "kvGet", value: { partition, key } } },
+      decode: (answer) => ifPresent(key, expect(answer, "kvGet"), kvItem),
+    };
+  }
+
+  scan(partition: string, options: ScanOptions = {}): Scan<Item<string | bigint>> {
+    const value = pb.Scan.create({ partition, ...only(options, "after", "limit") });
+    return {
+      message: { store: this.name, query: { $case: "kvScan", value } },
+      decode: (answer) => pageOf(expect(answer, "kvScan"), kvItem),
+      after: (after) => this.scan(partition, { ...options, after }),
+    };
+  }
+
+  #op(partition: string, key: string, change: pb.KvOp["change"], given?: Condition<KvValue>): Op {
+    const condition = conditionOf(given, (it) =>
+      typeof it === "string"
+        ? { $case: "text", value: it }
+        : { $case: "counter", value: int64(it) },
+    );
+    return {
+      store: this.name,
+      action: { $case: "kv", value: { partition, key, condition, change } },
+    };
+  }
+}
+
+/** A ledger: accounts, and transfers that never change once made. */
+export class Ledger {
+  constructor(readonly name: string) {}
+
+  /** Fails if the account exists. Money enters from accounts that may overdraw. */
+  open(account: string, options: { overdraft?: boolean } = {}): Op {
+    const value = pb.LedgerOpen.create({ account, ...only(options, "overdraft") });
+    return { store: this.name, action: { $case: "open", value } };
+  }
+
+  transfer(from: string, to: string, amount: Int64, options: { memo?: string } = {}): Op {
+    const value = pb.LedgerTransfer.create({
+      from,
+      to,
+      amount: int64(amount),
+      ...only(options, "memo"),
+    });
+    return { store: this.name, action: { $case: "transfer", value } };
+  }
+
+  /** The answer is `undefined` for an account that was never opened. */
+  balance(account: string): Read<bigint | undefined> {
+    return {
+      message: { store: this.name, query: { $case: "balance", value: account } },
+      decode: (answer) => expect(answer, "balance").balance,
+    };
+  }
+
+  /** The account's history, oldest first. */
+  entries(account: string, options: ScanOptions = {}): Scan<Entry> {
+    const value = pb.Entries.create({ account, ...only(options, "after", "limit") });
+    return {
+      message: { store: this.name, query: { $case: "entries", value } },
+      decode: (answer) => pageOf(expect(answer, "entries"), entryOf),
+      after: (after) => this.entries(account, { ...options, after }),
+    };
+  }
+}
+
+/**
+ * A document store: JSON bodies, ordered by key within a partition. `T` is what you know the bodies
+ * to be, and is not checked. `parseJson` says what becomes of their numbers.
+ */
+export class Documents<T = Json> {
+  constructor(readonly name: string) {}
+
+  put(partition: string, key: string, body: T, options: Conditional<T> = {}): Op {
+    const value = stringifyJson(body);
+    return this.#op(partition, key, { $case: "put", value }, only(options, "if").if);
+  }
+
+  /** Applies an RFC 7396 merge patch. Patching a missing document creates it. */
+  patch(partition: string, key: string, patch: Json, options: Conditional<T> = {}): Op {
+    const value = stringifyJson(patch);
+    return this.#op(partition, key, { $case: "patch", value }, only(options, "if").if);
+  }
+
+  delete(partition: string, key: string, options: Conditional<T> = {}): Op {
+    return this.#op(partition, key, { $case: "delete", value: {} }, only(options, "if").if);
+  }
+
+  /** Changes nothing: the operation is its condition. */
+  check(partition: string, key: string, condition: Condition<T>): Op {
+    return this.#op(partition, key, { $case: "check", value: {} }, condition);
+  }
+
+  get(partition: string, key: string): Read<Item<T> | undefined> {
+    return {
+      message: { store: this.name, query: { $case: "docGet", value: { partition, key } } },
+      decode: (answer) => ifPresent(key, expect(answer, "docGet"), documentItem<T>),
+    };
+  }
+
+  /** A document matches `where` if each of those top-level fields is equal in it. */
+  scan(
+    partition: string,
+    options: ScanOptions & { where?: Record<string, Json> } = {},
+  ): Scan<Item<T>> {
+    const where = options.where && stringifyJson(options.where);
+    const value = pb.DocScan.create({
+      partition,
+      ...only(options, "after", "limit", "where"),
+      where,
+    });
+    return {
+      message: { store: this.name, query: { $case: "docScan", value } },
+      decode: (answer) => pageOf(expect(answer, "docScan"), documentItem<T>),
+      after: (after) => this.scan(partition, { ...options, after }),
+    };
+  }
+
+  #op(partition: string, key: string, change: pb.DocOp["change"], given?: Condition<T>): Op {
+    const condition = conditionOf(given, (it) => ({ $case: "text", value: stringifyJson(it) }));
+    return {
+      store: this.name,
+      action: { $case: "doc", value: { partition, key, condition, change } },
+    };
+  }
+}
+
+function int64(value: Int64): bigint {
+  if (
+    typeof value === "bigint" ? BigInt.asIntN(64, value) !== value : !Number.isSafeInteger(value)
+  ) {
+    throw new RangeError(`${value} is neither a safe integer nor a bigint of 64 bits`);
+  }
+  return BigInt(value);
+}
+
+function conditionOf<T>(
+  given: Condition<T> | undefined,
+  encode: (value: T) => pb.Value["kind"],
+): pb.Condition | undefined {
+  if (given === undefined) return undefined;
+  if (given === "absent" || given === "present") return { kind: { $case: given, value: {} } };
+  if ("equals" in given) {
+    return { kind: { $case: "equals", value: { kind: encode(only(given, "equals").equals) } } };
+  }
+  return { kind: { $case: "version", value: parseTimestamp(only(given, "version").version) } };
+}
+
+type Answers = { [Kind in NonNullable<pb.Answer["kind"]> as Kind["$case"]]: Kind["value"] };
+
+function expect<Case extends keyof Answers>({ kind }: pb.Answer, wanted: Case): Answers[Case] {
+  if (kind?.$case !== wanted) throw new UnavailableError("an answer was about another read");
+  return kind.value as Answers[Case];
+}
+
+function ifPresent<T>(key: string, item: pb.Item, convert: (item: pb.Item) => T): T | undefined {
+  return item.value && convert({ ...item, key });
+}
+
+function pageOf<M, T>(page: { items: M[]; next?: string }, convert: (item: M) => T): Page<T> {
+  return { items: page.items.map(convert), next: page.next };
+}
+
+function kvItem({ key, value, version }: pb.Item): Item<string | bigint> {
+  return { key, value: value?.kind?.value ?? "", version: timestampOf(version) };
+}
+
+function documentItem<T>(message: pb.Item): Item<T> {
+  const item = kvItem(message);
+  return { ...item, value: parseJson(String(item.value)) as T };
+}
+
+function entryOf(entry: pb.Entry): Entry {
+  return {
+    ...entry,
+    transaction: uuidText(entry.transaction),
+    timestamp: timestampOf(entry.timestamp),
+  };
+}

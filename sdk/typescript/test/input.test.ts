@@ -1,0 +1,48 @@
+/** Mistakes that only JavaScript lets a caller make. The conformance suite has everything else. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { test } from "node:test";
+import { Client, Documents, ExactNumber, Kv, Ledger, parseJson } from "../src/index.js";
+
+const [seats, payments, orders] = [
+  new Kv("seats"),
+  new Ledger("payments"),
+  new Documents("orders"),
+];
+
+test("an amount that may have been rounded, or has over 64 bits, is refused", () => {
+  for (const amount of [2 ** 53, 0.5, Number.NaN, 2n ** 63n, "5" as never]) {
+    assert.throws(() => payments.transfer("a", "b", amount), RangeError);
+  }
+});
+
+test("a misplaced condition is refused, and not dropped", () => {
+  for (const options of ["absent", { iff: "absent" }, { if: "abesnt" }, { if: { equal: "a" } }]) {
+    assert.throws(() => seats.put("p", "k", "v", options as never), TypeError);
+  }
+});
+
+test("a number is not written as null, which in a patch would delete its field", () => {
+  assert.throws(() => orders.patch("p", "k", { total: Number.NaN }), RangeError);
+  assert.throws(() => new ExactNumber('1,"admin":true'), SyntaxError);
+});
+
+test("a document's numbers are ordinary wherever that loses nothing", () => {
+  const expected = [1, 0.5, 2n ** 53n, new ExactNumber("19.90")];
+  assert.deepEqual(parseJson("[1,0.5,9007199254740992,19.90]"), expected);
+});
+
+test("a misplaced id and half a surrogate pair are refused before anything is sent", async () => {
+  const server = createServer((socket) => socket.destroy())
+    .listen(0, "127.0.0.1")
+    .unref();
+  await once(server, "listening");
+  const client = new Client({ urls: `127.0.0.1:${(server.address() as AddressInfo).port}` });
+  client.close();
+  const put = seats.put("p", "k", "v");
+  await assert.rejects(client.commit([put], client.newId() as never), TypeError);
+  await assert.rejects(client.commit([seats.put("p", "\ud83c", "v")]), { kind: "invalid" });
+  await assert.rejects(client.commit([put]), { name: "UnavailableError" });
+});
