@@ -7,6 +7,8 @@ Trying other file systems found one more. On those that report no size (ramfs, t
 Calling every read a miss would have been simpler, but a caller that keeps no blocks would repeat its lookup for ever. The same would happen where reads do not fill the page cache,
 so a file that is not cached just after a read goes back to waiting. That case has a unit test, and has not been tried on ZFS.
 
+The script cannot tell a read of a cached block from one that waits, so it still counts some, and passes because of the warning.
+
 A size of zero counts as unlimited. The start warns of a file system that does not last, and refuses limits on threads and on a file's size, which would otherwise end the node at some later merge (`crates/server/src/container.rs`).
 Refusing overlayfs and tmpfs was rejected: `dev` and `demo` must run there.
 

@@ -17,12 +17,14 @@ While the node is 50 ms behind, connections from an address that has stalled are
 | A fixed share for each address | An honest pool, or a proxy, opens hundreds of connections from one. |
 | Always displacing, flood or not | A pool of over 512 would close its own handshakes within milliseconds. |
 
-**Measured** with `testing/defects/stalled-handshakes-delay-newcomers.py`: one run of a debug build, with the cluster and the strangers on three cores. These are the slowest callers beside 10,000 strangers.
+**Measured** with `testing/defects/stalled-handshakes-delay-newcomers.py`: one run of each debug build, with the cluster and the strangers on three cores. These are the slowest callers beside 10,000 strangers.
 
 | strangers' addresses | 1 | 250 | 10,000 |
 |---|---|---|---|
-| left closed | 0.09 s | 0.16 s | 0.05 s |
-| opened again at once | 0.07 s | 0.10 s | 0.11 s |
+| left closed, before | 4.21 s | 2.22 s | 4.23 s |
+| left closed, now | 0.09 s | 0.16 s | 0.05 s |
+| opened again at once, before | 9.20 s | no answer | 11.20 s |
+| opened again at once, now | 0.07 s | 0.10 s | 0.11 s |
 
 **Tests.** `connections::strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer`, unchanged, and those in `crowd.rs`.
 

@@ -76,6 +76,7 @@ pub struct RealFile {
 /// Finds out what the page cache has, on a file system that has no reads without waiting, such as overlayfs.
 #[derive(Default)]
 struct Residence {
+    /// Since the last read.
     has_missed: AtomicBool,
     /// Some, such as ZFS, keep their cache elsewhere. Every read would miss for ever, so it waits instead.
     is_unknown: AtomicBool,
@@ -91,7 +92,7 @@ impl Residence {
 
     /// What has just been read must be in the cache, if the answers are of any use.
     fn note_read(&self, file: &fs::File, offset: u64, bytes: usize) {
-        if self.has_missed.load(Relaxed) {
+        if self.has_missed.swap(false, Relaxed) {
             self.is_unknown.store(!os::is_cached(file, offset, bytes).unwrap_or(false), Relaxed);
         }
     }
