@@ -20,5 +20,8 @@ One test walks the list of routes.
 **A wrong guess.** `{"equals": "5"}` looked like one more number to accept as a string. But it already means the *string* 5, and ids are bound
 to a digest of the content, so its meaning cannot change. Hence `equals_counter`.
 
+**Another.** We first ended a stream for an unknown field beside its `calls`. Two reproductions of older bugs pad their messages so, which the
+released documents allowed. Such a field belongs to no request, so it is skipped, and `Calls` must never gain one that changes what a call means.
+
 **The queue.** The documents advised resuming a scan after the last key taken. With 64 writers that missed 105 and 267 of 20,000 items, because a
 key is chosen before its commit is ordered. The guide now has two recipes, and a test runs each of its recipes from many threads.

@@ -33,9 +33,9 @@ pub fn decode_request<M: Message + Default>(bytes: impl Buf) -> Result<M, Invali
 }
 
 /// One message of a stream. A call with an unknown field loses its request, so it alone is rejected.
+/// One beside the calls is skipped: it is part of no request, and there is no tag to reject it under.
 pub fn decode_calls(bytes: Bytes) -> Result<Vec<Call>, Invalid> {
     #[derive(Message)]
-    #[prost(prost_path = "crate::inline")]
     struct Apart {
         #[prost(bytes = "bytes", repeated, tag = "1")]
         calls: Vec<Bytes>,
@@ -45,7 +45,7 @@ pub fn decode_calls(bytes: Bytes) -> Result<Vec<Call>, Invalid> {
     };
     match decode_request(bytes.clone()) {
         Ok(pb::Calls { calls }) => Ok(calls),
-        Err(_) => decode_request::<Apart>(bytes)?.calls.into_iter().map(alone).collect(),
+        Err(_) => decode::<Apart>(bytes)?.calls.into_iter().map(alone).collect(),
     }
 }
 

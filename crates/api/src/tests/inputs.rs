@@ -181,8 +181,8 @@ async fn a_server_rejects_an_unknown_protobuf_field_and_a_client_skips_it() {
     let calls = pb::Calls { calls: vec![call.clone()] }.encode_to_vec();
     let mixed = with_field(calls.clone(), 1, [&call.encode_to_vec()[..], &UNKNOWN_FIELD].concat());
     let emptied = Call { request: None, ..call.clone() };
-    assert_eq!(codec::decode_calls(mixed.into()), Ok(vec![call, emptied]));
-    assert!(codec::decode_calls([&calls[..], &UNKNOWN_FIELD].concat().into()).is_err());
+    assert_eq!(codec::decode_calls(mixed.into()), Ok(vec![call.clone(), emptied]));
+    assert_eq!(codec::decode_calls([&calls[..], &UNKNOWN_FIELD].concat().into()), Ok(vec![call]));
 }
 
 #[test]

@@ -143,7 +143,7 @@ fn the_demo_kills_a_leader_passes_its_audit_and_leaves_nothing_behind() {
 
 #[test]
 fn many_small_clients_and_impolite_ones_pass_the_audit() {
-    for manners in ["window", "retry", "http"] {
+    for manners in ["window", "retry", "http", "batch"] {
         let callers = ["--clients", "3", "--manners", manners];
         let report = bench(&[&[SMOKE, "--shape", "small"], &callers[..]].concat());
         assert!(number(&report["phases"][1]["bought_per_s"]) > 0.0);

@@ -133,9 +133,12 @@ async fn streams_that_last_keep_nothing_of_their_largest_messages() {
     let cluster = Cluster::small().await;
     let node = cluster.group("catalog").members[0];
     cluster.commit(vec![seats().put("large", "1", "x".repeat(250_000)).into()]).await;
-    let reads = ReadRequest { snapshot: None, reads: vec![seats().get("large", "1"); 15] };
+    let reads = ReadRequest { snapshot: None, reads: vec![seats().get("large", "1"); 14] };
     let mut read = pb::ReadRequest::from(reads).encode_to_vec();
-    prost::encoding::bytes::encode(15, &vec![0; 4_000_000], &mut read);
+    // The fifteenth read names its store twice, and the last name counts.
+    let padding = pb::Read { store: "x".repeat(4_000_000).into(), query: None }.encode_to_vec();
+    let last = [padding, pb::Read::from(seats().get("large", "1")).encode_to_vec()].concat();
+    prost::encoding::bytes::encode(2, &last, &mut read);
     let call = Call { tag: 1, timeout_ms: 60_000, request: Some(Encoded::Read(read.into())) };
     let channel = Channel::from_shared(cluster.url(node)).unwrap().connect().await.unwrap();
     let (before, mut streams) = (peak_mib(&cluster, node), Vec::new());
