@@ -44,7 +44,7 @@ pub struct Batch<'a> {
 #[derive(Serialize, ToSchema)]
 pub struct BatchResults {
     results: Vec<BatchResult>,
-    /// How many transactions the client should have unanswered. It should keep any others waiting.
+    /// The most transactions that the next batch should have.
     window: usize,
 }
 

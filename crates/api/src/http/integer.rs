@@ -3,7 +3,7 @@
 //! JavaScript, `jq` and Go's untyped decoder round a number beyond 2^53. So a request may spell any such
 //! integer as a string, and an answer has the string beside the number.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use serde::de::{Deserialize, Deserializer, Error, Unexpected, Visitor};
 use serde::{Serialize, Serializer};
@@ -64,4 +64,9 @@ impl PartialSchema for Integer {
     }
 }
 
-impl ToSchema for Integer {}
+impl ToSchema for Integer {
+    /// Java has its own `Integer`.
+    fn name() -> Cow<'static, str> {
+        "WholeNumber".into()
+    }
+}

@@ -7,6 +7,7 @@ mod integer;
 mod metrics;
 mod openapi;
 mod operate;
+mod portable;
 mod problem;
 pub(crate) mod requests;
 pub(crate) mod responses;

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use utoipa::{IntoParams, OpenApi};
 
-use super::{batch, metrics, operate, problem, tokens};
+use super::{batch, metrics, operate, portable, problem, tokens};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -69,8 +69,15 @@ pub fn document() -> Value {
     document["security"] = json!([{"token": []}, {}]);
     for (path, methods) in members(&mut document["paths"]) {
         let calls = members(methods).filter(|_| path.starts_with("/v1/"));
-        calls.for_each(|(_, call)| add_problems(path, &mut call["responses"]));
+        for (_, call) in calls {
+            add_problems(path, &mut call["responses"]);
+            // A tag is the handler's module, and generators name a class after it.
+            if matches!(call["tags"][0].as_str(), Some("super" | "batch")) {
+                call["tags"] = json!(["data"]);
+            }
+        }
     }
+    portable::respell(&mut document);
     document
 }
 
@@ -139,7 +146,7 @@ pub mod schemas {
 
     /// Opaque. Timestamps sort, as text, in commit order.
     #[derive(ToSchema)]
-    #[schema(pattern = "^[0-9a-fA-F]{16}$")]
+    #[schema(example = "0000010000000007")]
     pub struct Timestamp(String);
 
     /// How long the request may take. 5,000 if it is not given.

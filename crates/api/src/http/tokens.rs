@@ -32,12 +32,19 @@ pub struct Created {
     token: String,
 }
 
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only describes a `Grant`")]
+struct NewToken {
+    app: String,
+    permissions: Vec<String>,
+}
+
 /// Create a token
 ///
 /// `app` names the application, whose tokens share its transaction ids. `permissions` are any of
 /// `read:STORE`, `write:STORE`, `overdraft:STORE`, `metrics`, `monitor` and `admin`.
 #[utoipa::path(post, path = "/v1/tokens",
-    request_body(content = Object, example = json!({"app": "shop", "permissions": ["read:seats"]})),
+    request_body(content = NewToken, example = json!({"app": "shop", "permissions": ["read:seats"]})),
     responses((status = 200, description = "It works at every coordinator.", body = Created)),
 )]
 pub async fn create(
