@@ -18,7 +18,8 @@ The kind is any file that a running node needs again, and that is removed or rep
 **Traps.** A directory that was only moved away can be moved back, with a stale witness whose times look right, so the old file is emptied first. And a copy that was found at the start must not be written again, or it would pass for an original.
 
 **One directory.** The witness fell back through four places, which differ between a login, `sudo` and `cron`, and a stale one in any of them could speak for an old disk. The data directory now records the place.
-While the witnesses are there, a start without `LEDGERLINE_RUNTIME_DIR` follows the record, and one that names another is refused. The record is in a subdirectory, because several tools take every entry of a data directory for one.
+While the witnesses are there, a start without `LEDGERLINE_RUNTIME_DIR` follows the record, and one that names another removes them first, or is refused if it cannot.
+The first version always refused. That broke the recorder, which forms a cluster in one runtime directory and then gives each node its own, and would have broken any operator's script that does so. Removing them leaves no stale witness either, so the recorder is unchanged. The record is in a subdirectory, because several tools take every entry of a data directory for one.
 It goes when a disk is wiped, and a user who cannot read the old place is not refused. Only the other replicas' marks cover those cases, as before.
 
 Tests: `removed_files.rs` on real processes, and `scrub::a_deleted_log_and_identity_are_written_again_without_waiting_for_their_turn`. All five failed before the fix.

@@ -1,6 +1,5 @@
 //! Files and directories that a node needs again are removed or replaced while it runs.
 
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::{fs, os::unix::fs::FileExt};
@@ -79,7 +78,7 @@ async fn a_restart_is_no_reboot_though_the_runtime_directory_was_deleted_under_t
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_keeps_to_its_runtime_directory_for_as_long_as_its_witnesses_are_there() {
+async fn a_node_keeps_to_its_runtime_directory_or_leaves_no_witness_there() {
     let cluster = Cluster::small().await;
     let node = replica_that_must_not_reboot(&cluster).await;
     cluster.kill(node);
@@ -89,20 +88,16 @@ async fn a_node_keeps_to_its_runtime_directory_for_as_long_as_its_witnesses_are_
         ByHand::start(&cluster, node, &mut command)
     };
 
-    let mut refused = start_with("LEDGERLINE_RUNTIME_DIR");
-    assert!(!eventually("a refusal", async || refused.0.try_wait().unwrap()).await.success());
-    let mut complaint = String::new();
-    refused.0.stderr.take().unwrap().read_to_string(&mut complaint).unwrap();
-    assert!(complaint.contains(&format!("are in {:?}", witnesses(&cluster))), "{complaint}");
-
     let from_a_login = start_with("XDG_RUNTIME_DIR");
     assert_eq!(standing_at_start(&cluster, node).await, Standing::Sound);
     drop(from_a_login);
 
-    fs::remove_file(witnesses(&cluster).join(format!("{}.seats-0", cluster.name(node)))).unwrap();
+    let former = witnesses(&cluster).join(format!("{}.seats-0", cluster.name(node)));
+    assert!(former.exists());
     let _moved = start_with("LEDGERLINE_RUNTIME_DIR");
     let standing = standing_at_start(&cluster, node).await;
     assert!(matches!(standing, Standing::Suspect { lost: false, .. }), "{standing:?}");
+    assert!(!former.exists(), "it could later speak for an old copy of the disk");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,7 +3,9 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::{io, mem, time::Duration};
+use std::{mem, time::Duration};
+
+use anyhow::Result;
 
 use super::{runtime_directory::RuntimeDirectory, witness::Witness};
 
@@ -17,7 +19,8 @@ pub struct WitnessKeeper {
 }
 
 impl WitnessKeeper {
-    pub fn start(directory: RuntimeDirectory, witnesses: Vec<Arc<Witness>>) -> io::Result<Self> {
+    pub fn start(directory: RuntimeDirectory, witnesses: Vec<Arc<Witness>>) -> Result<Self> {
+        directory.remove_former_witnesses()?;
         witnesses.iter().try_for_each(|witness| witness.erase_if_of_another_boot())?;
         let mut is_failing = false;
         let mut look = move || {

@@ -2,7 +2,7 @@
 //!
 //! A witness that is left behind in one directory, while the node goes on with another, would later
 //! speak for an old copy of the disk. So the data directory records where the witnesses are, and a
-//! node uses no other place for as long as they are there.
+//! node uses no other place until it has removed them from there.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -21,6 +21,8 @@ const RECORD: &str = "runtime/directory";
 pub struct RuntimeDirectory {
     pub path: PathBuf,
     data: PathBuf,
+    /// The node's witnesses in the recorded directory, if that is another.
+    left_behind: Vec<PathBuf>,
 }
 
 impl RuntimeDirectory {
@@ -31,19 +33,33 @@ impl RuntimeDirectory {
         let is_in_use =
             |path: &PathBuf| names.iter().any(|it| witness::is_of_this_boot(&path.join(it)));
         let Some(recorded) = recorded_in(&data).filter(is_in_use) else {
-            return Ok(Self { path: witness_directory(cluster_id)?, data });
+            return Ok(Self {
+                path: witness_directory(cluster_id)?,
+                data,
+                left_behind: Vec::new(),
+            });
         };
         let recorded_base = recorded.ancestors().nth(2).unwrap_or(&recorded);
         let path = under(&named(VARIABLE).unwrap_or(recorded_base.into()), cluster_id)?;
-        ensure!(
-            path.canonicalize().ok() == Some(recorded.canonicalize()?),
-            "its witnesses are in {recorded:?}, and this start would keep them in {path:?}. Start it \
-             as the same user, with {VARIABLE}={}. Or remove {} from there, which counts as a reboot",
-            recorded_base.display(),
-            names.join(" and ")
-        );
         create(&path)?;
-        Ok(Self { path, data })
+        let has_moved = path.canonicalize()? != recorded.canonicalize()?;
+        let left_behind = names.iter().filter(|_| has_moved).map(|it| recorded.join(it)).collect();
+        Ok(Self { path, data, left_behind })
+    }
+
+    /// Must succeed before any replica writes, since the witnesses in a former place are then stale.
+    pub fn remove_former_witnesses(&self) -> Result<()> {
+        for former in self.left_behind.iter().filter(|it| witness::is_of_this_boot(it)) {
+            fs::remove_file(former).with_context(|| {
+                format!(
+                    "this start keeps its witnesses in {:?}, and cannot remove {former:?}. Remove \
+                     that, or start the node as the same user and with the same {VARIABLE} as before",
+                    self.path
+                )
+            })?;
+            tracing::warn!(?former, "the runtime directory has changed, which counts as a reboot");
+        }
+        Ok(())
     }
 
     /// Writes only if the record differs, and does not wait for room.
