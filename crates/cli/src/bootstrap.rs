@@ -111,7 +111,8 @@ async fn disks(client: &Client) -> Result<Vec<Vec<Disk>>> {
         let status = status.with_context(|| format!("{} at {}", entry.name, entry.api))?;
         for replica in &status.replicas {
             let seat = topology.group(replica.group).members.iter().position(|&m| m == node);
-            disks[usize::from(replica.group.0)][seat.expect("surveyed")] = disk_of(replica);
+            let at = topology.groups().partition_point(|group| group.id < replica.group);
+            disks[at][seat.expect("surveyed")] = disk_of(replica);
         }
     }
     Ok(disks)

@@ -145,7 +145,8 @@ impl View<'_> {
         if let Some((leader, silent)) = self.members(group).roll_call() {
             let silent = Vec::from_iter(silent.iter().map(|&it| &*self.topology.group(it).name));
             let (silent, leader) = (silent.join(" and "), self.name(leader));
-            let serves = |it: &Group| self.status.groups[usize::from(it.id.0)].leader.is_some();
+            let serves =
+                |it: &Group| self.status.of_group(&it.name).is_some_and(|it| it.leader.is_some());
             if group.id == Topology::CATALOG && !self.topology.decision_groups().iter().any(serves)
             {
                 return Some(format!(
@@ -335,7 +336,7 @@ impl View<'_> {
     }
 
     fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaStatus> {
-        let replicas = &self.status.nodes[usize::from(node.0)].status.as_ref()?.replicas;
+        let replicas = &self.status.of_node(self.name(node))?.replicas;
         replicas.iter().find(|replica| replica.group == group.id)
     }
 

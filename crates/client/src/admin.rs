@@ -34,7 +34,7 @@ impl Client {
             {
                 let all =
                     relayed.get_or_init(|| self.status()).await.as_ref().map_err(Error::clone)?;
-                let status = all.nodes.get(usize::from(node.0)).and_then(|it| it.status.clone());
+                let status = all.of_node(&self.topology().node(node).name).cloned();
                 status.ok_or_else(|| Error::unavailable("it did not answer the coordinator"))
             }
             answer => answer,

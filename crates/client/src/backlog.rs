@@ -38,6 +38,12 @@ pub struct Window {
     pub out: usize,
 }
 
+impl<T> Default for Backlog<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<T> Backlog<T> {
     pub fn new() -> Self {
         let (calls, expiries, serial, is_crowd, latest) = Default::default();

@@ -10,7 +10,7 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{GroupId, Topology, limits};
+use ledgerline_model::{ByGroup, GroupId, Topology, limits};
 use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{self as proto, Encoded};
 use slab::Slab;
@@ -82,11 +82,12 @@ struct Driver {
     /// For each link, how many of those count against its window.
     in_window: Vec<usize>,
     /// Indexed by the group whose leader they are for.
-    backlogs: Vec<Backlog<Call>>,
+    backlogs: ByGroup<Backlog<Call>>,
     /// Indexed by link. Questions about ids have their own, so that no crowd of commits delays them.
     repeats: Vec<[Repeats<Call>; 2]>,
     /// Of all the calls: how many each group has, and their size.
-    outstanding: Vec<usize>,
+    outstanding: ByGroup<usize>,
+    decision_groups: Vec<GroupId>,
     bytes: usize,
     serial: u64,
     /// The last sweep found a slow call.
@@ -120,8 +121,9 @@ impl Driver {
             links: topology.coordinators().iter().map(link).collect(),
             flights: Slab::new(),
             in_window: vec![0; topology.coordinators().len()],
-            backlogs: topology.coordinator_groups().iter().map(|_| Backlog::new()).collect(),
-            outstanding: vec![0; topology.coordinator_groups().len()],
+            backlogs: ByGroup::default(),
+            outstanding: ByGroup::default(),
+            decision_groups: topology.decision_groups().iter().map(|group| group.id).collect(),
             repeats: topology
                 .coordinators()
                 .iter()
@@ -176,7 +178,7 @@ impl Driver {
     fn start(&mut self, mut call: Call) {
         self.bytes += call.bytes();
         if let Route::Leader(group) = call.route {
-            self.outstanding[usize::from(group.0)] += 1;
+            self.outstanding[group] += 1;
         }
         if self.bytes > MOST_BYTES {
             call.ending.response = Some(OVERLOADED);
@@ -194,14 +196,14 @@ impl Driver {
                     && let Window { size, out } = self.window_of(group)
                     && (out >= size
                         || call.ending.sends > 0
-                        || !self.backlogs[usize::from(group.0)].is_empty()) =>
+                        || !self.backlogs[group].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
                 let (made, leave_by) = (call.made, call.last_start());
-                self.backlogs[usize::from(group.0)].push(call, made, leave_by);
+                self.backlogs[group].push(call, made, leave_by);
             }
             Route::Leader(group) => {
-                self.backlogs[usize::from(group.0)].note_call(call.made);
+                self.backlogs[group].note_call(call.made);
                 self.send(call);
             }
             Route::Via(_) => self.send(call),
@@ -221,8 +223,9 @@ impl Driver {
     fn send_backlogs(&mut self) {
         let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
-            for group in 0..self.backlogs.len() {
-                let window = self.window_of(GroupId(group as u16));
+            for at in 0..self.decision_groups.len() {
+                let group = self.decision_groups[at];
+                let window = self.window_of(group);
                 if let Some(call) = self.backlogs[group].pop(window, self.now) {
                     if call.caller.is_closed() {
                         self.backlogs[group].note_caller_left();
@@ -300,7 +303,8 @@ impl Driver {
             due.into_iter().for_each(|call| self.send_or_queue(call));
             expired.into_iter().for_each(|call| self.end(call));
         }
-        for group in 0..self.backlogs.len() {
+        for at in 0..self.decision_groups.len() {
+            let group = self.decision_groups[at];
             while let Some(call) = self.backlogs[group].pop_expired(self.now) {
                 self.end(call);
             }
@@ -348,7 +352,7 @@ impl Driver {
     fn end(&mut self, call: Call) {
         self.bytes -= call.bytes();
         if let Route::Leader(group) = call.route {
-            self.outstanding[usize::from(group.0)] -= 1;
+            self.outstanding[group] -= 1;
         }
         let _ = call.caller.send(call.ending);
     }
@@ -468,7 +472,7 @@ mod tests {
                 driver.sweep();
             }
             driver.send_backlogs();
-            driver.outstanding[1] - driver.flights.len()
+            driver.outstanding[GroupId(1)] - driver.flights.len()
         };
         (0..millis).map(&mut millisecond).collect()
     }

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_model::{Group, GroupId, NodeId, Topology};
+use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Topology};
 use tokio::sync::watch;
 
 /// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
@@ -20,8 +20,7 @@ const LAG_MARGIN: u32 = 3;
 /// What the driver tells the callers.
 #[derive(Debug)]
 pub struct Guide {
-    /// Indexed by group.
-    pub leaders: Vec<Option<NodeId>>,
+    pub leaders: ByGroup<Option<NodeId>>,
     /// The decision group for new work.
     pub next: GroupId,
 }
@@ -30,7 +29,7 @@ impl Guide {
     /// Before any coordinator has spoken.
     pub fn new(topology: &Topology) -> Self {
         let next = fastrand::choice(topology.decision_groups()).expect("there is one").id;
-        Self { leaders: vec![None; topology.groups().len()], next }
+        Self { leaders: ByGroup::default(), next }
     }
 }
 
@@ -49,7 +48,7 @@ pub struct Routes {
     trusted: Vec<bool>,
     lags: Vec<u32>,
     /// For the catalog and each decision group.
-    targets: Vec<usize>,
+    targets: ByGroup<usize>,
     /// The decision groups that are fit for new work. There is at least one.
     open: Vec<GroupId>,
     guide: watch::Sender<Guide>,
@@ -59,7 +58,7 @@ impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
         let count = topology.coordinators().len();
         let (views, trusted) = (vec![Vec::new(); count], vec![true; count]);
-        let (lags, targets, open) = (vec![0; count], Vec::new(), Vec::new());
+        let (lags, targets, open) = (vec![0; count], ByGroup::default(), Vec::new());
         let mut routes = Self { topology, views, trusted, lags, targets, open, guide };
         routes.choose();
         routes
@@ -67,7 +66,7 @@ impl Routes {
 
     pub fn target(&self, route: Route) -> usize {
         match route {
-            Route::Leader(group) => self.targets[usize::from(group.0)],
+            Route::Leader(group) => self.targets[group],
             Route::Via(node) => self.position(node),
         }
     }
@@ -93,19 +92,20 @@ impl Routes {
         }
     }
 
-    /// Picks the group for new work. `outstanding` is indexed by group. Those that tie take turns.
-    pub fn steer(&self, outstanding: &[usize]) {
+    /// Picks the group for new work. Those that tie take turns.
+    pub fn steer(&self, outstanding: &ByGroup<usize>) {
         self.guide.send_modify(|guide| {
-            let rank = |&group: &GroupId| (outstanding[usize::from(group.0)], group <= guide.next);
+            let rank = |&group: &GroupId| (outstanding[group], group <= guide.next);
             guide.next = self.open.iter().copied().min_by_key(rank).expect("there is one");
         });
     }
 
     fn choose(&mut self) {
         let groups = self.topology.groups();
-        let leaders: Vec<_> = groups.iter().map(|group| self.most_named(group)).collect();
+        let leaders = ByGroup::from_iter(groups.iter().map(|it| (it.id, self.most_named(it))));
         let on_coordinators = self.topology.coordinator_groups();
-        let targets = on_coordinators.iter().zip(&leaders).map(|(group, leader)| {
+        let targets = on_coordinators.iter().map(|group| {
+            let leader = leaders[group.id];
             let candidates =
                 leader.iter().chain(&*group.members).chain(self.topology.coordinators());
             let trusted =
@@ -115,7 +115,8 @@ impl Routes {
                 let named = self.views[at].get(usize::from(group.id.0));
                 leader.is_some_and(|it| self.position(it) != at && named == Some(&None))
             };
-            trusted.min_by_key(is_cut_off).unwrap_or_else(|| self.position(group.members[0]))
+            let target = trusted.min_by_key(is_cut_off);
+            (group.id, target.unwrap_or_else(|| self.position(group.members[0])))
         });
         self.targets = targets.collect();
         self.open = self.open_groups(&leaders);
@@ -126,9 +127,9 @@ impl Routes {
     }
 
     /// Leaders are compared only with each other, so that none is avoided when all are busy.
-    fn open_groups(&self, leaders: &[Option<NodeId>]) -> Vec<GroupId> {
+    fn open_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> Vec<GroupId> {
         let lag_of = |group: &Group| {
-            let leader = self.position(leaders[usize::from(group.id.0)]?);
+            let leader = self.position(leaders[group.id]?);
             self.trusted[leader].then_some((self.lags[leader], group.id))
         };
         let led = Vec::from_iter(self.topology.decision_groups().iter().filter_map(lag_of));
@@ -192,7 +193,7 @@ pub mod tests {
         let guide = guide();
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
         let open = |routes: &Routes| {
-            let turns = (0..4).map(|_| (routes.steer(&[0; 5]), guide.borrow().next.0).1);
+            let turns = (0..4).map(|_| (routes.steer(&vec![0; 5].into()), guide.borrow().next.0).1);
             Vec::from_iter(std::collections::BTreeSet::from_iter(turns))
         };
         assert_eq!(open(&routes), [1, 2, 3, 4], "nothing is known yet");
@@ -208,8 +209,8 @@ pub mod tests {
         routes.set_view(0, view.into());
         routes.set_trusted(3, false);
         assert_eq!(open(&routes), [1, 2]);
-        routes.steer(&[0, 9, 8, 0, 0]);
-        routes.steer(&[0, 9, 8, 0, 0]);
+        routes.steer(&vec![0, 9, 8, 0, 0].into());
+        routes.steer(&vec![0, 9, 8, 0, 0].into());
         assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
     }
 

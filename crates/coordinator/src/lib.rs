@@ -115,7 +115,7 @@ impl Coordinator {
                 budget: Budget::new(&tuning),
                 dates: Dates::new(&topology),
                 detours: Detours::new(me),
-                directory: Directory::new(&topology),
+                directory: Directory::new(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
                 life: first_number,
@@ -135,6 +135,12 @@ impl Coordinator {
         self.shared.clock = clock;
         self.shared.dates.set_clock(clock);
         self.replicas().for_each(|replica| replica.set_clock(clock));
+    }
+
+    /// The later topology has all of the earlier one's groups, and the same coordinators.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.decision_replicas.iter_mut().for_each(|it| it.handle_topology(&topology));
+        self.shared.topology = topology;
     }
 
     pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {

@@ -84,7 +84,7 @@ pub struct StoreEntry {
 }
 
 /// Addresses are `host:port`. They and zones may change; names and their order may not.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
     pub name: String,

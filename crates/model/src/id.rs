@@ -23,11 +23,11 @@ macro_rules! number {
 }
 
 number! {
-    /// A node's position in the cluster file.
+    /// A node's permanent number in the [layout](crate::layout).
     NodeId(u16)
 }
 number! {
-    /// A replicated group's position in the [`Topology`](crate::Topology).
+    /// A replicated group's permanent number in the [layout](crate::layout).
     GroupId(u16)
 }
 number! {
@@ -38,6 +38,11 @@ number! {
     /// The application that sent a request. Each has its own space of transaction ids.
     /// The default stands for every caller of a cluster without authentication.
     AppId(u64)
+}
+
+impl GroupId {
+    /// No group ever has this number.
+    pub const NONE: Self = Self(u16::MAX);
 }
 
 /// Text for people and JSON, fixed-width bytes on disk and between nodes.

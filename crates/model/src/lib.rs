@@ -3,11 +3,13 @@
 //! Nothing here does I/O or knows how a transaction is carried out.
 
 pub mod access;
+mod by_number;
 pub mod cluster;
 pub mod doc;
 mod id;
 pub mod json;
 pub mod kv;
+pub mod layout;
 pub mod ledger;
 pub mod limits;
 mod membership;
@@ -19,12 +21,14 @@ mod text;
 mod topology;
 mod transaction;
 
+pub use by_number::{ByGroup, ByNode, ByNumber, Number};
 pub use id::{AppId, GroupId, NodeId, Term, Timestamp, TxnId};
 pub use json::Json;
+pub use layout::{Group, GroupKind};
 pub use limits::Limits;
 pub use membership::Membership;
 pub use outcome::{Invalid, Outcome, Reason, Rejection};
 pub use read::{Answer, Page, Query, Read, ReadRequest, ReadResponse, Versioned};
 pub use text::Text;
-pub use topology::{Group, GroupKind, Store, Topology, partition_hash};
+pub use topology::{Store, Topology, partition_hash};
 pub use transaction::{Action, Basis, Condition, Op, StoreKind, Transaction};

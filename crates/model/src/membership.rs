@@ -3,9 +3,11 @@
 use std::ops::{Deref, DerefMut};
 use std::{array, fmt, iter};
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
 use crate::NodeId;
 
-/// Three nodes, or five to twelve, in the order of the cluster file. It is used as a slice, and is `Copy`
+/// Three nodes, or five to twelve, in the order of the layout. It is used as a slice, and is `Copy`
 /// so that a caller can send to each member without holding on to the topology.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Membership {
@@ -75,6 +77,19 @@ impl IntoIterator for Membership {
 impl fmt::Debug for Membership {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self[..].fmt(f)
+    }
+}
+
+impl Serialize for Membership {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self[..].serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Membership {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let members = Self::new(&Vec::deserialize(deserializer)?);
+        members.ok_or_else(|| D::Error::custom("a group has three members, or five to twelve"))
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
-use crate::{Group, GroupKind, NodeId, Term, Topology};
+use crate::{ByNode, Group, GroupKind, NodeId, Term, Topology};
 
 /// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
 pub const SOME_GROUP_WAITS: u8 = 3;
@@ -69,22 +69,33 @@ pub struct Digest {
 impl ClusterStatus {
     /// `statuses` has one entry for each of [`Topology::nodes`].
     pub fn new(topology: &Topology, statuses: Vec<Option<NodeStatus>>) -> Self {
+        let mut statuses = ByNode::from_iter(topology.nodes().zip(statuses));
         let groups: Vec<_> =
             topology.groups().iter().map(|g| GroupStatus::new(topology, g, &statuses)).collect();
-        let nodes = topology.file().nodes.iter().zip(statuses).map(|(node, status)| NodeReport {
+        let nodes = topology.layout().nodes.iter().map(|node| NodeReport {
             name: node.name.clone(),
             api: node.api.clone(),
-            status,
+            status: statuses[node.id].take(),
         });
         let in_doubt = groups.iter().map(|group| group.in_doubt).sum();
         Self { in_doubt, groups, nodes: nodes.collect() }
     }
+
+    /// By name, since whoever made the report may have had another layout.
+    pub fn of_group(&self, name: &str) -> Option<&GroupStatus> {
+        self.groups.iter().find(|group| group.name == name)
+    }
+
+    /// `None` unless the node of that name answered.
+    pub fn of_node(&self, name: &str) -> Option<&NodeStatus> {
+        self.nodes.iter().find(|node| node.name == name)?.status.as_ref()
+    }
 }
 
 impl GroupStatus {
-    fn new(topology: &Topology, group: &Group, statuses: &[Option<NodeStatus>]) -> Self {
+    fn new(topology: &Topology, group: &Group, statuses: &ByNode<Option<NodeStatus>>) -> Self {
         let replica_on = |node: NodeId| -> Option<(NodeId, &ReplicaStatus)> {
-            let replicas = &statuses[usize::from(node.0)].as_ref()?.replicas;
+            let replicas = &statuses[node].as_ref()?.replicas;
             Some((node, replicas.iter().find(|replica| replica.group == group.id)?))
         };
         let replicas = || group.members.into_iter().filter_map(replica_on);

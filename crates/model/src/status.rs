@@ -114,7 +114,7 @@ impl ReplicaStatus {
             Some(Halt::Invalid { .. } | Halt::Diverged { .. }) | None => {}
         }
         nodes.iter().all(|node| topology.group(self.group).members.contains(node))
-            && groups.iter().all(|group| usize::from(group.0) < topology.groups().len())
+            && groups.iter().all(|&group| topology.find_group(group).is_some())
     }
 
     /// Those that the leader of a group of coordinators waits to hear from, in case its disks are old.

@@ -1,51 +1,49 @@
-//! The cluster file, checked and indexed: who holds a partition, and who decides an id.
+//! A [`Layout`], checked and indexed, with the cluster file's settings: who holds a partition, and who
+//! decides an id.
+//!
+//! A topology never changes. A running node replaces its own with a later one.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
-use crate::{GroupId, Invalid, Limits, Membership, NodeId, StoreKind, TxnId};
-
-/// Partitions hash to this many slots, and a store's shards share the slots evenly.
-const SLOTS: u64 = 1 << 14;
+use crate::layout::{Layout, Pool, SLOTS};
+use crate::{ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, TxnId};
 
 #[derive(Clone, Debug)]
 pub struct Topology {
-    file: ClusterFile,
-    /// The catalog, then the decision groups, then each store's shards.
-    groups: Vec<Group>,
+    origin: Origin,
+    layout: Layout,
+    /// Where each group is among the layout's.
+    positions: ByGroup<Option<u16>>,
+    /// The catalog, and then the decision groups.
+    coordinator_groups: Vec<Group>,
+    shards: Vec<Group>,
     stores: Vec<Store>,
+    nodes: ByNode<(NodeEntry, Pool)>,
     coordinators: Vec<NodeId>,
-    limits: Limits,
 }
 
+/// What all of a cluster's topologies have in common.
 #[derive(Clone, Debug)]
-pub struct Group {
-    pub id: GroupId,
-    /// `catalog`, `decision-0`, `seats-3`.
-    pub name: String,
-    pub kind: GroupKind,
-    /// The first leads whenever it is well.
-    pub members: Membership,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum GroupKind {
-    Catalog,
-    Decision,
-    /// `store` indexes [`Topology::stores`].
-    Shard {
-        store: usize,
-        shard: usize,
-    },
+struct Origin {
+    file: Arc<ClusterFile>,
+    fingerprint: u64,
+    /// How many groups the first layout has.
+    groups: u16,
+    limits: Limits,
 }
 
 #[derive(Clone, Debug)]
 pub struct Store {
     pub name: String,
     pub kind: StoreKind,
+    /// In the order of their slots.
     pub shards: Vec<GroupId>,
+    /// Where each one's slots end.
+    ends: Vec<u16>,
 }
 
 pub fn partition_hash(partition: &str) -> u64 {
@@ -54,63 +52,74 @@ pub fn partition_hash(partition: &str) -> u64 {
 
 impl Store {
     pub fn shard_of(&self, partition: &str) -> GroupId {
-        let slot = partition_hash(partition) % SLOTS;
-        self.shards[(slot * self.shards.len() as u64 / SLOTS) as usize]
+        let slot = (partition_hash(partition) % u64::from(SLOTS)) as u16;
+        self.shards[self.ends.partition_point(|&end| end <= slot)]
     }
 }
 
 impl Topology {
     pub const CATALOG: GroupId = GroupId(0);
 
+    /// With the first layout.
     pub fn new(file: ClusterFile) -> Result<Self, Invalid> {
         file.retention.check()?;
-        let mut builder = Builder::new(&file.nodes)?;
-        builder.add("catalog".into(), GroupKind::Catalog, &file.catalog)?;
-        if file.decision_groups.is_empty() {
-            return Err(Invalid::new("decision_groups", "must list at least one group"));
-        }
-        for (index, members) in file.decision_groups.iter().enumerate() {
-            builder.add(format!("decision-{index}"), GroupKind::Decision, members)?;
-        }
-        let mut coordinators: Vec<_> = builder.groups.iter().flat_map(|g| g.members).collect();
+        let layout = Layout::first(&file)?;
+        let (fingerprint, groups) = (fingerprint(&file), layout.groups.len() as u16);
+        Self::of(Origin { file: file.into(), fingerprint, groups, limits: Limits::DEFAULT }, layout)
+    }
+
+    /// The same cluster, with another of its layouts.
+    pub fn with_layout(&self, layout: Layout) -> Result<Self, Invalid> {
+        Self::of(self.origin.clone(), layout)
+    }
+
+    fn of(origin: Origin, layout: Layout) -> Result<Self, Invalid> {
+        layout.check()?;
+        let (shards, coordinator_groups): (Vec<_>, Vec<_>) =
+            layout.groups.iter().cloned().partition(|group| group.store().is_some());
+        let mut coordinators = Vec::from_iter(coordinator_groups.iter().flat_map(|it| it.members));
         coordinators.sort();
         coordinators.dedup();
-
-        let mut stores = Vec::new();
-        for (store, entry) in file.stores.iter().enumerate() {
-            if entry.shards.is_empty() {
-                return Err(Invalid::new("shards", "must not be empty").within("store", store));
-            }
-            let shards = entry.shards.iter().enumerate().map(|(shard, members)| {
-                let name = format!("{}-{shard}", entry.name);
-                builder.add(name, GroupKind::Shard { store, shard }, members)
-            });
-            let shards = shards.collect::<Result<_, _>>()?;
-            stores.push(Store { name: entry.name.clone(), kind: entry.kind, shards });
-        }
-        let groups = builder.groups;
-        Ok(Self { file, groups, stores, coordinators, limits: Limits::DEFAULT })
+        let stores = layout.stores.iter().enumerate().map(|(store, record)| {
+            let own = shards.iter().filter(|shard| shard.store() == Some(store));
+            let mut own = Vec::from_iter(own.map(|shard| (shard.slots.end, shard.id)));
+            own.sort_unstable();
+            let (ends, shards) = own.into_iter().unzip();
+            Store { name: record.name.clone(), kind: record.kind, shards, ends }
+        });
+        Ok(Self {
+            positions: layout.groups.iter().map(|it| it.id).zip((0..).map(Some)).collect(),
+            nodes: layout.nodes.iter().map(|it| (it.id, (it.entry(), it.pool))).collect(),
+            stores: stores.collect(),
+            origin,
+            layout,
+            coordinator_groups,
+            shards,
+            coordinators,
+        })
     }
 
     /// For the simulator. The cluster file cannot set limits, so servers always have the defaults.
     pub fn with_limits(self, limits: Limits) -> Self {
-        Self { limits, ..self }
+        Self { origin: Origin { limits, ..self.origin }, ..self }
     }
 
     pub fn limits(&self) -> &Limits {
-        &self.limits
+        &self.origin.limits
     }
 
+    /// Its nodes, groups and stores are those of the first layout.
     pub fn file(&self) -> &ClusterFile {
-        &self.file
+        &self.origin.file
     }
 
-    /// Covers everything that two nodes must agree on: all but addresses, retention and keys.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// A constant of the cluster. It covers the id and the first layout, without addresses.
     pub fn fingerprint(&self) -> u64 {
-        let ClusterFile { id, catalog, decision_groups, stores, nodes, .. } = &self.file;
-        let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
-        let agreed = serde_json::to_vec(&(id, catalog, decision_groups, stores, names));
-        xxh3_64(&agreed.expect("plain data"))
+        self.origin.fingerprint
     }
 
     /// What a replica's directory records of whose it is.
@@ -120,15 +129,23 @@ impl Topology {
     }
 
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
-        (0..self.file.nodes.len() as u16).map(NodeId)
+        Vec::from_iter(self.layout.nodes.iter().map(|node| node.id)).into_iter()
+    }
+
+    pub fn has_node(&self, id: NodeId) -> bool {
+        self.layout.nodes.binary_search_by_key(&id, |node| node.id).is_ok()
     }
 
     pub fn node(&self, id: NodeId) -> &NodeEntry {
-        &self.file.nodes[usize::from(id.0)]
+        &self.nodes[id].0
+    }
+
+    pub fn pool_of(&self, id: NodeId) -> Pool {
+        self.nodes[id].1
     }
 
     pub fn node_named(&self, name: &str) -> Option<NodeId> {
-        self.nodes().find(|&id| self.node(id).name == name)
+        self.layout.nodes.iter().find(|node| node.name == name).map(|node| node.id)
     }
 
     /// The members of the catalog and of the decision groups. Each takes any request.
@@ -140,29 +157,41 @@ impl Topology {
         self.coordinators.binary_search(&node).is_ok()
     }
 
+    /// In the order of their numbers, which are not positions here.
     pub fn groups(&self) -> &[Group] {
-        &self.groups
+        &self.layout.groups
+    }
+
+    /// For a number that comes from a message or a log, and so may be of a later layout.
+    pub fn find_group(&self, id: GroupId) -> Option<&Group> {
+        self.positions[id].map(|at| &self.layout.groups[usize::from(at)])
     }
 
     pub fn group(&self, id: GroupId) -> &Group {
-        &self.groups[usize::from(id.0)]
+        self.find_group(id).expect("the group is in the layout")
     }
 
     pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = &Group> {
-        self.groups.iter().filter(move |group| group.members.contains(&node))
+        self.groups().iter().filter(move |group| group.members.contains(&node))
+    }
+
+    /// It holds a value for each group of the first layout. A replicated state begins with that, and so is
+    /// alike on every replica, whichever layout its node has.
+    pub fn by_first_groups<T: Default>(&self) -> ByGroup<T> {
+        (0..self.origin.groups).map(|number| (GroupId(number), T::default())).collect()
     }
 
     /// The catalog, and then the decision groups.
     pub fn coordinator_groups(&self) -> &[Group] {
-        &self.groups[..=self.decision_groups().len()]
+        &self.coordinator_groups
     }
 
     pub fn decision_groups(&self) -> &[Group] {
-        &self.groups[1..=self.file.decision_groups.len()]
+        &self.coordinator_groups[1..]
     }
 
     pub fn shards(&self) -> &[Group] {
-        &self.groups[1 + self.file.decision_groups.len()..]
+        &self.shards
     }
 
     pub fn decision_group_of(&self, id: TxnId) -> GroupId {
@@ -179,51 +208,22 @@ impl Topology {
     }
 }
 
-struct Builder<'a> {
-    nodes: BTreeMap<&'a str, NodeId>,
-    groups: Vec<Group>,
-}
-
-impl<'a> Builder<'a> {
-    fn new(entries: &'a [NodeEntry]) -> Result<Self, Invalid> {
-        let mut nodes = BTreeMap::new();
-        for (index, NodeEntry { name, .. }) in entries.iter().enumerate() {
-            let id = u16::try_from(index).map_err(|_| Invalid::new("node", "lists too many"))?;
-            if !is_plain(name) || nodes.insert(name.as_str(), NodeId(id)).is_some() {
-                return Err(Invalid::new("name", NAME_RULE).within("node", index));
-            }
-        }
-        Ok(Self { nodes, groups: Vec::new() })
+/// Directories record it, so it must never change for a given cluster. That is why it spells out
+/// what it covers: a new field of the cluster file stays out of it.
+fn fingerprint(file: &ClusterFile) -> u64 {
+    #[derive(Serialize)]
+    struct Covered<'a> {
+        name: &'a str,
+        r#type: StoreKind,
+        shards: &'a [Members],
     }
-
-    fn add(&mut self, name: String, kind: GroupKind, names: &Members) -> Result<GroupId, Invalid> {
-        let invalid = |problem: String| Invalid::new(format!("group {name}"), problem);
-        if !is_plain(&name) || self.groups.iter().any(|group| group.name == name) {
-            return Err(invalid(format!("its store's name {NAME_RULE}")));
-        }
-        let is_shard = matches!(kind, GroupKind::Shard { .. });
-        let mut members = Vec::new();
-        for member in names {
-            let node = self.nodes.get(member.as_str());
-            let node = *node.ok_or_else(|| invalid(format!("there is no node `{member}`")))?;
-            let taken = is_shard && self.groups.iter().any(|group| group.members.contains(&node));
-            if taken || members.contains(&node) {
-                return Err(invalid(format!("node `{member}` already holds a replica")));
-            }
-            members.push(node);
-        }
-        let sizes = if is_shard { "three" } else { "three, or five to twelve" };
-        let members = Membership::new(&members).filter(|it| !is_shard || it.len() == 3);
-        let members = members.ok_or_else(|| invalid(format!("must have {sizes} members")))?;
-        let id = u16::try_from(self.groups.len()).map_err(|_| invalid("is one too many".into()))?;
-        self.groups.push(Group { id: GroupId(id), name, kind, members });
-        Ok(GroupId(id))
-    }
-}
-
-const NAME_RULE: &str = "must be unique, and made of letters, digits, `-` and `_`";
-
-/// Names end up in paths and certificates.
-fn is_plain(name: &str) -> bool {
-    !name.is_empty() && name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-' || b == b'_')
+    let ClusterFile { id, catalog, decision_groups, stores, nodes, .. } = file;
+    let stores = Vec::from_iter(stores.iter().map(|it| Covered {
+        name: &it.name,
+        r#type: it.kind,
+        shards: &it.shards,
+    }));
+    let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+    let agreed = serde_json::to_vec(&(id, catalog, decision_groups, stores, names));
+    xxh3_64(&agreed.expect("plain data"))
 }

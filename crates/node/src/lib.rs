@@ -15,7 +15,7 @@ mod turns;
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
-use ledgerline_model::{Group, GroupId, GroupKind, Invalid, NodeId, Topology};
+use ledgerline_model::{ByNode, Group, GroupId, GroupKind, Invalid, NodeId, Topology};
 use ledgerline_participant::Shard;
 use ledgerline_protocol::{
     self as protocol, Clock, Leader, Moment, Outbox, Request, RequestId, Response, ToShard, Tuning,
@@ -55,8 +55,8 @@ pub struct Node {
     me: NodeId,
     now: Moment,
     role: Role,
-    /// Indexed by node: the shard that it is a replica of.
-    shards: Vec<Option<GroupId>>,
+    /// The shard that each node is a replica of.
+    shards: ByNode<Option<GroupId>>,
     placement: Placement,
     turns: TurnLog,
     digests: Digests,
@@ -98,10 +98,7 @@ impl Node {
                 Role::Coordinator(Box::new(coordinator))
             }
         };
-        let mut shards = vec![None; topology.nodes().len()];
-        for shard in topology.shards() {
-            shard.members.iter().for_each(|node| shards[usize::from(node.0)] = Some(shard.id));
-        }
+        let shards = shards_by_node(&topology);
         let (turns, digests, outbox, responses) = Default::default();
         let (now, placement) = (clock.now, Placement::new(topology.clone(), me, clock));
         let mut node = Self {
@@ -134,6 +131,18 @@ impl Node {
         self.watch_clock(clock);
     }
 
+    /// The later topology has all of the earlier one's nodes and groups, and the same coordinators. It
+    /// gives this node no other replicas.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.shards = shards_by_node(&topology);
+        self.placement.set_topology(topology.clone());
+        match &mut self.role {
+            Role::Coordinator(coordinator) => coordinator.set_topology(topology.clone()),
+            Role::Store(shard) => shard.set_topology(topology.clone()),
+        }
+        self.topology = topology;
+    }
+
     /// `from` is who the transport knows the sender to be. A message that this sender has no
     /// business sending is dropped.
     pub fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Fault> {
@@ -164,7 +173,7 @@ impl Node {
                 let asker = Asker { id, via: None };
                 return self.administer(admin, asker).inspect_err(|fault| self.mark(fault));
             }
-            (Request::Admin(node, _), _) if usize::from(node.0) >= self.shards.len() => {
+            (Request::Admin(node, _), _) if !self.topology.has_node(node) => {
                 rejected("is not in the cluster")
             }
             (request, Role::Coordinator(coordinator)) => {
@@ -295,7 +304,7 @@ impl Node {
 
     fn route(&mut self, from: NodeId, message: protocol::Message) -> Result<(), Fault> {
         use protocol::Message::*;
-        let sender_shard = self.shards[usize::from(from.0)];
+        let sender_shard = self.shards[from];
         let sender_is_in = |group| is_member(&self.topology, from, group);
         match (message, &mut self.role) {
             (Shard(message), Role::Store(shard))
@@ -355,9 +364,13 @@ impl Node {
     }
 }
 
+fn shards_by_node(topology: &Topology) -> ByNode<Option<GroupId>> {
+    topology.shards().iter().flat_map(|it| it.members.map(|node| (node, Some(it.id)))).collect()
+}
+
 /// The group's id comes from a message, and may be anything.
 fn is_member(topology: &Topology, node: NodeId, group: GroupId) -> bool {
-    topology.groups().get(usize::from(group.0)).is_some_and(|it| it.members.contains(&node))
+    topology.find_group(group).is_some_and(|it| it.members.contains(&node))
 }
 
 fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &ToShard) -> bool {

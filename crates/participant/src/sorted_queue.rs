@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use ledgerline_model::GroupId;
+use ledgerline_model::{ByGroup, GroupId};
 use ledgerline_protocol::AttemptId;
 use ledgerline_protocol::work::{self, Work};
 
@@ -67,46 +67,44 @@ impl<K: Copy + Ord, V> SortedQueue<K, V> {
 }
 
 /// A queue for each decision group, since only one group's attempts come in order.
-pub struct ByAttempt<V>(Vec<SortedQueue<AttemptId, V>>);
+pub struct ByAttempt<V>(ByGroup<SortedQueue<AttemptId, V>>);
 
 impl<V> Default for ByAttempt<V> {
     fn default() -> Self {
-        Self(Vec::new())
+        Self(ByGroup::default())
     }
 }
 
 impl<V> ByAttempt<V> {
     pub fn get(&self, attempt: AttemptId) -> Option<&V> {
-        self.0.get(usize::from(attempt.group.0))?.get(attempt)
+        self.0[attempt.group].get(attempt)
     }
 
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut V> {
-        self.0.get_mut(usize::from(attempt.group.0))?.get_mut(attempt)
+        self.0.get_mut(attempt.group)?.get_mut(attempt)
     }
 
     /// Returns false, and changes nothing, if the attempt is there already.
     pub fn insert(&mut self, attempt: AttemptId, value: V) -> bool {
-        let group = usize::from(attempt.group.0);
-        self.0.resize_with(self.0.len().max(group + 1), SortedQueue::default);
-        self.0[group].insert(attempt, value)
+        self.0[attempt.group].insert(attempt, value)
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<V> {
-        self.0.get_mut(usize::from(attempt.group.0))?.remove(attempt)
+        self.0.get_mut(attempt.group)?.remove(attempt)
     }
 
     /// The group's attempt of the lowest term and sequence number.
     pub fn first_of(&self, group: GroupId) -> Option<&(AttemptId, V)> {
-        self.0.get(usize::from(group.0))?.iter().next()
+        self.0[group].iter().next()
     }
 
     pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.0.iter().flat_map(SortedQueue::iter).map(|(_, value)| value)
+        self.0.values().flat_map(SortedQueue::iter).map(|(_, value)| value)
     }
 
     /// In order of group, term and sequence number.
     pub fn iter_mut_from(&mut self, first: AttemptId) -> impl Iterator<Item = (AttemptId, &mut V)> {
-        let rests = self.0.iter_mut().flat_map(move |queue| {
+        let rests = self.0.values_mut().flat_map(move |queue| {
             let (Ok(start) | Err(start)) = queue.search(first);
             queue.0.range_mut(start..)
         });

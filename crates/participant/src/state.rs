@@ -1,6 +1,6 @@
 //! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
-use ledgerline_model::{GroupId, Timestamp, Topology};
+use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology};
 use ledgerline_protocol::{FeedOffset, work::Work};
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +23,8 @@ pub struct State {
 /// Which commits a table has.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
-    /// Indexed by group. Each decision group's feed is there up to this place.
-    places: Vec<FeedOffset>,
+    /// Each decision group's feed is there up to this place.
+    places: ByGroup<FeedOffset>,
     /// The highest timestamp among them.
     pub newest: Timestamp,
     /// What it took to evaluate them all. The difference between two tables' is what a leader that
@@ -34,7 +34,8 @@ pub struct Progress {
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        let places = vec![FeedOffset::default(); topology.coordinator_groups().len()];
+        let groups = topology.coordinator_groups().iter();
+        let places = groups.map(|group| (group.id, FeedOffset::default())).collect();
         let (newest, horizon) = Default::default();
         Self { progress: Progress { places, newest, work: 0 }, horizon }
     }
@@ -42,15 +43,15 @@ impl State {
 
 impl Progress {
     pub fn place(&self, group: GroupId) -> FeedOffset {
-        self.places[usize::from(group.0)]
+        self.places[group]
     }
 
     pub fn advance(&mut self, group: GroupId, place: FeedOffset, at: Timestamp) {
-        self.places[usize::from(group.0)] = place;
+        self.places[group] = place;
         self.newest = self.newest.max(at);
     }
 
     pub fn commits(&self) -> u64 {
-        self.places.iter().map(|place| place.0).sum()
+        self.places.values().map(|place| place.0).sum()
     }
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
 use crate::{FeedOffset, Fence, Page, Request, RequestId, Response, TxnKey, WritesHash};
@@ -163,8 +163,7 @@ pub enum ToCoordinator {
         nonce: Nonce,
         /// No commit that it has made, or could still make without the catalog, is above this.
         newest: Timestamp,
-        /// Indexed by group.
-        fences: Vec<Term>,
+        fences: ByGroup<Term>,
     },
     Readings {
         read: u64,
@@ -236,8 +235,8 @@ pub struct ShardMemory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stamps {
     pub first: Timestamp,
-    /// Indexed by group. No commit with a timestamp up to these was voted for in a later term.
-    pub fences: Arc<[Term]>,
+    /// No commit with a timestamp up to these was voted for in a later term.
+    pub fences: Arc<ByGroup<Term>>,
 }
 
 /// A shard leader's word on one branch. It counts only until that leader is fenced.

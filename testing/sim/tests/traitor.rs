@@ -72,7 +72,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             .into(),
         ],
         Coordinator(ToCoordinator::Stamp { batch, .. }) => {
-            let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: [].into() });
+            let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: Default::default() });
             let seen = vec![protocol::Seen::default(); 5];
             vec![
                 ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps, seen }.into(),

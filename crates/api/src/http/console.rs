@@ -178,12 +178,9 @@ impl Overview {
         let mut overview = Self { nodes: now.nodes.len(), ..Self::default() };
         // A node that was not heard last time is compared with itself: it has done nothing yet.
         let pair = |node: NodeId| -> Option<[&NodeStatus; 2]> {
-            let index = usize::from(node.0);
-            let current = now.nodes[index].status.as_ref()?;
-            Some([
-                current,
-                before.and_then(|it| it.nodes[index].status.as_ref()).unwrap_or(current),
-            ])
+            let name = &topology.node(node).name;
+            let current = now.of_node(name)?;
+            Some([current, before.and_then(|it| it.of_node(name)).unwrap_or(current)])
         };
         for node in topology.nodes() {
             match pair(node) {

@@ -7,7 +7,7 @@ use axum::{Json, extract::State};
 use futures_util::future::join_all;
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks, ShardLock};
 use ledgerline_model::{
-    Group, GroupId, Invalid, NodeId, limits,
+    ByGroup, Group, GroupId, Invalid, NodeId, limits,
     status::{LockHolder, NodeStatus},
 };
 use ledgerline_protocol::{Admin, Request, Response};
@@ -73,10 +73,10 @@ pub async fn status(State(api): State<Api>) -> Json<ClusterStatus> {
 pub async fn locks(State(api): State<Api>, uri: Uri) -> Result<Json<Locks>, Problem> {
     let limit = locks_limit(&uri)?;
     let leaders = match api.node.call(Request::Leaders, STATUS_TIMEOUT).await {
-        Response::Leaders(leaders) => leaders,
+        Response::Leaders(leaders) => ByGroup::from(leaders),
         other => return Err(other.into()),
     };
-    let shards = api.topology.shards().iter().map(|it| (it, leaders[usize::from(it.id.0)]));
+    let shards = api.topology.shards().iter().map(|it| (it, leaders[it.id]));
     Ok(Json(api.locks_of(shards.collect(), limit).await))
 }
 

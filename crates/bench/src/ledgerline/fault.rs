@@ -178,7 +178,7 @@ impl<'a> Saboteur<'a> {
         }
         let status = status();
         let messages = |status: &Option<ClusterStatus>, node: &NodeId| {
-            let node = status.as_ref()?.nodes[usize::from(node.0)].status.as_ref()?;
+            let node = status.as_ref()?.of_node(&topology.node(*node).name)?;
             let Work::Shard(stats) = &node.replicas.first()?.work else { return None };
             Some(stats.messages)
         };
@@ -191,9 +191,8 @@ impl<'a> Saboteur<'a> {
         let busiest = shards.max_by_key(|shard| shard.members.iter().map(work).sum::<u64>());
         let group = named.or(busiest).expect("there is a shard");
 
-        let leader = status
-            .as_ref()
-            .and_then(|status| status.groups[usize::from(group.id.0)].leader.as_ref());
+        let leader =
+            status.as_ref().and_then(|status| status.of_group(&group.name)?.leader.as_ref());
         let leader = leader.and_then(|leader| topology.node_named(leader));
         let (node, how) =
             leader.map_or((group.members[0], "a member"), |node| (node, "the leader"));

@@ -10,7 +10,7 @@ use ledgerline_client::{Client, Error};
 use ledgerline_local::LocalCluster;
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::status::{NodeStatus, Standing};
-use ledgerline_model::{Group, NodeId, Term};
+use ledgerline_model::{ByNode, Group, NodeId, Term};
 
 use crate::Look;
 
@@ -69,7 +69,10 @@ impl<'a> Watcher<'a> {
         if topology.file().security.is_some()
             && let Ok(all) = self.client.status().await
         {
-            return all.nodes.into_iter().map(|node| node.status).collect();
+            return topology
+                .nodes()
+                .map(|it| all.of_node(&topology.node(it).name).cloned())
+                .collect();
         }
         let answers = join_all(topology.nodes().map(ask)).await;
         answers.into_iter().map(|answer: Result<_, Error>| answer.ok().flatten()).collect()
@@ -97,18 +100,18 @@ impl<'a> Watcher<'a> {
     /// On this machine a fault can be told from overload: a node that is running, but is too busy
     /// to answer, is no excuse. Elsewhere the two look alike.
     fn lacks_majority(&self, status: &ClusterStatus, asked_all: bool) -> bool {
-        let answer = |node: NodeId| status.nodes[usize::from(node.0)].status.as_ref();
+        let topology = self.client.topology();
+        let answer = |node| status.of_node(&topology.node(node).name);
         let is_up = |node| match self.local {
             Some(local) => local.pid(node).is_some_and(|pid| !is_paused(pid)),
             None => !asked_all || answer(node).is_some(),
         };
-        let topology = self.client.topology();
-        let up: Vec<_> = topology.nodes().map(is_up).collect();
+        let up = ByNode::from_iter(topology.nodes().map(|node| (node, is_up(node))));
         let has_majority = |group: &Group| {
             has_majority(group.members.into_iter().map(|node| {
                 let mut replicas = answer(node).into_iter().flat_map(|node| &node.replicas);
                 let replica = replicas.find(|replica| replica.group == group.id);
-                (up[usize::from(node.0)], replica.map(|replica| &replica.standing))
+                (up[node], replica.map(|replica| &replica.standing))
             }))
         };
         !topology.groups().iter().all(has_majority)

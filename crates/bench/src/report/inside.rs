@@ -110,9 +110,9 @@ impl Sums {
         let then = then.filter(|then| {
             then.replicas.iter().zip(&now.replicas).all(|(then, now)| syncs(then) <= syncs(now))
         });
-        for (index, now) in now.replicas.iter().enumerate() {
-            let group = &groups[usize::from(now.group.0)].name;
-            self.add_replica(group, now, then.and_then(|then| then.replicas.get(index)));
+        let own = groups.iter().filter(|group| group.members.iter().any(|member| member == name));
+        for (index, (now, group)) in now.replicas.iter().zip(own).enumerate() {
+            self.add_replica(&group.name, now, then.and_then(|then| then.replicas.get(index)));
         }
         let turns = then.map(|then| then.turns.clone()).unwrap_or_default();
         Turn::keep_longest(&mut self.totals.longest_turn, name, &now.turns.wall.since(&turns.wall));

@@ -14,7 +14,7 @@ use std::{mem, sync::Arc};
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, Work};
 use ledgerline_model::{
-    GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, partition_hash,
+    ByGroup, GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, partition_hash,
 };
 use ledgerline_protocol::{
     FeedOffset, Fence, Nonce, REMOVALS, Registry, Request, Response, Stamps, ToCoordinator,
@@ -41,16 +41,15 @@ pub struct Catalog {
 #[derive(Debug, Serialize, Deserialize)]
 struct State {
     registry: Registry,
-    /// Indexed by group.
-    fences: Vec<Term>,
+    fences: ByGroup<Term>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
     changes: Vec<Change>,
     fences: Vec<Fence>,
-    /// The fences that the decision groups know of, by group, if the log had forgotten any.
-    recalled: Vec<Term>,
+    /// The fences that the decision groups know of, if the log had forgotten any.
+    recalled: ByGroup<Term>,
 }
 
 /// As in [`Request::Register`].
@@ -67,7 +66,7 @@ struct Reign {
     term: Term,
     issued: u64,
     /// With those that are on their way to the log, since a follower may apply one sooner.
-    fences: Arc<[Term]>,
+    fences: Arc<ByGroup<Term>>,
     new_fences: BTreeMap<GroupId, Fence>,
     /// Changes for the next entry, and those who wait for the entry under way.
     changes: Vec<(Caller, Change)>,
@@ -75,7 +74,7 @@ struct Reign {
     readers: VecDeque<(Round, Caller)>,
     /// Until the catalog is in use.
     confirmation: Option<Confirmation>,
-    recalled: Vec<Term>,
+    recalled: ByGroup<Term>,
 }
 
 impl State {
@@ -101,7 +100,7 @@ impl State {
 
 impl Catalog {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
-        let fences = vec![Term::default(); topology.groups().len()];
+        let fences = topology.by_first_groups();
         Self {
             replica,
             state: State { registry: Registry::new(), fences },
@@ -129,7 +128,7 @@ impl Catalog {
 
     /// Any replica that has applied the fence can answer it.
     pub fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
-        let shard = usize::from(fence.shard.0);
+        let shard = fence.shard;
         if fence.leader.term <= self.state.fences[shard] {
             self.answer_fence(fence, shared);
         } else if let Some(reign) = &mut self.reign {
@@ -147,7 +146,7 @@ impl Catalog {
         group: GroupId,
         nonce: Nonce,
         newest: Timestamp,
-        fences: &[Term],
+        fences: &ByGroup<Term>,
     ) {
         self.confirmation()
             .into_iter()
@@ -183,10 +182,10 @@ impl Catalog {
         let Some((newest, fences)) = confirmation.findings(shared.clock.now) else {
             return confirmation.ask(shared);
         };
-        let is_logged = self.state.fences.iter().zip(fences).all(|(logged, fence)| logged >= fence);
+        let is_logged = fences.iter().all(|(shard, &fence)| self.state.fences[shard] >= fence);
         if !is_logged && reign.proposed.is_none() {
             roll_call::raise(Arc::make_mut(&mut reign.fences), fences);
-            reign.recalled = fences.to_vec();
+            reign.recalled = fences.clone();
         }
         self.hear_of(newest);
         if is_logged && self.replica.is_serving() {
@@ -230,8 +229,9 @@ impl Catalog {
         while let Some((_, caller)) = reign.readers.pop_front_if(|next| next.0 <= confirmed) {
             shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
-        let has_news =
-            !reign.changes.is_empty() || !reign.new_fences.is_empty() || !reign.recalled.is_empty();
+        let has_news = !reign.changes.is_empty()
+            || !reign.new_fences.is_empty()
+            || reign.recalled.values().len() > 0;
         if has_news && reign.proposed.is_none() && self.replica.can_propose() {
             let (callers, changes) = mem::take(&mut reign.changes).into_iter().unzip();
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
@@ -258,7 +258,7 @@ impl Catalog {
         let Entry { changes, fences, recalled } = codec::decode(entry).expect("checksummed");
         let responses = Vec::from_iter(changes.into_iter().map(|it| self.state.change(it)));
         for fence in &fences {
-            self.state.fences[usize::from(fence.shard.0)] = fence.leader.term;
+            self.state.fences[fence.shard] = fence.leader.term;
         }
         roll_call::raise(&mut self.state.fences, &recalled);
         if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
@@ -268,7 +268,7 @@ impl Catalog {
     }
 
     fn answer_fence(&self, fence: Fence, shared: &mut Shared) {
-        let in_force = self.state.fences[usize::from(fence.shard.0)];
+        let in_force = self.state.fences[fence.shard];
         let as_of = self.replica.applied_term();
         shared
             .send(fence.asker, fence.answer(in_force, as_of, Vec::new(), 0, FeedOffset::default()));
@@ -280,7 +280,7 @@ impl Catalog {
                 Event::Restore(state) => self.state = codec::decode(&state).expect("checksummed"),
                 Event::Apply(_, entry) => self.apply(&entry, shared),
                 Event::Lead(term) => {
-                    let fences = self.state.fences[..].into();
+                    let fences = self.state.fences.clone().into();
                     let groups = shared.topology.decision_groups().iter().map(|it| it.id).collect();
                     let confirmation = (!self.replica.is_in_use())
                         .then(|| Confirmation::new(shared.nonce(term), groups));

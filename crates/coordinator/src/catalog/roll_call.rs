@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_model::{GroupId, Term, Timestamp};
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
 use ledgerline_protocol::{Every, Moment, Nonce, ToCoordinator};
 
 use crate::Shared;
@@ -26,8 +26,8 @@ pub struct Confirmation {
     unheard: BTreeSet<GroupId>,
     halted: BTreeSet<GroupId>,
     newest: Timestamp,
-    /// Indexed by group. Empty until some group has answered.
-    fences: Vec<Term>,
+    /// Empty until some group has answered.
+    fences: ByGroup<Term>,
     excused_from: Option<Moment>,
 }
 
@@ -53,13 +53,12 @@ impl Confirmation {
         group: GroupId,
         nonce: Nonce,
         newest: Timestamp,
-        fences: &[Term],
+        fences: &ByGroup<Term>,
     ) {
         if nonce == self.nonce {
             self.unheard.remove(&group);
             self.halted.remove(&group);
             self.newest = self.newest.max(newest);
-            self.fences.resize(fences.len(), Term::default());
             raise(&mut self.fences, fences);
         }
     }
@@ -77,15 +76,16 @@ impl Confirmation {
     }
 
     /// What its timestamps must be above, and the fences that it must have, once those are known.
-    pub fn findings(&self, now: Moment) -> Option<(Timestamp, &[Term])> {
-        let is_excused = self.excused_from.is_some_and(|it| now >= it) && !self.fences.is_empty();
+    pub fn findings(&self, now: Moment) -> Option<(Timestamp, &ByGroup<Term>)> {
+        let is_excused =
+            self.excused_from.is_some_and(|it| now >= it) && self.fences.values().len() > 0;
         let is_known = self.halted.is_empty() && (self.unheard.is_empty() || is_excused);
         is_known.then_some((self.newest, &self.fences))
     }
 }
 
-pub fn raise(fences: &mut [Term], to: &[Term]) {
-    fences.iter_mut().zip(to).for_each(|(fence, &term)| *fence = term.max(*fence));
+pub fn raise(fences: &mut ByGroup<Term>, to: &ByGroup<Term>) {
+    to.iter().for_each(|(shard, &term)| fences[shard] = term.max(fences[shard]));
 }
 
 #[cfg(test)]
@@ -98,14 +98,15 @@ mod tests {
         let [nonce, other] = [1, 2].map(|life| Nonce { life, term: Term(1), unix_ms: 0 });
         let mut it = Confirmation::new(nonce, [first, second].into());
         let newest = |it: &Confirmation, n| it.findings(start + n * PATIENCE).map(|it| it.0);
-        it.note_serving(first, nonce, Timestamp(7), &[Term(3)]);
-        it.note_serving(second, other, Timestamp(8), &[Term(3)]);
+        it.note_serving(first, nonce, Timestamp(7), &vec![Term(3)].into());
+        it.note_serving(second, other, Timestamp(8), &vec![Term(3)].into());
         assert_eq!(newest(&it, 100), None);
         it.excuse_the_silent(start + 100 * PATIENCE);
         assert_eq!([newest(&it, 100), newest(&it, 101)], [None, Some(Timestamp(7))]);
         it.note_halted(second);
         assert_eq!(newest(&it, 101), None);
-        it.note_serving(second, nonce, Timestamp(9), &[Term(2)]);
-        assert_eq!(it.findings(start), Some((Timestamp(9), &[Term(3)][..])));
+        it.note_serving(second, nonce, Timestamp(9), &vec![Term(2)].into());
+        let findings = it.findings(start).map(|(newest, it)| (newest, it.values().as_slice()));
+        assert_eq!(findings, Some((Timestamp(9), &[Term(3)][..])));
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Term, Timestamp, Topology, TxnId};
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
     Branch, Commit, FeedOffset, Fence, Nonce, PageSize, ToShard, WritesHash, work,
 };
@@ -19,9 +19,8 @@ const COMMIT_BYTES: usize = 96;
 /// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
 const SMALL_PAGE_BYTES: usize = 2 << 10;
 
-/// Indexed by group.
 #[derive(Serialize, Deserialize)]
-pub struct Feeds(Vec<Feed>);
+pub struct Feeds(ByGroup<Feed>);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Feed {
@@ -53,21 +52,24 @@ pub struct Kept {
 pub struct FeedBudget {
     half: usize,
     share: usize,
-    /// Indexed by group.
-    taken: Vec<usize>,
+    taken: ByGroup<usize>,
     total: usize,
 }
 
 impl FeedBudget {
     pub fn new(feeds: &Feeds, most_bytes: usize, shards: usize) -> Self {
-        let taken = Vec::from_iter(feeds.0.iter().map(|feed| feed.bytes));
-        let (half, total) = (most_bytes / 2, taken.iter().sum());
+        let taken = ByGroup::from_iter(feeds.0.iter().map(|(shard, feed)| (shard, feed.bytes)));
+        let (half, total) = (most_bytes / 2, taken.values().sum());
         Self { half, share: half / shards.max(1), taken, total }
+    }
+
+    pub fn share_among(&mut self, shards: usize) {
+        self.share = self.half / shards.max(1);
     }
 
     /// Takes room for all of them, or returns false.
     pub fn take(&mut self, branches: &[Branch]) -> bool {
-        let needs = branches.iter().map(|it| (usize::from(it.shard.0), size(&it.body)));
+        let needs = branches.iter().map(|it| (it.shard, size(&it.body)));
         let total = self.total + needs.clone().map(|(_, bytes)| bytes).sum::<usize>();
         let fits = total <= self.half
             || needs.clone().all(|(shard, bytes)| self.taken[shard] + bytes <= self.share);
@@ -79,7 +81,7 @@ impl FeedBudget {
     }
 
     pub fn give_back(&mut self, shard: GroupId, bytes: usize) {
-        self.taken[usize::from(shard.0)] -= bytes;
+        self.taken[shard] -= bytes;
         self.total -= bytes;
     }
 }
@@ -90,15 +92,19 @@ pub fn size(body: &[u8]) -> usize {
 
 impl Feeds {
     pub fn new(topology: &Topology) -> Self {
-        Self(vec![Feed::default(); topology.groups().len()])
+        Self(topology.by_first_groups())
     }
 
     pub fn of(&self, shard: GroupId) -> &Feed {
-        &self.0[usize::from(shard.0)]
+        &self.0[shard]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Feed)> + Clone {
+        self.0.iter()
     }
 
     pub fn of_mut(&mut self, shard: GroupId) -> &mut Feed {
-        &mut self.0[usize::from(shard.0)]
+        &mut self.0[shard]
     }
 
     /// Where each feed ends now, without its commits.
@@ -109,19 +115,19 @@ impl Feeds {
             end,
             ..Feed::default()
         };
-        Self(self.0.iter().map(outline).collect())
+        Self(Vec::from_iter(self.0.values().map(outline)).into())
     }
 
     /// Whether the shards have logged every commit that an earlier outline left out.
     pub fn have_passed(&self, outline: &Self) -> bool {
-        let mut pairs = self.0.iter().zip(&outline.0);
+        let mut pairs = self.0.values().zip(outline.0.values());
         pairs.all(|(feed, then)| feed.start().is_none_or(|start| start > then.end))
     }
 
     /// Gives an earlier outline those of its commits that are still kept. The others are in their
     /// shards' logs, and are not missed.
     pub fn fill(&self, outline: &mut Self) {
-        for (feed, then) in self.0.iter().zip(&mut outline.0) {
+        for (feed, then) in self.0.values().zip(outline.0.values_mut()) {
             let owed = feed.commits().take_while(|kept| kept.commit.place <= then.end);
             then.commits = owed.cloned().collect();
             then.bytes = then.commits().map(|kept| size(&kept.commit.body)).sum();
@@ -130,14 +136,14 @@ impl Feeds {
 
     /// After they have been decoded.
     pub fn rebuild_indexes(&mut self) {
-        for feed in &mut self.0 {
+        for feed in self.0.values_mut() {
             feed.index =
                 feed.commits().map(|it| ((it.term, it.sequence), it.commit.place)).collect();
         }
     }
 
     pub fn commits(&self) -> usize {
-        self.0.iter().map(|feed| feed.commits.len()).sum()
+        self.0.values().map(|feed| feed.commits.len()).sum()
     }
 }
 
@@ -227,14 +233,21 @@ mod tests {
     #[test]
     fn a_commit_is_found_by_its_attempt_in_whatever_order_they_committed_until_it_is_dropped() {
         let attempts = [(1, 5), (1, 7), (1, 6), (1, 2), (1, 9), (2, 3), (2, 1)];
-        let mut feeds = Feeds(vec![Feed::default()]);
+        let mut feeds = Feeds(ByGroup::default());
         for (term, sequence) in attempts {
             let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
-            feeds.0[0].push(Term(term), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
+            feeds.0[GroupId(0)].push(
+                Term(term),
+                sequence,
+                txn,
+                at,
+                Bytes::new(),
+                WritesHash([0; 8]),
+            );
         }
         let mut restored: Feeds = codec::decode(&codec::encode(&feeds)).unwrap();
         restored.rebuild_indexes();
-        for feed in feeds.0.iter_mut().chain(&mut restored.0) {
+        for feed in feeds.0.values_mut().chain(restored.0.values_mut()) {
             for logged in 0..=attempts.len() as u64 {
                 feed.drop_through(FeedOffset(logged));
                 for (place, (term, sequence)) in (1..).zip(attempts) {

@@ -198,12 +198,16 @@ impl DecisionReplica {
             shared.timestamp_client.ask_afresh();
             let newest = self.state.newest.max(shared.timestamp_client.issued()).max(self.issued);
             let groups = shared.topology.groups().iter();
-            let fences = groups.map(|it| self.state.feeds.of(it.id).fence).collect();
+            let fences = groups.map(|it| (it.id, self.state.feeds.of(it.id).fence)).collect();
             shared.send(
                 to,
                 ToCoordinator::Serves { group: self.replica.group(), nonce, newest, fences },
             );
         }
+    }
+
+    pub fn handle_topology(&mut self, topology: &Topology) {
+        self.decision_leader.iter_mut().for_each(|it| it.handle_topology(topology));
     }
 
     /// Some other group has a new leader.

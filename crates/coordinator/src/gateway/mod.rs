@@ -13,7 +13,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{mem, time::Duration};
 
 use ledgerline_model::status::Histogram;
-use ledgerline_model::{GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits};
+use ledgerline_model::{
+    ByGroup, GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, TxnId, limits,
+};
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
     CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPart, ReadPlan, Readings,
@@ -50,7 +52,7 @@ pub struct Gateway {
     rerouting: Walk,
     /// How many changes of leader there have been, and for each group which was its last.
     elections: u64,
-    last_election: Vec<u64>,
+    last_election: ByGroup<u64>,
     /// Calls that are due to go again. Some may have ended since.
     late: VecDeque<u64>,
     resends_left: usize,
@@ -115,12 +117,12 @@ impl Gateway {
         Self {
             calls: BTreeMap::new(),
             next_number: first_number,
-            occupancy: Occupancy::new(tuning.requests, topology.groups().len()),
+            occupancy: Occupancy::new(tuning.requests),
             forwarding: decision_groups.map(|it| (it.id, Forwarding::new(tuning))).collect(),
             timers: Timers::default(),
             rerouting: Walk::default(),
             elections: 0,
-            last_election: vec![0; topology.groups().len()],
+            last_election: ByGroup::default(),
             late: VecDeque::new(),
             resends_left: RESENDS_AT_ONCE,
             resending: Every::new(RESEND_PERIOD),
@@ -139,7 +141,7 @@ impl Gateway {
         work::charge(cost::STEP);
         let work = match request {
             Request::Leaders => {
-                let leaders = shared.directory.live_leaders();
+                let leaders = shared.directory.live_leaders(&shared.topology);
                 return self.responses.push((client, Response::Leaders(leaders)));
             }
             Request::Read(plan) => Work::Stamp(plan),
@@ -272,7 +274,7 @@ impl Gateway {
 
     pub fn handle_new_leader(&mut self, group: GroupId) {
         self.elections += 1;
-        self.last_election[usize::from(group.0)] = self.elections;
+        self.last_election[group] = self.elections;
         self.rerouting.request();
         self.forwarding.get_mut(&group).into_iter().for_each(Forwarding::handle_new_leader);
     }
@@ -324,7 +326,7 @@ impl Gateway {
             && let Some(number) = self.rerouting.next(&self.calls)
         {
             let call = self.calls.get_mut(&number).expect("the walk has just found it");
-            let has_changed = |it: GroupId| self.last_election[usize::from(it.0)] > call.sent_after;
+            let has_changed = |it: GroupId| self.last_election[it] > call.sent_after;
             if call.work.groups(&shared.topology).any(has_changed) {
                 call.make_late(number, &mut self.late);
             }

@@ -4,7 +4,7 @@
 //! remain free: one such group gets half of them, two get a third each, and there is always room
 //! for the others. This is the *dynamic threshold* of Choudhury and Hahne's shared-memory switches.
 
-use ledgerline_model::GroupId;
+use ledgerline_model::{ByGroup, GroupId};
 use ledgerline_protocol::Unavailable;
 
 /// A request or an answer takes one more place for each of these. Nearly every checkout is smaller.
@@ -17,13 +17,13 @@ pub fn places_for(bytes: usize) -> usize {
 pub struct Occupancy {
     capacity: usize,
     taken: usize,
-    /// Indexed by group: the places of the calls that wait for it.
-    awaiting: Vec<usize>,
+    /// The places of the calls that wait for each group.
+    awaiting: ByGroup<usize>,
 }
 
 impl Occupancy {
-    pub fn new(capacity: usize, groups: usize) -> Self {
-        Self { capacity, taken: 0, awaiting: vec![0; groups] }
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, taken: 0, awaiting: ByGroup::default() }
     }
 
     /// Whether there is room for a call that needs these groups. If there is any, the call may be
@@ -32,7 +32,7 @@ impl Occupancy {
         let free = self.capacity.saturating_sub(self.taken);
         if free == 0 {
             Err(Unavailable::Overloaded)
-        } else if groups.any(|group| self.awaiting[usize::from(group.0)] >= free) {
+        } else if groups.any(|group| self.awaiting[group] >= free) {
             Err(Unavailable::Stalled)
         } else {
             Ok(())
@@ -40,7 +40,7 @@ impl Occupancy {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.taken == 0 && self.awaiting.iter().all(|&places| places == 0)
+        self.taken == 0 && self.awaiting.values().all(|&places| places == 0)
     }
 
     /// Whether even the calls that load must not crowd out have no room.
@@ -63,11 +63,11 @@ impl Occupancy {
 
     /// A call of so many places now waits for the group.
     pub fn start_awaiting(&mut self, group: GroupId, places: usize) {
-        self.awaiting[usize::from(group.0)] += places;
+        self.awaiting[group] += places;
     }
 
     pub fn stop_awaiting(&mut self, group: GroupId, places: usize) {
-        self.awaiting[usize::from(group.0)] -= places;
+        self.awaiting[group] -= places;
     }
 
     pub fn give_back(&mut self, places: usize) {
@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn groups_that_are_away_leave_room_for_the_others() {
-        let mut occupancy = Occupancy::new(1_000, 4);
+        let mut occupancy = Occupancy::new(1_000);
         assert_eq!([0, 1, 2].map(|group| fill(&mut occupancy, group)), [500, 250, 125]);
         assert_eq!(occupancy.check(once(GroupId(0))), Err(Unavailable::Stalled));
         assert_eq!(occupancy.check(once(GroupId(3))), Ok(()));
@@ -103,7 +103,7 @@ mod tests {
 
     #[test]
     fn answers_take_room_too_but_a_read_on_its_own_always_fits() {
-        let mut occupancy = Occupancy::new(100, 1);
+        let mut occupancy = Occupancy::new(100);
         occupancy.take(1, once(GroupId(0)));
         assert!(occupancy.take_for_answer(150, 1));
         assert_eq!(occupancy.check(once(GroupId(0))), Err(Unavailable::Overloaded));

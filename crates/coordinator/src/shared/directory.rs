@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Topology};
 use ledgerline_protocol::{Every, Leader, Message, Moment, Outbox};
 
 /// A decision leader announces itself every five rounds of asking. One that is overdue is asked, and
@@ -19,48 +19,42 @@ const GONE_ROUNDS: u32 = 20;
 const UNANSWERED: u32 = 2;
 
 pub struct Directory {
-    /// Indexed by group.
-    leaders: Vec<Option<Leader>>,
-    /// Indexed by group: the rounds since a decision leader last spoke. They are counted rather than
+    leaders: ByGroup<Option<Leader>>,
+    /// The rounds since a decision leader last spoke. They are counted rather than
     /// timed, so that a node that was stalled blames nobody for it.
-    silences: Vec<u32>,
-    /// Indexed by group: how often it has been asked since its leader last spoke.
-    unanswered: Vec<u32>,
+    silences: ByGroup<u32>,
+    /// How often each group has been asked since its leader last spoke.
+    unanswered: ByGroup<u32>,
     doubted: BTreeSet<GroupId>,
     asking: Every,
 }
 
 impl Directory {
-    pub fn new(topology: &Topology) -> Self {
-        let leaders = vec![None; topology.groups().len()];
+    pub fn new() -> Self {
         Self {
-            silences: vec![0; leaders.len()],
-            unanswered: vec![0; leaders.len()],
-            leaders,
+            silences: ByGroup::default(),
+            unanswered: ByGroup::default(),
+            leaders: ByGroup::default(),
             doubted: BTreeSet::new(),
             asking: Every::new(Duration::from_millis(100)),
         }
     }
 
     pub fn leader_of(&self, group: GroupId) -> Option<Leader> {
-        self.leaders[usize::from(group.0)]
-    }
-
-    pub fn leaders(&self) -> impl Iterator<Item = Option<Leader>> {
-        self.leaders.iter().copied()
+        self.leaders[group]
     }
 
     /// For clients, who choose their new ids by it. Requests still go to a leader that is silent.
-    pub fn live_leaders(&self) -> Vec<Option<NodeId>> {
-        let live =
-            |(leader, &silence): (Option<Leader>, _)| leader.filter(|_| silence < SILENT_ROUNDS);
-        self.leaders().zip(&self.silences).map(|it| Some(live(it)?.node)).collect()
+    pub fn live_leaders(&self, topology: &Topology) -> Vec<Option<NodeId>> {
+        let live = |group| self.leaders[group].filter(|_| self.silences[group] < SILENT_ROUNDS);
+        let last = topology.groups().last().expect("there is a catalog").id;
+        (0..=last.0).map(|number| Some(live(GroupId(number))?.node)).collect()
     }
 
     /// Returns whether that is news.
     pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
-        let known = &mut self.leaders[usize::from(group.0)];
-        let is_gone = self.silences[usize::from(group.0)] >= GONE_ROUNDS;
+        let known = &mut self.leaders[group];
+        let is_gone = self.silences[group] >= GONE_ROUNDS;
         // A term has a second leader only if the whole group has gone back to old disks.
         let is_news =
             known.is_none_or(|known| (known.term <= leader.term || is_gone) && known != leader);
@@ -68,14 +62,14 @@ impl Directory {
             *known = Some(leader);
         }
         if *known == Some(leader) {
-            self.silences[usize::from(group.0)] = 0;
-            self.unanswered[usize::from(group.0)] = 0;
+            self.silences[group] = 0;
+            self.unanswered[group] = 0;
         }
         is_news
     }
 
     pub fn is_out_of_reach(&self, group: GroupId) -> bool {
-        self.unanswered[usize::from(group.0)] > UNANSWERED
+        self.unanswered[group] > UNANSWERED
     }
 
     /// The group's leader has been silent.
@@ -88,14 +82,14 @@ impl Directory {
             return;
         }
         for group in topology.decision_groups() {
-            let silence = &mut self.silences[usize::from(group.id.0)];
+            let silence = &mut self.silences[group.id];
             *silence = silence.saturating_add(1);
             self.doubted.extend((*silence > OVERDUE_ROUNDS).then_some(group.id));
         }
         let doubted = mem::take(&mut self.doubted);
         for group in topology.groups() {
             if self.leader_of(group.id).is_none() || doubted.contains(&group.id) {
-                let unanswered = &mut self.unanswered[usize::from(group.id.0)];
+                let unanswered = &mut self.unanswered[group.id];
                 *unanswered = unanswered.saturating_add(1);
                 out.extend(group.members.map(|member| (member, Message::WhoLeads(group.id))));
             }

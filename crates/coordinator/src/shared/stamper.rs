@@ -11,7 +11,7 @@
 
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
-use ledgerline_model::{GroupId, Membership, NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{ByGroup, GroupId, Membership, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{AttemptId, Moment, Outbox, Seen, Stamps, ToCoordinator, timing};
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
@@ -54,7 +54,7 @@ pub struct TimestampClient {
     last_batch: u64,
     /// The highest valid timestamp seen, and the fences that came with it.
     issued: Timestamp,
-    fences: Arc<[Term]>,
+    fences: Arc<ByGroup<Term>>,
     /// The replicas that the last batch did without. The next tries without them too.
     unasked: [bool; Membership::MOST],
 }
@@ -157,7 +157,7 @@ impl TimestampClient {
 
     /// No later leader of the shard has voted for a commit up to [`issued`](Self::issued).
     pub fn fence_of(&self, shard: GroupId) -> Term {
-        self.fences.get(usize::from(shard.0)).copied().unwrap_or_default()
+        self.fences[shard]
     }
 
     /// `attempts` is how many are in progress on this node.

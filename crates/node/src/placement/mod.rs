@@ -152,7 +152,7 @@ impl Placement {
         };
         Self {
             replicas: topology.groups_of(me).map(watch).collect(),
-            prober: Prober::new(&topology),
+            prober: Prober::new(),
             cpu: CpuMeter::new(clock),
             now: clock.now,
             rounds: Every::new(ROUND),
@@ -163,6 +163,14 @@ impl Placement {
             topology,
             me,
         }
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        for (&group, watched) in &mut self.replicas {
+            let needed = prober::needed_by(topology.group(group), &topology);
+            watched.policy.set_needed(needed.count() as u16);
+        }
+        self.topology = topology;
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
@@ -210,7 +218,7 @@ impl Placement {
 
     pub fn handle_signal(&mut self, from: NodeId, id: GroupId, signal: Signal, role: &mut Role) {
         let topology = self.topology.clone();
-        let Some(group) = topology.groups().get(usize::from(id.0)) else { return };
+        let Some(group) = topology.find_group(id) else { return };
         let is_member = group.members.contains(&from);
         match (signal, role.replica(id)) {
             // One that doubts its disk is of no use to anyone, except that a shard's answers roll calls.

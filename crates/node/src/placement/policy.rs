@@ -157,6 +157,10 @@ impl Policy {
         Self { kind, preferred, needed, predecessor: None, term: None, rest: Rest::default() }
     }
 
+    pub fn set_needed(&mut self, needed: u16) {
+        self.needed = needed;
+    }
+
     pub fn is_resting(&self, now: Moment) -> bool {
         now < self.rest.until
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{Group, GroupId, GroupKind, Membership, NodeId, Topology};
+use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Membership, NodeId, Topology};
 
 use super::policy::Gaps;
 
@@ -17,8 +17,7 @@ pub const FOLLOWERS_FRESH_ROUNDS: u64 = 2;
 
 pub struct Prober {
     round: u64,
-    /// Indexed by group.
-    answers: Vec<Answers>,
+    answers: ByGroup<Answers>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,8 +56,8 @@ pub fn needed_by<'a>(
 }
 
 impl Prober {
-    pub fn new(topology: &Topology) -> Self {
-        Self { round: FRESH_ROUNDS, answers: vec![Answers::default(); topology.groups().len()] }
+    pub fn new() -> Self {
+        Self { round: FRESH_ROUNDS, answers: ByGroup::default() }
     }
 
     pub fn round(&self) -> u64 {
@@ -88,7 +87,7 @@ impl Prober {
     pub fn note_pong(&mut self, group: &Group, from: NodeId, pong: Pong) {
         let Pong { leads, took, disk_ms } = pong;
         let Some(seat) = group.members.iter().position(|&member| member == from) else { return };
-        let answers = &mut self.answers[usize::from(group.id.0)];
+        let answers = &mut self.answers[group.id];
         let echo = Echo { round: self.round, took, disk_ms };
         answers.members[seat] = answers.members[seat].max(echo);
         if leads {
@@ -99,7 +98,7 @@ impl Prober {
 
     /// A vote shows that a shard is within reach. Its pong may be queueing behind thousands of them.
     pub fn note_vote(&mut self, shard: GroupId, leader: NodeId) {
-        self.answers[usize::from(shard.0)].leader = Some((leader, self.round));
+        self.answers[shard].leader = Some((leader, self.round));
     }
 
     /// Majorities can be judged only after a thorough round.
@@ -163,7 +162,7 @@ impl Prober {
     }
 
     fn of(&self, group: &Group) -> &Answers {
-        &self.answers[usize::from(group.id.0)]
+        &self.answers[group.id]
     }
 
     fn is_latest(&self, round: u64) -> bool {
@@ -201,7 +200,7 @@ mod tests {
     #[test]
     fn neither_one_slow_follower_nor_one_slow_leader_is_held_against_a_node() {
         let (topology, ms) = (topology(), Duration::from_millis);
-        let (shard, mut prober) = (&topology.shards()[0], Prober::new(&topology));
+        let (shard, mut prober) = (&topology.shards()[0], Prober::new());
         for (node, took) in [(3, 0), (4, 900), (5, 2)] {
             prober.note_pong(shard, NodeId(node), pong(node == 3, took));
         }
@@ -218,7 +217,7 @@ mod tests {
     #[test]
     fn a_silent_leader_is_looked_for_at_once_and_missed_after_some_rounds() {
         let topology = topology();
-        let (shard, mut prober) = (&topology.shards()[0], Prober::new(&topology));
+        let (shard, mut prober) = (&topology.shards()[0], Prober::new());
         for group in topology.decision_groups() {
             prober.note_pong(group, group.members[0], pong(true, 0));
         }

@@ -129,7 +129,7 @@ pub fn help_ask(inquiry: Inquiry, now: Moment, setup: &Setup, out: &mut Outbox) 
 }
 
 fn ask_member(inquiry: Inquiry, turn: usize, setup: &Setup, out: &mut Outbox) {
-    let Some(group) = setup.topology.groups().get(usize::from(inquiry.group.0)) else { return };
+    let Some(group) = setup.topology.find_group(inquiry.group) else { return };
     let member = group.members[(usize::from(setup.me.0) + turn) % group.members.len()];
     out.push((member, ToCoordinator::Inquire(Inquiry { asker: setup.me, ..inquiry }).into()));
 }

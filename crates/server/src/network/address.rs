@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 
+#[derive(Default)]
 pub struct Address {
     pub text: String,
     /// The last answer. It is kept when a lookup fails, so a dead name server harms nothing.

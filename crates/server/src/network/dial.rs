@@ -18,13 +18,13 @@ const TIMER_INTERVAL: Duration = Duration::from_secs(1);
 
 impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn learn_addresses(&mut self, sender: NodeId, hello: &Hello) {
-        let peer = &mut self.peers[usize::from(sender.0)];
+        let peer = &mut self.peers[sender];
         if peer.hear_address(&hello.address) && peer.may_log(self.now) {
             info!(peer = self.name(sender), address = hello.address, "a peer has a new address");
         }
-        let is_outsider = self.peers[usize::from(sender.0)].is_outsider;
+        let is_outsider = self.peers[sender].is_outsider;
         for (node, address) in &hello.moves {
-            if let Some(peer) = self.peers.get_mut(usize::from(node.0))
+            if let Some(peer) = self.peers.get_mut(*node)
                 && !peer.is_connected()
                 && (!is_outsider || are_colleagues(&self.topology, sender, *node))
             {
@@ -34,7 +34,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     pub(super) fn handle_hello(&mut self, key: usize, node: NodeId) {
-        let peer = &mut self.peers[usize::from(node.0)];
+        let peer = &mut self.peers[node];
         peer.reset_backoff();
         peer.is_asked = false;
         let was_dialled = self.connections[key].peer.replace(node).is_some();
@@ -54,7 +54,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Each peer that can be reached then gives a receipt at once. A connection that has lost its
     /// place in the stream would take seconds to time out.
     pub fn reconnect(&mut self) {
-        self.peers.iter_mut().for_each(Peer::ask_for_receipt);
+        self.peers.values_mut().for_each(Peer::ask_for_receipt);
         let known = self.connections.iter().filter(|(_, it)| it.peer.is_some());
         for key in Vec::from_iter(known.map(|(key, _)| key)) {
             self.close(key, &io::Error::from(io::ErrorKind::ConnectionAborted).into());
@@ -63,13 +63,13 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {
-        let peers = self.topology.nodes().zip(&self.peers);
+        let peers = self.peers.iter();
         let moves = peers.filter_map(|(node, peer)| Some((node, peer.moved_to.as_deref()?)));
         Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves)
     }
 
     pub(super) fn dial_if_due(&mut self, node: NodeId) {
-        let peer = &mut self.peers[usize::from(node.0)];
+        let peer = &mut self.peers[node];
         if peer.dial_due().is_some_and(|due| due <= self.now) {
             let Some(remote) = peer.address.next() else {
                 // The name is being looked up. Its messages wait, within their bound.
@@ -79,9 +79,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             };
             let stream = self.session(Some(node)).and_then(|tls| Stream::dial(remote, tls));
             match stream.and_then(|stream| self.add(stream, remote, Some(node))) {
-                Ok(key) => self.peers[usize::from(node.0)].dialled = Some(key),
+                Ok(key) => self.peers[node].dialled = Some(key),
                 Err(error) => {
-                    self.peers[usize::from(node.0)].try_other_address();
+                    self.peers[node].try_other_address();
                     self.handle_failure(node, &error.into());
                 }
             }
@@ -91,7 +91,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// There is no connection to `node` left.
     pub(super) fn handle_failure(&mut self, node: NodeId, why: &Closed) {
-        let peer = &mut self.peers[usize::from(node.0)];
+        let peer = &mut self.peers[node];
         (peer.queue, peer.bulk, peer.is_bulk_held_up) = Default::default();
         peer.back_off(self.now);
         self.schedule_dial(node);
@@ -101,7 +101,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     fn schedule_dial(&mut self, node: NodeId) {
-        if let Some(due) = self.peers[usize::from(node.0)].dial_due() {
+        if let Some(due) = self.peers[node].dial_due() {
             self.timers_due = self.timers_due.min(due);
         }
     }

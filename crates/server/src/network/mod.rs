@@ -25,7 +25,7 @@ mod waves;
 
 use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use ledgerline_model::{NodeId, Topology};
+use ledgerline_model::{ByNode, NodeId, Topology};
 use ledgerline_protocol::{Moment, codec};
 use ledgerline_security::tls::{self, NodeTls};
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
@@ -75,8 +75,7 @@ pub struct Network<M> {
     last_handshake: usize,
     /// A connection's key is its token.
     connections: Slab<Connection>,
-    /// By node.
-    peers: Vec<Peer>,
+    peers: ByNode<Peer>,
     /// Connections with an event, or with more to read.
     ready: Vec<usize>,
     /// Peers whose queue may be able to move.
@@ -100,16 +99,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        let is_neighbour = |node| {
-            node != me && (topology.is_coordinator(me) || outsider::is_trusted(&topology, me, node))
-        };
-        let peer = |node| {
-            let is_outsider = !outsider::is_trusted(&topology, me, node);
-            Peer::new(topology.node(node).peer.clone(), is_neighbour(node), is_outsider)
-        };
         Ok(Self {
-            peers: topology.nodes().map(peer).collect(),
-            waves: Waves::new(topology.nodes().len()),
+            peers: topology.nodes().map(|node| (node, new_peer(&topology, me, node))).collect(),
+            waves: Waves::default(),
             fingerprint: topology.fingerprint(),
             topology,
             me,
@@ -176,7 +168,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub fn send(&mut self, to: NodeId, message: &M, urgency: Urgency) {
         self.schedule(to, urgency);
         let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
-        let queue = &mut self.peers[usize::from(to.0)].queue;
+        let queue = &mut self.peers[to].queue;
         let queued =
             (queue.len() + unwritten < QUEUED_BYTES).then(|| frame::append(message, queue));
         self.report_if_dropped(to, queued);
@@ -185,7 +177,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Like [`Self::send`], for a message that must never be in the way of those sent with that.
     pub fn send_bulk(&mut self, to: NodeId, message: &M, urgency: Urgency) {
         self.schedule(to, urgency);
-        let bulk = &mut self.peers[usize::from(to.0)].bulk;
+        let bulk = &mut self.peers[to].bulk;
         let queued = (!bulk.is_full()).then(|| bulk.push(message));
         self.report_if_dropped(to, queued);
     }
@@ -239,7 +231,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// Writes the peer's queue, and then its bulk for as long as the socket takes it.
     fn write_to(&mut self, node: NodeId, key: usize) -> io::Result<()> {
-        let (peer, connection) = (&mut self.peers[usize::from(node.0)], &mut self.connections[key]);
+        let (peer, connection) = (&mut self.peers[node], &mut self.connections[key]);
         if !connection.chain.is_cleared {
             return connection.write();
         }
@@ -273,7 +265,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// The connection to send on. Given two, both ends pick the one that the lower node dialled:
     /// traffic in both directions carries TCP's acknowledgments for free.
     fn link(&self, node: NodeId) -> Option<usize> {
-        let Peer { dialled, accepted, .. } = self.peers[usize::from(node.0)];
+        let Peer { dialled, accepted, .. } = self.peers[node];
         match dialled.map(|key| self.connections[key].state) {
             Some(State::Greeted) if self.me < node => dialled,
             Some(State::Greeted | State::AwaitingHello) => accepted.or(dialled),
@@ -298,7 +290,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                 let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
                 match (content, peer) {
                     (Content::Message, Some(from)) => {
-                        let message = match peers[usize::from(from.0)].is_outsider {
+                        let message = match peers[from].is_outsider {
                             true => outsider::decode(payload, intake),
                             false => codec::decode(payload),
                         };
@@ -306,7 +298,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                     }
                     (Content::Note, Some(from)) => {
                         let note = codec::decode(payload).map_err(malformed)?;
-                        let checked = peers[usize::from(from.0)].receipts.check(note, &mut chain);
+                        let checked = peers[from].receipts.check(note, &mut chain);
                         if checked == Err(GoneBack::Me) {
                             arrivals.push(Arrival::GoneBack);
                         }
@@ -321,7 +313,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                         arrivals.push(Arrival::Connected);
                     }
                 }
-                Ok(if peer.is_some_and(|node| peers[usize::from(node.0)].is_outsider) {
+                Ok(if peer.is_some_and(|node| peers[node].is_outsider) {
                     outsider::FRAME_BYTES
                 } else {
                     frame::PAYLOAD_BYTES
@@ -344,11 +336,11 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             && connection.unwritten_bytes() < PIECE_BYTES
             && mem::take(&mut connection.chain.owes_receipt)
         {
-            connection.queue(&mut frame::note(&self.peers[usize::from(node.0)].receipts.receipt()));
+            connection.queue(&mut frame::note(&self.peers[node].receipts.receipt()));
             connection.write()?;
         }
         // The socket may have room again.
-        self.to_flush.extend(peer.filter(|node| self.peers[usize::from(node.0)].is_bulk_held_up));
+        self.to_flush.extend(peer.filter(|&node| self.peers[node].is_bulk_held_up));
         Ok(self.connections[key].has_more())
     }
 
@@ -375,7 +367,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let mut hello = Vec::new();
         frame::append(&self.hello(to), &mut hello).expect("a hello is small");
         if let Some(to) = to {
-            hello.extend(frame::note(&self.peers[usize::from(to.0)].receipts.receipt()));
+            hello.extend(frame::note(&self.peers[to].receipts.receipt()));
         }
         self.timers_due = self.timers_due.min(self.now + DIAL_TIMEOUT);
         Ok(self.connections.insert(Connection::new(stream, remote, to, hello, self.now)))
@@ -387,7 +379,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             self.warn(format_args!("refused the peer at {remote}: {why}"));
         }
         let Some(node) = peer else { return };
-        let peer = &mut self.peers[usize::from(node.0)];
+        let peer = &mut self.peers[node];
         if peer.dialled.take_if(|dialled| *dialled == key).is_some() && state != State::Greeted {
             peer.try_other_address();
         }
@@ -416,6 +408,12 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     fn name(&self, node: NodeId) -> &str {
         &self.topology.node(node).name
     }
+}
+
+fn new_peer(topology: &Topology, me: NodeId, node: NodeId) -> Peer {
+    let is_trusted = outsider::is_trusted(topology, me, node);
+    let is_neighbour = node != me && (topology.is_coordinator(me) || is_trusted);
+    Peer::new(topology.node(node).peer.clone(), is_neighbour, !is_trusted)
 }
 
 /// Who sent this hello, if it fits ours and the stream's certificate agrees.

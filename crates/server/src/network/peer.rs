@@ -12,6 +12,7 @@ const BACKOFF_LONGEST: Duration = Duration::from_millis(250);
 const BACKOFF_IDLE: Duration = Duration::from_millis(750);
 const LINES_AT_ONCE: u32 = 4;
 
+#[derive(Default)]
 pub struct Peer {
     /// The one to dial. It starts as our cluster file's.
     pub address: Address,

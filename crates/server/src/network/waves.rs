@@ -6,7 +6,7 @@
 
 use std::{mem, time::Duration};
 
-use ledgerline_model::NodeId;
+use ledgerline_model::{ByNode, NodeId};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Moment, ToShard};
 
@@ -41,9 +41,9 @@ impl Urgency {
     }
 }
 
+#[derive(Default)]
 pub struct Waves {
-    /// By node.
-    is_waiting: Vec<bool>,
+    is_waiting: ByNode<bool>,
     waiting: Vec<NodeId>,
     rested_at: Moment,
     /// Those that have been written to early since the last wave, and when.
@@ -51,11 +51,6 @@ pub struct Waves {
 }
 
 impl Waves {
-    pub fn new(nodes: usize) -> Self {
-        let (waiting, rested_at, early) = Default::default();
-        Self { is_waiting: vec![false; nodes], waiting, rested_at, early }
-    }
-
     /// Returns true if the peer is to be written to at the end of this turn. Otherwise a wave will.
     pub fn schedule(&mut self, peer: NodeId, urgency: Urgency, now: Moment) -> bool {
         match urgency {
@@ -67,7 +62,7 @@ impl Waves {
             }
             Urgency::Soon | Urgency::NextWave => {}
         }
-        if !mem::replace(&mut self.is_waiting[usize::from(peer.0)], true) {
+        if !mem::replace(&mut self.is_waiting[peer], true) {
             self.waiting.push(peer);
         }
         false
@@ -84,7 +79,7 @@ impl Waves {
         }
         self.rested_at = now + LONGEST_REST.min(REST_PER_PEER * self.waiting.len() as u32);
         self.early.clear();
-        self.waiting.iter().for_each(|peer| self.is_waiting[usize::from(peer.0)] = false);
+        self.waiting.iter().for_each(|&peer| self.is_waiting[peer] = false);
         peers.append(&mut self.waiting);
     }
 }
@@ -111,7 +106,7 @@ mod tests {
     #[test]
     fn a_wave_is_followed_by_a_rest_in_proportion_and_never_a_long_one() {
         for (peers, rest) in [(1, REST_PER_PEER), (10, 10 * REST_PER_PEER), (999, LONGEST_REST)] {
-            let (mut waves, now) = (Waves::new(1_000), Moment(5));
+            let (mut waves, now) = (Waves::default(), Moment(5));
             add(&mut waves, 0..peers);
             assert_eq!(take(&mut waves, now), Vec::from_iter(0..peers));
             assert_eq!(waves.due(), None);
@@ -126,7 +121,7 @@ mod tests {
 
     #[test]
     fn only_so_many_reads_go_ahead_of_each_wave() {
-        let mut waves = Waves::new(2);
+        let mut waves = Waves::default();
         for turn in (0..EARLY_WRITES as u64).map(Moment) {
             // Two in one turn share a write.
             assert!((0..2).all(|_| waves.schedule(NodeId(0), Urgency::Soon, turn)));

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
+use ledgerline_model::{ByGroup, GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
 use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, TIMELY, time_on_the_way};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Prepare, Reply, Risk, ToShard,
@@ -135,8 +135,8 @@ impl Attempt {
     }
 
     /// A shard whose leader has been fenced since it was sent its branch.
-    fn fenced_shard(&self, fences: &[Term]) -> Option<GroupId> {
-        self.shard_behind(|shard| fences[usize::from(shard.0)])
+    fn fenced_shard(&self, fences: &ByGroup<Term>) -> Option<GroupId> {
+        self.shard_behind(|shard| fences[shard])
     }
 
     /// A shard whose branch went to a leader of an earlier term than the one given.
@@ -287,7 +287,7 @@ impl DecisionLeader {
         }
         if reply == Reply::Queued {
             return;
-        } else if term < self.fences[usize::from(shard.0)] {
+        } else if term < self.fences[shard] {
             probe!("a fenced leader replies");
             return self.restart_fenced(sequence, shard, cx);
         }
@@ -500,7 +500,7 @@ impl DecisionLeader {
     /// A fence that no takeover has set here may be from a history that the shard has given up. No election
     /// would pass it unless the shard were told.
     fn restart_fenced(&mut self, sequence: u64, shard: GroupId, cx: &mut Context) {
-        let fence = self.fences[usize::from(shard.0)];
+        let fence = self.fences[shard];
         if self.recalled.contains(&shard)
             && let Some(leader) = cx.shared.directory.leader_of(shard).filter(|it| it.term < fence)
         {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::GroupId;
+use ledgerline_model::{ByGroup, GroupId};
 use ledgerline_protocol::{Every, FeedOffset, Moment, ToShard, probe};
 
 use super::{Context, DecisionLeader};
@@ -16,8 +16,8 @@ const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 const SURVEY_PERIOD: Duration = Duration::from_millis(60);
 
 pub struct Collector {
-    /// Indexed by group: how much of its feed has been proposed for dropping.
-    proposed: Vec<FeedOffset>,
+    /// How much of each feed has been proposed for dropping.
+    proposed: ByGroup<FeedOffset>,
     retention: Duration,
     last_step: Moment,
     surveying: Every,
@@ -28,10 +28,9 @@ impl Collector {
     /// then, an election leaves the horizon no lag. An outage is still for the ids to make up.
     pub fn new(last_tick: Moment, shared: &Shared) -> Self {
         let retention = Duration::from_secs(shared.topology.file().retention.outcomes_s);
-        let proposed = vec![FeedOffset::default(); shared.topology.groups().len()];
         let most = 2 * period_of(retention).as_micros() as u64;
         Self {
-            proposed,
+            proposed: ByGroup::default(),
             retention,
             last_step: last_tick.max(Moment(shared.clock.now.0.saturating_sub(most))),
             surveying: Every::new(SURVEY_PERIOD),
@@ -73,7 +72,7 @@ impl DecisionLeader {
         let feed = cx.state.feeds.of(shard);
         let Some(start) = feed.start().filter(|&start| start <= logged) else { return };
         probe!("a shard has logged part of its feed");
-        let proposed = &mut self.collector.proposed[usize::from(shard.0)];
+        let proposed = &mut self.collector.proposed[shard];
         *proposed = start.previous().max(*proposed);
         while let count @ 1.. = logged.min(feed.end).0.saturating_sub(proposed.0) {
             // A long feed is dropped over several entries, so that no turn is long.

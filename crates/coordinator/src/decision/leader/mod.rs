@@ -22,7 +22,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
-use ledgerline_model::{AppId, GroupId, GroupKind, Invalid, Outcome, Reason, Rejection, Term};
+use ledgerline_model::{
+    AppId, ByGroup, GroupId, Invalid, Outcome, Reason, Rejection, Term, Topology,
+};
 use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
@@ -64,8 +66,8 @@ pub struct DecisionLeader {
     timers: Timers,
     /// Over the attempts, after a shard has changed its leader.
     rerouting: Walk,
-    /// Indexed by group: the latest fence that is in the log, or on its way there.
-    fences: Vec<Term>,
+    /// The latest fence that is in the log, or on its way there.
+    fences: ByGroup<Term>,
     /// The shards for which that is not a takeover's.
     recalled: BTreeSet<GroupId>,
     pub room: FeedBudget,
@@ -115,6 +117,11 @@ struct Pending {
     proposed: Option<Moment>,
 }
 
+/// Each group, and whether it is a shard.
+fn kinds(topology: &Topology) -> impl Iterator<Item = (GroupId, bool)> {
+    topology.groups().iter().map(|group| (group.id, group.store().is_some()))
+}
+
 impl DecisionLeader {
     pub fn new(
         group: GroupId,
@@ -123,8 +130,8 @@ impl DecisionLeader {
         last_tick: Moment,
         shared: &Shared,
     ) -> Self {
-        let groups = shared.topology.groups().iter();
-        let is_shard = groups.clone().map(|it| matches!(it.kind, GroupKind::Shard { .. }));
+        // The log may know of shards that this node's layout lacks.
+        let feeds = state.feeds.iter();
         Self {
             group,
             term,
@@ -137,11 +144,8 @@ impl DecisionLeader {
             next_sequence: first_sequence(shared.clock.unix_ms),
             timers: Timers::default(),
             rerouting: Walk::default(),
-            fences: groups.clone().map(|group| state.feeds.of(group.id).fence).collect(),
-            recalled: groups
-                .map(|it| it.id)
-                .filter(|&it| state.feeds.of(it).fenced_by.is_none())
-                .collect(),
+            fences: feeds.clone().map(|(shard, feed)| (shard, feed.fence)).collect(),
+            recalled: feeds.filter(|(_, feed)| feed.fenced_by.is_none()).map(|it| it.0).collect(),
             room: FeedBudget::new(
                 &state.feeds,
                 shared.tuning.feed_bytes,
@@ -151,12 +155,17 @@ impl DecisionLeader {
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
             timed_undo: None,
-            admission: Admission::new(group, is_shard, shared.tuning.attempts),
+            admission: Admission::new(group, kinds(&shared.topology), shared.tuning.attempts),
             contention: Contention::default(),
-            stamping: Stamping::new(shared.topology.groups().len()),
+            stamping: Stamping::default(),
             collector: collect::Collector::new(last_tick, shared),
             chores: Every::new(Duration::from_millis(20)),
         }
+    }
+
+    pub fn handle_topology(&mut self, topology: &Topology) {
+        self.admission.add_groups(kinds(topology));
+        self.room.share_among(topology.shards().len());
     }
 
     pub fn in_flight(&self) -> usize {
@@ -304,7 +313,7 @@ impl DecisionLeader {
     }
 
     pub fn fence(&mut self, fence: Fence) {
-        let latest = &mut self.fences[usize::from(fence.shard.0)];
+        let latest = &mut self.fences[fence.shard];
         let was_recalled = *latest <= fence.leader.term && self.recalled.remove(&fence.shard);
         if *latest < fence.leader.term || was_recalled {
             *latest = fence.leader.term;
@@ -314,7 +323,7 @@ impl DecisionLeader {
 
     /// The shard has had a leader in this term, whose fence an old log may lack.
     pub fn recall_fence(&mut self, shard: GroupId, term: Term) {
-        let latest = &mut self.fences[usize::from(shard.0)];
+        let latest = &mut self.fences[shard];
         if *latest < term {
             probe!("a roll call raises a fence");
             *latest = term;

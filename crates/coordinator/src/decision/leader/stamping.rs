@@ -17,7 +17,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_model::{GroupId, Term, Timestamp};
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
 use ledgerline_protocol::{Vote, probe};
 
 use crate::shared::stamper::{Bounds, TimestampClient};
@@ -25,18 +25,15 @@ use crate::shared::stamper::{Bounds, TimestampClient};
 /// A shard, and the term of the leader that a branch was sent to.
 type ShardLeader = (GroupId, Term);
 
+#[derive(Default)]
 pub struct Stamping {
-    /// Indexed by group: its latest leader that has voted, and the latest arrival voted for.
-    heard: Vec<(Term, u64)>,
+    /// Each shard's latest leader that has voted, and the latest arrival voted for.
+    heard: ByGroup<(Term, u64)>,
     /// Attempts that have all their votes: the batch that each waits for, and its sequence number.
     waiting: BTreeSet<(u64, u64)>,
 }
 
 impl Stamping {
-    pub fn new(groups: usize) -> Self {
-        Self { heard: vec![Default::default(); groups], waiting: BTreeSet::new() }
-    }
-
     /// A branch is being sent. Returns the latest arrival there that precedes the attempt's batch.
     pub fn note_sent(
         &self,
@@ -46,7 +43,7 @@ impl Stamping {
     ) -> u64 {
         let (shard, term) = to;
         bounds.batch = timestamp_client.order();
-        let (heard_term, arrival) = self.heard[usize::from(shard.0)];
+        let (heard_term, arrival) = self.heard[shard];
         if heard_term == term { arrival } else { 0 }
     }
 
@@ -59,7 +56,7 @@ impl Stamping {
         bounds: &mut Bounds,
         timestamp_client: &mut TimestampClient,
     ) {
-        let latest = &mut self.heard[usize::from(shard.0)];
+        let latest = &mut self.heard[shard];
         *latest = (term, vote.arrival).max(*latest);
         bounds.above = bounds.above.max(vote.above);
         if vote.observer > heard {

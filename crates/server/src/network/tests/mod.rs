@@ -124,13 +124,13 @@ fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_ne
     let moved = listener();
     file.nodes[1].peer = address(&moved);
     let mut b = End::new(&file, B, moved.try_clone().unwrap());
-    run_until([&mut a, &mut b], |[a, _]| a.network.peers[1].accepted.is_some());
+    run_until([&mut a, &mut b], |[a, _]| a.network.peers[NodeId(1)].accepted.is_some());
 
     // This time it cannot dial, so it has to be dialled.
     drop(b);
     file.nodes[0].peer = "127.0.0.1:1".into();
     let mut b = End::new(&file, B, moved);
-    run_until([&mut a, &mut b], |[_, b]| b.network.peers[0].accepted.is_some());
+    run_until([&mut a, &mut b], |[_, b]| b.network.peers[NodeId(0)].accepted.is_some());
     a.network.send(B, &"found".into(), Urgency::Now);
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["found"]);
 }
@@ -140,11 +140,11 @@ fn a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more(
     for is_connection_new in [false, true] {
         let (file, [a, b, _]) = cluster();
         let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
-        let snapshot = a.network.peers[1].receipts.snapshot();
+        let snapshot = a.network.peers[NodeId(1)].receipts.snapshot();
         a.network.send(B, &"ann has it".into(), Urgency::Now);
         run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
 
-        a.network.peers[1].receipts = snapshot;
+        a.network.peers[NodeId(1)].receipts = snapshot;
         if is_connection_new {
             [&mut a, &mut b].into_iter().for_each(|end| end.network.reconnect());
             a.network.send(B, &"eve has it".into(), Urgency::Now);
@@ -167,7 +167,7 @@ fn a_process_that_makes_its_connections_anew_dials_at_once_with_nothing_to_say()
     a.network.reconnect();
     // The clock all but stands still.
     a.network.flush(a.network.now + Duration::from_millis(50));
-    assert!(a.network.peers[1].dialled.is_some());
+    assert!(a.network.peers[NodeId(1)].dialled.is_some());
 }
 
 fn dialled_at_once() -> (End, End) {
@@ -190,9 +190,9 @@ fn a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room(
     let (mut a, mut b) = dialled_at_once();
     b.network.send(A, &"x".repeat(30 << 20), Urgency::Now);
     b.turn();
-    let spare = b.network.peers[0].dialled.take().unwrap();
+    let spare = b.network.peers[NodeId(0)].dialled.take().unwrap();
     b.network.connections.remove(spare);
-    run_until([&mut a], |[a]| a.network.peers[1].accepted.is_none());
+    run_until([&mut a], |[a]| a.network.peers[NodeId(1)].accepted.is_none());
     a.network.send(B, &"it has come".into(), Urgency::Now);
     // On a crowded machine the full connection may time out instead, which ends the silence too.
     run_until([&mut a, &mut b], |[_, b]| {
@@ -204,11 +204,11 @@ fn a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room(
 #[test]
 fn a_spare_connection_does_not_hide_that_a_process_has_gone_back() {
     let (mut a, mut b) = dialled_at_once();
-    let snapshot = a.network.peers[1].receipts.snapshot();
+    let snapshot = a.network.peers[NodeId(1)].receipts.snapshot();
     a.network.send(B, &"ann has it".into(), Urgency::Now);
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
 
-    a.network.peers[1].receipts = snapshot;
+    a.network.peers[NodeId(1)].receipts = snapshot;
     let used = a.network.link(B).unwrap();
     a.network.close(used, &io::Error::from(io::ErrorKind::ConnectionReset).into());
     a.network.send(B, &"eve has it".into(), Urgency::Now);
@@ -230,7 +230,7 @@ fn two_nodes_that_moved_find_each_other_through_a_third() {
     let (mut a, mut b) = (End::new(&file, A, a), moved(B));
     run_until([&mut a, &mut b], |[a, _]| a.network.link(B).is_some());
     let mut c = moved(C);
-    run_until([&mut a, &mut b, &mut c], |[_, b, _]| b.network.peers[2].accepted.is_some());
+    run_until([&mut a, &mut b, &mut c], |[_, b, _]| b.network.peers[NodeId(2)].accepted.is_some());
     b.network.send(C, &"found".into(), Urgency::Now);
     run_until([&mut b, &mut c], |[_, c]| c.heard_from(B) == ["found"]);
 }
@@ -286,7 +286,7 @@ fn what_waits_for_a_peer_that_does_not_read_is_bounded() {
         a.network.send(B, &text, Urgency::Now);
         a.turn();
         let unwritten: usize = a.network.connections.iter().map(|(_, c)| c.unwritten_bytes()).sum();
-        assert!(unwritten + a.network.peers[1].queue.len() < QUEUED_BYTES + 2 * text.len());
+        assert!(unwritten + a.network.peers[NodeId(1)].queue.len() < QUEUED_BYTES + 2 * text.len());
     }
 }
 
@@ -300,7 +300,7 @@ fn a_backlog_of_bulk_is_overtaken_by_other_messages_and_causes_none_of_them_to_b
         a.turn();
     }
     a.network.send(B, &"vote".into(), Urgency::Now);
-    run_until([&mut a, &mut b], |[a, _]| a.network.peers[1].bulk.is_empty());
+    run_until([&mut a, &mut b], |[a, _]| a.network.peers[NodeId(1)].bulk.is_empty());
     a.network.send_bulk(B, &"last".into(), Urgency::Now);
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A).last() == Some(&"last"));
     let heard = b.heard_from(A);

@@ -50,7 +50,7 @@ fn crosses(message: &Message, other: NodeId) -> bool {
     let (mut sleeper, topology) = (Sleeper::new().unwrap(), Topology::new(file).unwrap().into());
     let registry = sleeper.registry().unwrap();
     let mut network = Network::<Message>::new(listener, None, topology, other, registry).unwrap();
-    frame::append(message, &mut store.network.peers[usize::from(other.0)].queue).unwrap();
+    frame::append(message, &mut store.network.peers[other].queue).unwrap();
     loop {
         store.turn();
         sleeper.sleep_until(os::monotonic(), |event| network.handle_event(event)).unwrap();
@@ -85,12 +85,10 @@ fn a_store_node_is_believed_about_the_addresses_of_its_own_shard_alone() {
     let (mut store, file, listener) = pair(A);
     let mut coordinator = End::new(&file, A, listener);
     for node in [B, COLLEAGUE, RIVAL] {
-        store.network.peers[usize::from(node.0)].hear_address("127.0.0.1:2");
+        store.network.peers[node].hear_address("127.0.0.1:2");
     }
     store.network.send(A, &"hello".into(), Urgency::Now);
     run_until([&mut store, &mut coordinator], |[_, it]| it.heard_from(STORE) == ["hello"]);
-    let is_news = |node: NodeId| {
-        coordinator.network.peers[usize::from(node.0)].consider_address("127.0.0.1:2")
-    };
+    let is_news = |node: NodeId| coordinator.network.peers[node].consider_address("127.0.0.1:2");
     assert_eq!([B, COLLEAGUE, RIVAL].map(is_news), [true, false, true]);
 }

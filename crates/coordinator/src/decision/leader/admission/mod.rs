@@ -22,7 +22,7 @@ mod window;
 
 use std::collections::VecDeque;
 
-use ledgerline_model::{GroupId, Topology};
+use ledgerline_model::{ByGroup, GroupId, Topology};
 use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
 use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 
@@ -35,6 +35,8 @@ const SHARD_PART: usize = 4;
 const WEIGHT_BYTES: usize = 4 << 10;
 /// A transaction is large from this size on, which takes about a millisecond at each step. Guessed.
 const LARGE_BYTES: usize = 512 << 10;
+/// Large transactions wait in a lane of their own, as if for one more group.
+const LARGE: GroupId = GroupId::NONE;
 /// A lane holds this many times the largest window in a burst.
 const BURST_WINDOWS: usize = 4;
 /// The part of that burst which a lane holds while the leader is short of room.
@@ -43,8 +45,11 @@ const CROWDED_PART: usize = 32;
 pub struct Admission {
     /// The decision group. Transactions whose windows are all open wait for the thread in its lane.
     own: GroupId,
-    /// Indexed by group. One more, at the end, is for large transactions.
-    lanes: Vec<AdmissionQueue>,
+    lanes: ByGroup<Option<AdmissionQueue>>,
+    /// The lane that is named [`LARGE`].
+    large: AdmissionQueue,
+    /// The largest window.
+    attempts: usize,
     /// The groups whose lanes are not empty, in the order in which they are served.
     occupied: VecDeque<GroupId>,
     burst_weight: usize,
@@ -129,33 +134,44 @@ impl Applicant {
 }
 
 impl Admission {
-    /// `is_shard` has an element for each group, and `attempts` is the largest window.
-    pub fn new(own: GroupId, is_shard: impl Iterator<Item = bool>, attempts: usize) -> Self {
-        let lane = |(group, is_shard)| {
+    /// Each of `groups` comes with whether it is a shard, and `attempts` is the largest window.
+    pub fn new(
+        own: GroupId,
+        groups: impl Iterator<Item = (GroupId, bool)>,
+        attempts: usize,
+    ) -> Self {
+        let large = AdmissionQueue::new(Window::new(1, TIMELY), Unavailable::Stalled);
+        let ((lanes, occupied), burst_weight) = (Default::default(), BURST_WINDOWS * attempts);
+        let mut admission = Self { own, lanes, large, attempts, occupied, burst_weight };
+        admission.add_groups(groups);
+        admission
+    }
+
+    /// Gives a lane to each of them that has none.
+    pub fn add_groups(&mut self, groups: impl Iterator<Item = (GroupId, bool)>) {
+        for (group, is_shard) in groups {
             let (size, cause) = match is_shard {
-                true => (attempts.div_ceil(SHARD_PART), Unavailable::Stalled),
-                false => (attempts, Unavailable::Overloaded),
+                true => (self.attempts.div_ceil(SHARD_PART), Unavailable::Stalled),
+                false => (self.attempts, Unavailable::Overloaded),
             };
             // From a refusal to its logged abort there are two round trips.
-            let timely = if group == own.0 { 2 * TIMELY } else { TIMELY };
-            AdmissionQueue::new(Window::new(size, timely), cause)
-        };
-        let mut lanes = Vec::from_iter((0..).zip(is_shard).map(lane));
-        lanes.push(AdmissionQueue::new(Window::new(1, TIMELY), Unavailable::Stalled));
-        Self { own, lanes, occupied: VecDeque::new(), burst_weight: BURST_WINDOWS * attempts }
+            let timely = if group == self.own { 2 * TIMELY } else { TIMELY };
+            self.lanes[group]
+                .get_or_insert_with(|| AdmissionQueue::new(Window::new(size, timely), cause));
+        }
     }
 
     /// A transaction of this size has begun. It counts until its outcome is replicated.
     pub fn admitted(&mut self, sequence: u64, bytes: usize, now: Moment) {
         self.sent(self.own, sequence, bytes, now);
         if bytes >= LARGE_BYTES {
-            self.sent(self.large(), sequence, 0, now);
+            self.sent(LARGE, sequence, 0, now);
         }
     }
 
     pub fn decided(&mut self, sequence: u64, now: Moment) {
         self.answered(self.own, sequence, now);
-        self.window(self.large()).withdraw(sequence);
+        self.window(LARGE).withdraw(sequence);
     }
 
     /// The attempt of that sequence number has sent the group so many bytes.
@@ -165,7 +181,7 @@ impl Admission {
 
     /// The group has answered that attempt, whether or not the attempt is still under way.
     pub fn answered(&mut self, group: GroupId, sequence: u64, now: Moment) {
-        self.lanes[usize::from(group.0)].last_answer = now;
+        self.lane_mut(group).last_answer = now;
         self.window(group).answered(sequence, now);
     }
 
@@ -173,7 +189,7 @@ impl Admission {
     /// are no load on the decision group.
     pub fn queued(&mut self, sequence: u64) {
         self.window(self.own).withdraw(sequence);
-        self.window(self.large()).withdraw(sequence);
+        self.window(LARGE).withdraw(sequence);
     }
 
     /// Keeps the decision group's own window to this size, and its lane short, or ends that. Those
@@ -185,11 +201,11 @@ impl Admission {
     /// The groups to probe now, each with the number to give to [`probe_answered`](Self::probe_answered).
     pub fn poll_probes(&mut self, now: Moment) -> impl Iterator<Item = (GroupId, u64)> {
         // A large transaction that is stuck keeps the next one out for no longer than a probe would.
-        if self.window(self.large()).poll_probe(now).is_some() {
-            self.window(self.large()).reopen();
+        if self.window(LARGE).poll_probe(now).is_some() {
+            self.window(LARGE).reopen();
         }
-        let lanes = (0..self.large().0).map(GroupId).zip(&mut self.lanes);
-        lanes.filter_map(move |(group, lane)| Some((group, lane.window.poll_probe(now)?)))
+        let lanes = self.lanes.iter_mut();
+        lanes.filter_map(move |(group, lane)| Some((group, lane.as_mut()?.window.poll_probe(now)?)))
     }
 
     pub fn probe_answered(&mut self, group: GroupId, sequence: u64, now: Moment) {
@@ -198,7 +214,7 @@ impl Admission {
 
     /// The group has a new leader, which has yet to show that it cannot keep up.
     pub fn reopen(&mut self, group: GroupId) {
-        let lane = &mut self.lanes[usize::from(group.0)];
+        let lane = self.lane_mut(group);
         (lane.is_standing, lane.trend) = Default::default();
         self.window(group).reopen();
     }
@@ -213,7 +229,9 @@ impl Admission {
 
     /// The groups whose windows are shut.
     pub fn shut(&self) -> impl Iterator<Item = GroupId> {
-        (0..self.large().0).map(GroupId).filter(|&it| !self.lane(it).window.is_open())
+        self.lanes
+            .iter()
+            .filter_map(|(group, it)| (!it.as_ref()?.window.is_open()).then_some(group))
     }
 
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the leader
@@ -229,9 +247,10 @@ impl Admission {
     /// The next transaction whose wait in a lane is over. Lanes take turns.
     pub fn poll(&mut self, is_crowded: bool, now: Moment) -> Option<Verdict> {
         let from = self.next_ready(now)?;
-        let lane = &mut self.lanes[usize::from(from.0)];
+        let lane = self.lane_mut(from);
         let (applicant, is_shed) = lane.pop(now);
-        self.occupied.extend((!lane.waiting.is_empty()).then_some(from));
+        let is_occupied = !lane.waiting.is_empty();
+        self.occupied.extend(is_occupied.then_some(from));
         if is_shed {
             return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));
         }
@@ -245,16 +264,20 @@ impl Admission {
         Some(Verdict::Moved)
     }
 
-    fn large(&self) -> GroupId {
-        GroupId(self.lanes.len() as u16 - 1)
-    }
-
     fn window(&mut self, group: GroupId) -> &mut Window {
-        &mut self.lanes[usize::from(group.0)].window
+        &mut self.lane_mut(group).window
     }
 
     fn lane(&self, group: GroupId) -> &AdmissionQueue {
-        &self.lanes[usize::from(group.0)]
+        if group == LARGE { &self.large } else { self.lanes[group].as_ref().expect("it is known") }
+    }
+
+    fn lane_mut(&mut self, group: GroupId) -> &mut AdmissionQueue {
+        if group == LARGE {
+            &mut self.large
+        } else {
+            self.lanes[group].as_mut().expect("it is known")
+        }
     }
 
     /// The shards come early, so that those who wait for one do not fill the lanes that all share.
@@ -263,7 +286,7 @@ impl Admission {
         plan: &CommitPlan,
         picks: impl Fn(&AdmissionQueue) -> bool,
     ) -> Option<GroupId> {
-        let large = (plan.bytes() >= LARGE_BYTES).then(|| self.large());
+        let large = (plan.bytes() >= LARGE_BYTES).then_some(LARGE);
         let shards = plan.branches.iter().map(|branch| branch.shard);
         let mut needs = large.into_iter().chain(shards).chain([Topology::CATALOG, self.own]);
         needs.find(|&group| picks(self.lane(group)))
@@ -280,10 +303,10 @@ impl Admission {
     }
 
     fn push(&mut self, group: GroupId, applicant: Applicant) {
-        let lane = &mut self.lanes[usize::from(group.0)];
-        if lane.waiting.is_empty() {
+        if self.lane(group).waiting.is_empty() {
             self.occupied.push_back(group);
         }
+        let lane = self.lane_mut(group);
         lane.weight += applicant.weight();
         lane.waiting.push_back(applicant);
     }

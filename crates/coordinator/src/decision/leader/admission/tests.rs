@@ -52,7 +52,8 @@ fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
 
 impl Model {
     fn new(capacity: [usize; 2], round_trip: Duration) -> Self {
-        let admission = Admission::new(OWN, [false, false, true, true].into_iter(), ATTEMPTS);
+        let admission =
+            Admission::new(OWN, (0..).map(GroupId).zip([false, false, true, true]), ATTEMPTS);
         let (now, out, admitted, tallies) = Default::default();
         Self { admission, now, capacity, round_trip, out, admitted, tallies }
     }

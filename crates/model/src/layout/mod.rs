@@ -1,0 +1,178 @@
+//! The layout: which nodes there are, who holds each group's replicas, and which shard has each slot.
+//!
+//! The cluster file gives the first layout. Nodes and groups keep their numbers for good, and no number is
+//! used twice. So the groups of one kind need not be neighbours, and there may be gaps.
+//!
+//! A layout is stored and sent as JSON, whose readers skip the fields that they do not know.
+
+mod check;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{ClusterFile, Members, NodeEntry};
+use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};
+
+/// Partitions hash to this many slots.
+pub const SLOTS: u16 = 1 << 14;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Zero for the first. A timestamp is never issued twice, even by a catalog that was restored.
+    pub version: Timestamp,
+    /// In the order of their numbers.
+    pub nodes: Vec<NodeRecord>,
+    pub stores: Vec<StoreRecord>,
+    /// In the order of their numbers.
+    pub groups: Vec<Group>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub id: NodeId,
+    pub name: String,
+    /// As in [`NodeEntry`], like the next two.
+    pub peer: String,
+    pub api: String,
+    pub zone: Option<String>,
+    pub pool: Pool,
+}
+
+/// Whose replicas a node may hold, and so how far it is trusted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pool {
+    Coordinators,
+    /// It indexes [`Layout::stores`].
+    Store(usize),
+    /// An idle store node, which any store may take.
+    #[default]
+    Spare,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRecord {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub kind: StoreKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub id: GroupId,
+    /// `catalog`, `decision-0`, `seats-3`.
+    pub name: String,
+    pub kind: GroupKind,
+    /// The node that holds each member. The first leads whenever it is well.
+    pub members: Membership,
+    /// Those that a shard has of its store. The other groups have none.
+    pub slots: Range<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupKind {
+    Catalog,
+    Decision,
+    /// `store` indexes [`Topology::stores`](crate::Topology::stores).
+    Shard {
+        store: usize,
+        shard: usize,
+    },
+}
+
+impl Group {
+    pub fn store(&self) -> Option<usize> {
+        if let GroupKind::Shard { store, .. } = self.kind { Some(store) } else { None }
+    }
+}
+
+impl NodeRecord {
+    pub fn entry(&self) -> NodeEntry {
+        let Self { name, peer, api, zone, .. } = self.clone();
+        NodeEntry { name, peer, api, zone }
+    }
+}
+
+impl Layout {
+    /// Nodes are numbered in the file's order. The catalog is the first group, then come the decision
+    /// groups, and then each store's shards.
+    pub(crate) fn first(file: &ClusterFile) -> Result<Self, Invalid> {
+        let (mut layout, mut numbers) = (Self::default(), BTreeMap::new());
+        for entry in &file.nodes {
+            numbers.insert(&entry.name, layout.push_node(entry.clone(), Pool::Coordinators)?);
+        }
+        layout.check_nodes()?;
+        let holders = |group: &str, names: &Members| {
+            let missing = |name| invalid_group(group, format!("there is no node `{name}`"));
+            let number = |name| numbers.get(name).copied().ok_or_else(|| missing(name));
+            names.iter().map(number).collect::<Result<Vec<_>, _>>()
+        };
+        let catalog = holders("catalog", &file.catalog)?;
+        layout.push_group("catalog".into(), GroupKind::Catalog, &catalog, 0..0)?;
+        for (index, members) in file.decision_groups.iter().enumerate() {
+            let name = format!("decision-{index}");
+            let members = holders(&name, members)?;
+            layout.push_group(name, GroupKind::Decision, &members, 0..0)?;
+        }
+        for entry in &file.stores {
+            let shards = entry.shards.iter().enumerate();
+            let shards = shards.map(|(shard, it)| holders(&shard_name(&entry.name, shard), it));
+            let record = StoreRecord { name: entry.name.clone(), kind: entry.kind };
+            layout.push_store(record, &shards.collect::<Result<Vec<_>, _>>()?)?;
+        }
+        Ok(layout)
+    }
+
+    fn push_node(&mut self, entry: NodeEntry, pool: Pool) -> Result<NodeId, Invalid> {
+        let id = self.nodes.last().map_or(Some(0), |last| last.id.0.checked_add(1));
+        let id = NodeId(id.ok_or_else(|| Invalid::new("node", "lists too many"))?);
+        let NodeEntry { name, peer, api, zone } = entry;
+        self.nodes.push(NodeRecord { id, name, peer, api, zone, pool });
+        Ok(id)
+    }
+
+    /// Its shards share the slots evenly, and their holders join its pool.
+    fn push_store(&mut self, record: StoreRecord, shards: &[Vec<NodeId>]) -> Result<(), Invalid> {
+        let store = self.stores.len();
+        let first_slot = |shard: usize| (shard * usize::from(SLOTS)).div_ceil(shards.len()) as u16;
+        for (shard, holders) in shards.iter().enumerate() {
+            let (name, kind) = (shard_name(&record.name, shard), GroupKind::Shard { store, shard });
+            self.push_group(name, kind, holders, first_slot(shard)..first_slot(shard + 1))?;
+            let taken = self.nodes.iter_mut().filter(|node| holders.contains(&node.id));
+            taken.for_each(|node| node.pool = Pool::Store(store));
+        }
+        self.stores.push(record);
+        Ok(())
+    }
+
+    fn push_group(
+        &mut self,
+        name: String,
+        kind: GroupKind,
+        holders: &[NodeId],
+        slots: Range<u16>,
+    ) -> Result<(), Invalid> {
+        let is_shard = matches!(kind, GroupKind::Shard { .. });
+        let sizes = if is_shard { "three" } else { "three, or five to twelve" };
+        let Some(members) = Membership::new(holders).filter(|it| !is_shard || it.len() == 3) else {
+            return Err(invalid_group(&name, format!("must have {sizes} members")));
+        };
+        let id = GroupId(self.groups.last().map_or(0, |last| last.id.0.saturating_add(1)));
+        if id == GroupId::NONE {
+            return Err(invalid_group(&name, "is one too many".into()));
+        }
+        self.groups.push(Group { id, name, kind, members, slots });
+        Ok(())
+    }
+}
+
+fn shard_name(store: &str, shard: usize) -> String {
+    format!("{store}-{shard}")
+}
+
+fn invalid_group(name: &str, problem: String) -> Invalid {
+    Invalid::new(format!("group {name}"), problem)
+}
