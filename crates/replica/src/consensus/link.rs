@@ -5,6 +5,9 @@
 //! as it is now. An end changes when its replica restarts, and also when that replica notices that
 //! the *other* one has. A dead process can never learn the new name, so nothing that it sent is
 //! ever accepted again, however late or often it arrives.
+//!
+//! Each new life costs the whole group a round trip or two (see `hearsay`). So a member whose lives keep
+//! being brief is ignored until one has lasted, or it could keep the others from replicating anything.
 
 use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
@@ -17,6 +20,11 @@ use crate::rollback::forks::EntryId;
 use crate::rollback::history::Reach;
 use crate::{Envelope, Member, Replica, Round};
 
+/// Half a second: two round trips of the slowest link that a leader is kept on.
+const BRIEF_TICKS: u64 = 20;
+/// So many brief lives on end may be chance (guessed).
+const BRIEF_LIVES: u32 = 3;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
     /// Random for each start.
@@ -28,6 +36,8 @@ pub struct End {
 pub struct Link {
     mine: End,
     theirs: End,
+    /// How many of the peer's lives on end, before this one, were brief.
+    brief_lives: u32,
     /// What the peer says of itself.
     pub fitness: Fitness,
     pub silent_ticks: u32,
@@ -59,6 +69,7 @@ impl Link {
         Self {
             mine,
             theirs: End::default(),
+            brief_lives: 0,
             fitness: Fitness::Unfit,
             silent_ticks: 0,
             their_tick: 0,
@@ -150,9 +161,13 @@ impl Replica {
             link.theirs.epoch = link.theirs.epoch.max(envelope.from.epoch);
             link.their_tick = link.their_tick.max(envelope.tick);
         } else {
+            link.brief_lives = if link.their_tick < BRIEF_TICKS { link.brief_lives + 1 } else { 0 };
             (link.theirs, link.their_tick) = (envelope.from, envelope.tick);
             link.fitness = Fitness::Unfit;
             self.renew_link(from);
+        }
+        if self.links[from.0].brief_lives > BRIEF_LIVES && envelope.tick < BRIEF_TICKS {
+            return None;
         }
         // A stale envelope brings news too. Each member's news makes the others' envelopes stale, so a
         // large group would otherwise need a round trip for each member before anything counted again.
