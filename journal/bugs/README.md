@@ -168,3 +168,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [no-date-no-new-ids](no-date-no-new-ids.md): Commits without an id got 504 while half of the coordinators were down
 - [restarted-coordinator-is-never-ready](restarted-coordinator-is-never-ready.md): A restarted coordinator was never ready while one shard was down
 - [rejoining-follower-stops-twelve](rejoining-follower-stops-twelve.md): One follower that kept rejoining stopped a group of twelve
+- [brief-lives-stop-a-group](brief-lives-stop-a-group.md): A follower that restarted every few round trips stopped its group
+- [slow-link-aborts-every-commit](../links-that-half-work.md): A slow link aborted every commit to a shard

@@ -6,7 +6,7 @@
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
-//!   `detours` which links are cut.
+//!   `detours` which links are cut or poor.
 //!
 //! These parts talk by messages even within a node, so there is one path whoever leads what. They
 //! share the thread by a `budget`, so that a turn is short however much is waiting.
@@ -280,18 +280,8 @@ impl Coordinator {
             (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
                 self.handle_stamped(from, batch, Answer { term, stamps, seen });
             }
-            (
-                ToCoordinator::Reminder {
-                    issued,
-                    unix_ms,
-                    believed_ms,
-                    logged_ms,
-                    hears_you,
-                    reaches,
-                },
-                None,
-            ) => {
-                self.shared.detours.hear(from, hears_you, reaches);
+            (ToCoordinator::Reminder { issued, unix_ms, believed_ms, logged_ms, links }, None) => {
+                self.shared.detours.hear(from, links, self.shared.clock.now);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
                     self.shared.dates.hear(from, unix_ms, believed_ms);
@@ -300,6 +290,9 @@ impl Coordinator {
                     // A gateway that is in no group hears the date only by asking.
                     self.shared.send(from, self.reminder_for(from));
                 }
+            }
+            (ToCoordinator::Answered(asked), Some(shard)) => {
+                self.shared.directory.note_answer(shard, from, asked, self.shared.clock.now);
             }
             (ToCoordinator::Halted(group, halt), None) => {
                 find(&mut self.decision_replicas, group)
@@ -414,7 +407,7 @@ impl Coordinator {
 
     fn remind(&mut self) {
         if self.reminding.is_due(self.shared.clock.now) {
-            self.shared.detours.begin_round();
+            self.shared.detours.begin_round(self.shared.clock.now);
             for &node in self.shared.topology.clone().coordinators() {
                 self.shared.out.push((node, self.reminder_for(node).into()));
             }
@@ -432,8 +425,7 @@ impl Coordinator {
             unix_ms: self.shared.clock.unix_ms,
             believed_ms: self.shared.dates.believed_ms(),
             logged_ms: horizon_ms.map(|it| it.saturating_add(retention_ms)),
-            hears_you: self.shared.detours.hears(node),
-            reaches: self.shared.detours.reaches(),
+            links: self.shared.detours.links_for(node, self.shared.clock.now),
         }
     }
 

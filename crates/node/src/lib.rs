@@ -319,9 +319,12 @@ impl Node {
                 }
                 coordinator.handle(from, sender_shard, message);
             }
-            (WhoLeads(group), role) => {
-                let term = role.leader(group).and_then(|it| it.term());
-                self.outbox.extend(term.map(|term| (from, Leads(group, term))));
+            (WhoLeads(group, asked), role) => {
+                if let Some(term) = role.leader(group).and_then(|it| it.term()) {
+                    self.outbox.push((from, Leads(group, term)));
+                    let answered = (from, protocol::ToCoordinator::Answered(asked).into());
+                    self.outbox.extend(matches!(role, Role::Store(_)).then_some(answered));
+                }
             }
             (Leads(group, term), Role::Coordinator(coordinator)) if sender_is_in(group) => {
                 coordinator.handle_leads(group, Leader { node: from, term });

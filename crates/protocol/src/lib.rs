@@ -9,6 +9,7 @@ mod digest;
 mod feed;
 mod gathered;
 mod hash_map;
+mod lag;
 mod message;
 mod plan;
 pub mod probe;
@@ -24,8 +25,9 @@ pub use digest::ContentDigest;
 pub use feed::{Commit, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
+pub use lag::Lag;
 pub use message::{
-    AttemptId, Decision, Detour, Finish, Inquiry, Leader, Message, Nonce, Outbox, Prepare,
+    AttemptId, Decision, Detour, Finish, Inquiry, Leader, Links, Message, Nonce, Outbox, Prepare,
     ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};

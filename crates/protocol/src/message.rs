@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
-use crate::{FeedOffset, Fence, Page, Request, RequestId, Response, TxnKey, WritesHash};
+use crate::{FeedOffset, Fence, Moment, Page, Request, RequestId, Response, TxnKey, WritesHash};
 
 pub type Outbox = Vec<(NodeId, Message)>;
 
@@ -14,8 +14,8 @@ pub type Outbox = Vec<(NodeId, Message)>;
 pub enum Message {
     Shard(ToShard),
     Coordinator(ToCoordinator),
-    /// Only the group's serving leader answers.
-    WhoLeads(GroupId),
+    /// Only the group's serving leader answers. A shard's also sends [`ToCoordinator::Answered`].
+    WhoLeads(GroupId, Moment),
     /// The sender serves the group in this term.
     Leads(GroupId, Term),
     /// From the coordinator that took a request, to the node that can carry it out.
@@ -24,7 +24,7 @@ pub enum Message {
     Detour(Detour),
 }
 
-/// A message between two coordinators that are cut off from each other, by way of a third.
+/// A message between two coordinators whose own link is cut or poor, by way of a third.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Detour {
     pub from: NodeId,
@@ -201,11 +201,10 @@ pub enum ToCoordinator {
         believed_ms: Option<u64>,
         /// The date that the log has reached in a decision group that the sender leads.
         logged_ms: Option<u64>,
-        /// Whether the sender has lately had a reminder from the recipient.
-        hears_you: bool,
-        /// Those whom it hears, and who hear it.
-        reaches: Vec<NodeId>,
+        links: Links,
     },
+    /// From a shard's leader: it has answered the [`Message::WhoLeads`] that was sent then.
+    Answered(Moment),
     /// From a decision group's leader to its followers, now and then, in place of [`Message::Leads`].
     Halted(GroupId, Halt),
     /// From a gateway, behind the first `count` requests that it has forwarded to the group.
@@ -218,6 +217,16 @@ pub enum ToCoordinator {
         group: GroupId,
         count: u64,
     },
+}
+
+/// What a reminder says of its sender's links to the other coordinators.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Links {
+    pub sent: Moment,
+    /// If it has lately had a reminder from the recipient: when that was sent, and how long ago it came.
+    pub echo: Option<(Moment, Duration)>,
+    /// Those whom it hears, and who hear it, each with the link's [lag](crate::Lag) in milliseconds.
+    pub reaches: Vec<(NodeId, u16)>,
 }
 
 /// What a shard's leader knows, besides commits, that coordinators on old disks would have forgotten.

@@ -81,8 +81,11 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                     unix_ms: u64::MAX,
                     believed_ms: Some(0),
                     logged_ms: Some(0),
-                    hears_you: true,
-                    reaches: vec![NodeId(0), NodeId(1), NodeId(2)],
+                    links: protocol::Links {
+                        sent: protocol::Moment(u64::MAX),
+                        echo: Some(Default::default()),
+                        reaches: vec![(NodeId(0), 0), (NodeId(1), 0), (NodeId(2), 0)],
+                    },
                 }
                 .into(),
             ]

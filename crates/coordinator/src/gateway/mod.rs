@@ -540,9 +540,7 @@ impl Call {
 }
 
 fn send_read(shard: GroupId, read: ShardRead, shared: &mut Shared) {
-    if shared.directory.is_out_of_reach(shard)
-        && let Some(helper) = shared.detours.helper_for(read.number)
-    {
+    if let Some(helper) = shared.detours.helper_for(read.number, shared.directory.lag_of(shard)) {
         probe!("a read goes by way of another coordinator");
         // The detour ends with the leader's next answer.
         shared.directory.doubt(shard);

@@ -1,17 +1,19 @@
-//! The way round a link between two coordinators that is cut, while others reach both.
+//! The way round a link between two coordinators that is cut or poor, while others reach both.
 //!
 //! Otherwise a gateway that could not reach one leader would have no outcomes, timestamps or tokens for
-//! as long as that lasted. The reminders that coordinators exchange show which links work both ways.
-//! Raft's messages take no detour: a group needs only a majority. A wrong choice loses messages, and
-//! so costs time.
+//! as long as that lasted. The reminders that coordinators exchange show which links work both ways, and
+//! each one's [`Lag`]. Raft's messages take no detour: a group needs only a majority. A wrong choice loses
+//! messages, and so costs time.
 //!
-//! Store nodes send no reminders. If a shard's leader does not answer the `directory`, any coordinator
-//! within reach is asked to relay the reads.
+//! Store nodes send no reminders. If a shard's leader does not answer the `directory` in time, any
+//! coordinator within reach is asked to relay the reads.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_model::{GroupId, NodeId};
-use ledgerline_protocol::{Detour, Message, Request, ToCoordinator, codec, probe};
+use ledgerline_protocol::{
+    Detour, Lag, Links, Message, Moment, Request, ToCoordinator, codec, probe,
+};
 
 /// A link counts as cut once this node has sent more reminders than this with no sign of it. They are
 /// counted rather than timed, so that a node that was stalled blames no link for it.
@@ -40,7 +42,10 @@ struct Peer {
     /// The rounds of its last reminder, and of its last that said that it hears this node.
     heard: u64,
     linked: Option<u64>,
-    reaches: Vec<NodeId>,
+    /// What its last reminder said, and when that came.
+    links: Links,
+    came: Moment,
+    lag: Lag,
 }
 
 impl Detours {
@@ -54,48 +59,69 @@ impl Detours {
         }
     }
 
-    pub fn hear(&mut self, from: NodeId, hears_me: bool, reaches: Vec<NodeId>) {
+    pub fn hear(&mut self, from: NodeId, links: Links, now: Moment) {
         if from == self.me {
             return;
         }
         let peer = self.peers.entry(from).or_default();
-        (peer.heard, peer.reaches) = (self.round, reaches);
-        if hears_me {
+        if let Some((asked, held)) = links.echo {
+            if peer.links.echo.is_none_or(|(earlier, _)| earlier != asked) {
+                peer.lag.note_answer(asked, (now - asked).saturating_sub(held));
+            }
             peer.linked = Some(self.round);
-            self.via.remove(&from);
+            if !Lag::is_poor(peer.lag.mean()) {
+                self.via.remove(&from);
+            }
+        }
+        (peer.heard, peer.links, peer.came) = (self.round, links, now);
+    }
+
+    /// What to tell that node in a reminder.
+    pub fn links_for(&self, node: NodeId, now: Moment) -> Links {
+        let heard = self.peers.get(&node).filter(|peer| self.round - peer.heard <= SILENT_ROUNDS);
+        Links {
+            sent: now,
+            echo: heard.map(|peer| (peer.links.sent, now - peer.came)),
+            reaches: self.reached().map(|(node, lag)| (node, lag.as_millis() as u16)).collect(),
         }
     }
 
-    pub fn hears(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| self.round - peer.heard <= SILENT_ROUNDS)
-    }
-
-    pub fn reaches(&self) -> Vec<NodeId> {
-        let is_recent = |round| self.round - round <= SILENT_ROUNDS;
-        let linked = self.peers.iter().filter(|(_, peer)| peer.linked.is_some_and(is_recent));
-        linked.map(|(&node, _)| node).collect()
-    }
-
     /// Those who could pass messages on take turns, since one of them may be slow.
-    pub fn begin_round(&mut self) {
+    pub fn begin_round(&mut self, now: Moment) {
         self.round += 1;
         self.relayed.retain(|_, round| self.round - *round <= RELAYED_ROUNDS);
-        let (reached, mut ways) = (self.reaches(), BTreeMap::<_, Vec<_>>::new());
-        for &helper in &reached {
-            let beyond = self.peers[&helper].reaches.iter();
-            for &node in beyond.filter(|&it| *it != self.me && !reached.contains(it)) {
-                ways.entry(node).or_default().push(helper);
+        self.peers.values_mut().for_each(|peer| peer.lag.note_question(now));
+        let (reached, mut ways) =
+            (BTreeMap::from_iter(self.reached()), BTreeMap::<_, Vec<_>>::new());
+        for (&helper, &first_leg) in &reached {
+            for &(node, second_leg_ms) in &self.peers[&helper].links.reaches {
+                let direct = reached.get(&node).copied().unwrap_or(Duration::MAX);
+                let detour = first_leg + Duration::from_millis(second_leg_ms.into());
+                if node != self.me && Lag::is_much_worse(direct, detour) {
+                    ways.entry(node).or_default().push(helper);
+                }
             }
         }
         let choose = |helpers: Vec<NodeId>| helpers[self.round as usize % helpers.len()];
         self.via = ways.into_iter().map(|(node, helpers)| (node, choose(helpers))).collect();
     }
 
-    /// They take turns, since some may be cut off from the shard too.
-    pub fn helper_for(&self, read: u64) -> Option<NodeId> {
-        let reached = self.reaches();
-        let turn = read.wrapping_add(self.round).checked_rem(reached.len() as u64)?;
-        Some(reached[turn as usize])
+    /// Who should relay a read, if the link to its shard has that lag. They take turns, since some may
+    /// be cut off from the shard too.
+    pub fn helper_for(&self, read: u64, direct: Duration) -> Option<NodeId> {
+        if !Lag::is_poor(direct) {
+            return None;
+        }
+        let helpers = || self.reached().filter(|&(_, lag)| Lag::is_much_worse(direct, lag));
+        let turn = read.wrapping_add(self.round).checked_rem(helpers().count() as u64)?;
+        helpers().nth(turn as usize).map(|(helper, _)| helper)
+    }
+
+    /// Those whose links work both ways, with the lag of each.
+    fn reached(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        let is_recent = |round| self.round - round <= SILENT_ROUNDS;
+        let linked = self.peers.iter().filter(move |(_, peer)| peer.linked.is_some_and(is_recent));
+        linked.map(|(&node, peer)| (node, peer.lag.mean()))
     }
 
     /// Returns false if there is no room for it.

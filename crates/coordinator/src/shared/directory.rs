@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use ledgerline_model::{ByGroup, GroupId, NodeId, Topology};
-use ledgerline_protocol::{Every, Leader, Message, Moment, Outbox};
+use ledgerline_protocol::{Every, Lag, Leader, Message, Moment, Outbox};
 
 /// A decision leader announces itself every five rounds of asking. One that is overdue is asked, and
 /// if it stays silent, clients are told that its group has no leader.
@@ -25,6 +25,8 @@ pub struct Directory {
     silences: ByGroup<u32>,
     /// How often each group has been asked since its leader last spoke.
     unanswered: ByGroup<u32>,
+    /// Of the link to each shard's leader, as of the last time that it was doubted.
+    lags: ByGroup<Lag>,
     doubted: BTreeSet<GroupId>,
     asking: Every,
 }
@@ -35,6 +37,7 @@ impl Directory {
             silences: ByGroup::default(),
             unanswered: ByGroup::default(),
             leaders: ByGroup::default(),
+            lags: ByGroup::default(),
             doubted: BTreeSet::new(),
             asking: Every::new(Duration::from_millis(100)),
         }
@@ -60,6 +63,7 @@ impl Directory {
             known.is_none_or(|known| (known.term <= leader.term || is_gone) && known != leader);
         if is_news {
             *known = Some(leader);
+            self.lags[group] = Lag::default();
         }
         if *known == Some(leader) {
             self.silences[group] = 0;
@@ -68,8 +72,17 @@ impl Directory {
         is_news
     }
 
-    pub fn is_out_of_reach(&self, group: GroupId) -> bool {
-        self.unanswered[group] > UNANSWERED
+    pub fn note_answer(&mut self, shard: GroupId, from: NodeId, asked: Moment, now: Moment) {
+        if self.leader_of(shard).is_some_and(|leader| leader.node == from) {
+            self.lags[shard].note_answer(asked, now - asked);
+        }
+    }
+
+    /// Of the link to the shard's leader. It is endless if that seems to be cut. One late answer counts in
+    /// full, since a needless relay costs little and brings another question.
+    pub fn lag_of(&self, shard: GroupId) -> Duration {
+        let is_cut = self.unanswered[shard] > UNANSWERED;
+        if is_cut { Duration::MAX } else { self.lags[shard].at_worst() }
     }
 
     /// The group's leader has been silent.
@@ -88,10 +101,12 @@ impl Directory {
         }
         let doubted = mem::take(&mut self.doubted);
         for group in topology.groups() {
-            if self.leader_of(group.id).is_none() || doubted.contains(&group.id) {
+            let is_awaited = self.unanswered[group.id] > 0;
+            if self.leader_of(group.id).is_none() || is_awaited || doubted.contains(&group.id) {
                 let unanswered = &mut self.unanswered[group.id];
                 *unanswered = unanswered.saturating_add(1);
-                out.extend(group.members.map(|member| (member, Message::WhoLeads(group.id))));
+                self.lags[group.id].note_question(now);
+                out.extend(group.members.map(|member| (member, Message::WhoLeads(group.id, now))));
             }
         }
     }

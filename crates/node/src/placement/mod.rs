@@ -49,9 +49,9 @@ const HUNG_READ: Duration = BRANCH_WAIT;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Signal {
     /// With the time by the sender's clock.
-    Ping(u64),
+    Ping(Moment),
     Pong {
-        sent: u64,
+        sent: Moment,
         /// How much of the round trip may have been the fault of the node that answers.
         held_ms: u16,
         disk_ms: u16,
@@ -232,9 +232,9 @@ impl Placement {
             (Signal::Pong { sent, held_ms, disk_ms, leads }, _) => {
                 let excused =
                     Duration::from_millis(held_ms.into()) + self.cpu.own_share_of_round_trip();
-                let took = (self.now - Moment(sent)).saturating_sub(excused);
+                let took = (self.now - sent).saturating_sub(excused);
                 let took = took.min(LONGEST_ROUND_TRIP);
-                self.prober.note_pong(group, from, Pong { leads, took, disk_ms });
+                self.prober.note_pong(group, from, Pong { leads, sent, took, disk_ms });
             }
             (Signal::Compare { round, thorough, with_reads }, Some(replica)) if is_member => {
                 let reads = read_delay(replica, with_reads);
@@ -398,6 +398,7 @@ impl Placement {
             gaps: self.prober.gaps(group, &self.topology, fresh_rounds),
             lacks_quorum: !self.prober.has_majority(group, fresh_rounds),
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + stalls),
+            lag_ms: whole_ms(self.prober.worst_lag(group, &self.topology)),
             disk_ms: writes_ms.saturating_add(whole_ms(reads.saturating_sub(HUNG_READ))),
             has_slow_read: reads >= ROUND / 2,
             worked_ms: whole_ms(cpu.worked),
@@ -407,8 +408,10 @@ impl Placement {
     }
 
     fn ping_for(&mut self, own: &Group, thorough: bool) {
-        let targets = self.prober.targets(own, &self.topology, thorough);
-        self.signals.extend(targets.map(|(to, group)| (to, group, Signal::Ping(self.now.0))));
+        for (to, group) in Vec::from_iter(self.prober.targets(own, &self.topology, thorough)) {
+            self.prober.note_ping(group, self.now);
+            self.signals.push((to, group, Signal::Ping(self.now)));
+        }
     }
 
     fn answer_checks(&mut self, role: &mut Role) {

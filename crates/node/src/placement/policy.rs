@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_model::{GroupKind, NodeId};
-use ledgerline_protocol::Moment;
+use ledgerline_protocol::{Lag, Moment};
 use ledgerline_replica::Fitness;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub struct Health {
     /// What a transaction waits for the network, for a CPU and for a slow read, beyond the node's own
     /// work. Leading may itself be the cause of each.
     pub waiting_ms: u16,
+    /// The [`Lag`] of its poorest link to a leader that it works with.
+    pub lag_ms: u16,
     /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
     /// A read that has hung counts here too.
     pub disk_ms: u16,
@@ -140,6 +142,10 @@ impl Health {
         u64::from(self.waiting_ms) + u64::from(self.disk_ms)
     }
 
+    fn lag(&self) -> Duration {
+        Duration::from_millis(self.lag_ms.into())
+    }
+
     /// It worked, or was ready to, for half of the round.
     pub fn is_busy(&self) -> bool {
         let ready_ms = u64::from(self.worked_ms) * (100 + u64::from(self.contention)) / 100;
@@ -214,6 +220,7 @@ impl Policy {
     pub fn is_in_doubt(&self) -> bool {
         self.term.as_ref().is_some_and(|term| {
             term.mine.gaps.leaders > 0
+                || Lag::is_poor(term.mine.lag())
                 || term.mine.delay_ms() > MARGIN_MS
                 || term.followers.values().any(|follower| follower.evidence > 0)
         })
@@ -234,7 +241,11 @@ impl Policy {
         // serves nobody. Were it a reason only to choose it, two would pass the group to and fro.
         let has_stalled = mine.disk_ms >= STALLED_DISK_MS;
         let would_stall = theirs.disk_ms >= STALLED_DISK_MS && theirs.is_resting && !has_stalled;
-        let reaches_more = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps && !would_stall;
+        // A link that is poor enough is as good as cut.
+        let is_better_linked = Lag::is_much_worse(mine.lag(), theirs.lag())
+            && theirs.gaps.leaders <= mine.gaps.leaders;
+        let has_fewer_gaps = mine.gaps.leaders > 0 && theirs.gaps < mine.gaps;
+        let reaches_more = (has_fewer_gaps || is_better_linked) && !would_stall;
         let is_quicker = (has_stalled || theirs.gaps.leaders <= mine.gaps.leaders)
             && mine.delay_ms() > 2 * theirs.delay_ms_in_place_of(&mine) + MARGIN_MS;
         // A shard's new leader can do nothing at all until it has heard from every decision group,
@@ -250,7 +261,8 @@ impl Policy {
             // While a cluster starts, whoever asks last reaches most. That is no evidence once the
             // leader has caught up with what the follower reached at first.
             if follower.evidence == 0 || follower.first_gaps.is_some_and(|it| mine.gaps <= it) {
-                (follower.evidence, follower.first_gaps) = (0, reaches_more.then_some(theirs.gaps));
+                follower.evidence = 0;
+                follower.first_gaps = (reaches_more && !is_better_linked).then_some(theirs.gaps);
             }
             // A cut has two ends. If the decision leader moves first, the many shards need not. And a
             // leader too starved to keep its rounds on time would otherwise be the slowest to leave.
@@ -269,7 +281,8 @@ impl Policy {
         }
         if from == self.preferred {
             // Well short of being outdone, so that it does not come and go.
-            let is_well = 2 * theirs.delay_ms() <= 3 * mine.delay_ms() + MARGIN_MS;
+            let is_well = 2 * theirs.delay_ms() <= 3 * mine.delay_ms() + MARGIN_MS
+                && !Lag::is_much_worse(2 * theirs.lag(), mine.lag());
             term.probation = if is_well && !theirs.is_resting { term.probation + 1 } else { 0 };
         }
         from == self.preferred && term.probation == TRIAL_ROUND

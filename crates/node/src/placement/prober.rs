@@ -7,13 +7,17 @@
 use std::time::Duration;
 
 use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Membership, NodeId, Topology};
+use ledgerline_protocol::{Lag, Moment};
 
-use super::policy::Gaps;
+use super::{is_shard, policy::Gaps};
 
 /// A node is within a leader's reach for this many rounds after it has answered.
 pub const FRESH_ROUNDS: u64 = 4;
 /// A follower needs a later answer. So when a node falls silent to both, the follower misses it first.
 pub const FOLLOWERS_FRESH_ROUNDS: u64 = 2;
+/// Between two groups of coordinators, a detour carries the work while a link is silent. So their
+/// leaders can give it this many rounds in which to turn out merely slow.
+const DETOURED_FRESH_ROUNDS: u64 = 12;
 
 pub struct Prober {
     round: u64,
@@ -27,6 +31,16 @@ struct Answers {
     /// Who last spoke as the group's leader, and in which round.
     leader: Option<(NodeId, u64)>,
     of_leader: Echo,
+    /// Of the link to that leader.
+    lag: Lag,
+}
+
+impl Answers {
+    fn note_leader(&mut self, node: NodeId, round: u64) {
+        if self.leader.replace((node, round)).is_none_or(|(last, _)| last != node) {
+            self.lag = Lag::default();
+        }
+    }
 }
 
 /// The last round in which a node answered, and the longest round trip that ended in it.
@@ -40,6 +54,7 @@ struct Echo {
 /// A node's answer to a ping.
 pub struct Pong {
     pub leads: bool,
+    pub sent: Moment,
     pub took: Duration,
     /// The delay of its own log.
     pub disk_ms: u16,
@@ -55,9 +70,13 @@ pub fn needed_by<'a>(
     topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
 }
 
+fn has_detours(own: &Group, other: &Group) -> bool {
+    !is_shard(own) && !is_shard(other)
+}
+
 impl Prober {
     pub fn new() -> Self {
-        Self { round: FRESH_ROUNDS, answers: ByGroup::default() }
+        Self { round: DETOURED_FRESH_ROUNDS, answers: ByGroup::default() }
     }
 
     pub fn round(&self) -> u64 {
@@ -84,29 +103,37 @@ impl Prober {
         })
     }
 
+    pub fn note_ping(&mut self, group: GroupId, now: Moment) {
+        self.answers[group].lag.note_question(now);
+    }
+
     pub fn note_pong(&mut self, group: &Group, from: NodeId, pong: Pong) {
-        let Pong { leads, took, disk_ms } = pong;
+        let Pong { leads, sent, took, disk_ms } = pong;
         let Some(seat) = group.members.iter().position(|&member| member == from) else { return };
         let answers = &mut self.answers[group.id];
         let echo = Echo { round: self.round, took, disk_ms };
         answers.members[seat] = answers.members[seat].max(echo);
         if leads {
-            answers.leader = Some((from, self.round));
+            answers.note_leader(from, self.round);
+            answers.lag.note_answer(sent, took);
             answers.of_leader = answers.of_leader.max(echo);
         }
     }
 
     /// A vote shows that a shard is within reach. Its pong may be queueing behind thousands of them.
     pub fn note_vote(&mut self, shard: GroupId, leader: NodeId) {
-        self.answers[shard].leader = Some((leader, self.round));
+        self.answers[shard].note_leader(leader, self.round);
     }
 
     /// Majorities can be judged only after a thorough round.
     pub fn gaps(&self, own: &Group, topology: &Topology, fresh_rounds: u64) -> Gaps {
-        let is_fresh = |round: u64| self.round - round < fresh_rounds;
-        let has_majority = |group: &Group| self.has_majority(group, fresh_rounds);
+        let fresh_rounds = |group: &Group| match has_detours(own, group) {
+            true if fresh_rounds == FRESH_ROUNDS => DETOURED_FRESH_ROUNDS,
+            _ => fresh_rounds,
+        };
+        let has_majority = |group: &Group| self.has_majority(group, fresh_rounds(group));
         let has_leader = |group: &Group| {
-            self.of(group).leader.is_some_and(|(_, round)| is_fresh(round))
+            self.of(group).leader.is_some_and(|(_, round)| self.round - round < fresh_rounds(group))
                 && (group.id != Topology::CATALOG || has_majority(group))
         };
         Gaps {
@@ -140,6 +167,13 @@ impl Prober {
         let others = leaders().filter(|&(_, node)| Some(node) != slowest);
         let (count, sum) = others.fold((0, Duration::ZERO), |(n, sum), it| (n + 1, sum + it.0));
         self.of_majority(own, |echo| echo.took) + sum / count.max(1)
+    }
+
+    /// Of the poorest link to a leader that the node works with, and that no detour goes round.
+    /// [`round_trips`](Self::round_trips) leaves that link out, and it takes seconds to show here.
+    pub fn worst_lag(&self, own: &Group, topology: &Topology) -> Duration {
+        let direct = needed_by(own, topology).filter(|group| !has_detours(own, group));
+        direct.map(|group| self.of(group).lag.mean()).max().unwrap_or_default()
     }
 
     /// The delay of the quickest disks within reach that make a majority of the node's own group.
@@ -194,7 +228,7 @@ mod tests {
     }
 
     fn pong(leads: bool, took_ms: u64) -> Pong {
-        Pong { leads, took: Duration::from_millis(took_ms), disk_ms: 0 }
+        Pong { leads, sent: Moment(0), took: Duration::from_millis(took_ms), disk_ms: 0 }
     }
 
     #[test]

@@ -65,7 +65,7 @@ impl Kind {
             Coordinator(ToCoordinator::Stamp { .. }) => Self::Stamp,
             Coordinator(ToCoordinator::Stamped { .. }) => Self::Stamped,
             Coordinator(ToCoordinator::Reminder { .. }) => Self::Reminder,
-            Leads(..) | WhoLeads(_) => Self::Leads,
+            Leads(..) | WhoLeads(..) => Self::Leads,
             Request(..) => Self::Request,
             Response(..) => Self::Response,
             _ => return None,

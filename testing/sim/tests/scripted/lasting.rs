@@ -10,7 +10,7 @@ use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, Shape, Sim, Time, clients::ops, ms};
 
-use crate::{C0, C1, C2, ORDERS, Script};
+use crate::{C0, C1, C2, ORDERS, SEATS, Script};
 
 /// The followers answer each repeat at once, and by then have seen the leader go beyond its late answer.
 #[test]
@@ -29,6 +29,63 @@ fn timestamps_come_over_a_slow_link_to_the_catalogs_leader() -> Result<()> {
         script.finish()?;
     }
     Ok(())
+}
+
+impl Script {
+    /// Slows the link down by steps so small that it never falls silent, and lets that sink in.
+    fn slow_down(&mut self, one: NodeId, other: NodeId, delay: Duration) {
+        for step in 1..=40 {
+            self.cluster.network.delay(&both_ways(&[one], &[other]), delay * step / 40);
+            self.run_for(ms(200));
+        }
+        self.run_for(ms(4_000));
+    }
+
+    /// Every coordinator must sell and read at once. It may take a few tries to find the way.
+    fn all_serve_promptly(&mut self) -> Result<()> {
+        for node in [C0, C1, C2] {
+            let read =
+                Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+            for timeout in [ms(1_500); 3].into_iter().chain([ms(50); 60]) {
+                let sale = self.transaction(vec![ops::put("block", "2", "")]);
+                let answers = [sale, read.clone()].map(|ask| self.call(node, ask, timeout));
+                let is_sold = matches!(answers[0], Some(Response::Decided(Outcome::Committed(_))));
+                let is_read = matches!(answers[1], Some(Response::Read(_)));
+                ensure!(is_sold && is_read, "at {:?}, {node} gave {answers:?}", self.now());
+                self.run_for(ms(200));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A leader that gave way asks for its group again after 30 s, and must not get it.
+#[test]
+fn a_link_that_has_grown_slow_is_done_without() -> Result<()> {
+    for (one, other) in [(C2, SEATS[0]), (C1, SEATS[0]), (C1, C2), (C1, C0), (C0, C2)] {
+        for delay in [ms(300), ms(2_000)] {
+            let mut script = Script::new();
+            script.slow_down(one, other, delay);
+            script.all_serve_promptly().with_context(|| format!("{one} to {other}: {delay:?}"))?;
+            script.finish()?;
+        }
+    }
+    Ok(())
+}
+
+/// It is never down for long enough to count as cut.
+#[test]
+fn a_decision_leader_whose_link_to_a_shard_flaps_hands_over() -> Result<()> {
+    let (mut script, links) = (Script::new(), both_ways(&[C2], &[SEATS[0]]));
+    let decision = script.setup.topology.decision_groups()[0].id;
+    for _ in 0..10 {
+        script.cluster.network.cut(&links);
+        script.run_for(ms(380));
+        script.cluster.network.mend(&links);
+        script.run_for(ms(240));
+    }
+    ensure!(script.await_leader(decision)? != C2, "it still leads");
+    script.finish()
 }
 
 /// Four of eight clocks are no majority, and in two of the cases all four are wrong.
@@ -119,4 +176,19 @@ fn eleven_of_twelve_go_on_while_one_follower_keeps_rejoining() -> Result<()> {
     }
     ensure!(worst < ms(5_000), "nothing was sold for {worst:?}");
     Ok(())
+}
+
+/// Each life asks the others, and so makes the leader forget the acknowledgments that are on their way.
+#[test]
+fn a_follower_that_reboots_every_few_round_trips_holds_up_no_commit() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.pace.network = ms(20);
+    let (mut script, mut sales) = (Script::with(setup), Vec::new());
+    for _ in 0..60 {
+        script.cluster.cut_power(C1);
+        script.cluster.start(C1);
+        sell(&mut script, ms(80), &mut sales);
+    }
+    ensure!(sales.len() > 200, "only {} of 240 were sold", sales.len());
+    script.finish()
 }

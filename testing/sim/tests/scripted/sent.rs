@@ -48,7 +48,7 @@ impl<'a> Sent<'a> {
         is_surveyed: Coordinator(ToCoordinator::Surveyed { .. }),
         is_surveyed_by_leader: Coordinator(ToCoordinator::SurveyedByLeader { .. }),
         is_surveyed_alone: Coordinator(ToCoordinator::SurveyedAlone { .. }),
-        is_about_who_leads: Leads(..) | WhoLeads(_),
+        is_about_who_leads: Leads(..) | WhoLeads(..),
         is_reminder: Coordinator(ToCoordinator::Reminder { .. }),
         is_echo: Coordinator(ToCoordinator::Echo { .. }),
         is_relayed_read: Coordinator(ToCoordinator::RelayRead(..)),
@@ -85,7 +85,7 @@ impl<'a> Sent<'a> {
     }
 
     pub fn is_about_the_leader_of(&self, group: GroupId) -> bool {
-        matches!(self.message, Protocol(Leads(it, _) | WhoLeads(it)) if *it == group)
+        matches!(self.message, Protocol(Leads(it, _) | WhoLeads(it, _)) if *it == group)
     }
 
     /// Whether it is about this decision group's attempts or feeds. The group's surveys and roll calls

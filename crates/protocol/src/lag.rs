@@ -1,0 +1,92 @@
+//! What one link lastingly costs those who use it.
+//!
+//! A link that is slow, or that keeps going down, gives signs of life all the time, and so is never
+//! taken for a cut one. Yet it can be as useless. Its *lag* shows that: the mean wait for the answers
+//! to questions that are asked several times a second.
+
+use std::time::Duration;
+
+use crate::Moment;
+use crate::timing::TIMELY;
+
+/// Each wait moves the mean by one part in this many.
+const SMOOTHING: u32 = 8;
+/// A longer wait counts as this, so that no single stall can make a link look poor.
+const LONGEST: Duration = Duration::from_secs(1);
+/// Requests are repeated half as often as the questions are asked, so a loss costs them twice as much.
+const LOSSES_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lag {
+    mean: Duration,
+    last: Duration,
+    /// When the first question since the last answer was asked.
+    awaited: Option<Moment>,
+}
+
+impl Lag {
+    /// Whether a link with the first lag is worth giving up for a way with the second.
+    pub fn is_much_worse(lag: Duration, other: Duration) -> bool {
+        lag > TIMELY + 2 * other
+    }
+
+    /// Whether any way could be worth that.
+    pub fn is_poor(lag: Duration) -> bool {
+        Self::is_much_worse(lag, Duration::ZERO)
+    }
+
+    pub fn mean(&self) -> Duration {
+        self.mean
+    }
+
+    /// The mean, or the last wait if that was longer.
+    pub fn at_worst(&self) -> Duration {
+        self.mean.max(self.last)
+    }
+
+    pub fn note_question(&mut self, now: Moment) {
+        self.awaited.get_or_insert(now);
+    }
+
+    /// The question that was `asked` then has had a round trip that `took` so long. If an earlier one
+    /// is unanswered, that was lost. Of answers that come in a bunch, only the first counts.
+    pub fn note_answer(&mut self, asked: Moment, took: Duration) {
+        if let Some(awaited) = self.awaited.take() {
+            self.last = (took + LOSSES_COUNT * (asked - awaited)).min(LONGEST);
+            self.mean = (self.mean * (SMOOTHING - 1) + self.last) / SMOOTHING;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Asks every 200 ms. `answers` gives the numbers of the questions that are answered after each.
+    fn is_ever_poor(answers: impl Fn(u64) -> std::ops::Range<u64>) -> bool {
+        let (mut lag, at) = (Lag::default(), |number| Moment(number * 200_000));
+        (10..40).any(|number| {
+            lag.note_question(at(number));
+            answers(number).for_each(|asked| lag.note_answer(at(asked), at(number) - at(asked)));
+            Lag::is_poor(lag.mean())
+        })
+    }
+
+    #[test]
+    fn a_lasting_delay_makes_a_link_poor_and_so_does_losing_every_second_answer() {
+        assert!(!is_ever_poor(|number| number - 1..number));
+        assert!(is_ever_poor(|number| number - 2..number - 1));
+        assert!(is_ever_poor(|number| number..number + number % 2));
+    }
+
+    #[test]
+    fn one_stall_or_outage_does_not() {
+        for first_answered in [15, 30] {
+            assert!(!is_ever_poor(|number| match number {
+                15..30 => 0..0,
+                30 => first_answered..31,
+                _ => number..number + 1,
+            }));
+        }
+    }
+}
