@@ -131,6 +131,16 @@ impl Setup {
         Self { tuning, ..self }
     }
 
+    /// Keeps the small files, but no request is turned away or held up for the sake of a tiny limit.
+    pub fn with_usual_queues(self) -> Self {
+        let Tuning { segment_bytes, checkpoint_log_bytes, catch_up_bytes, chunk_bytes, .. } =
+            self.tuning;
+        let usual = Tuning::default();
+        let tuning =
+            Tuning { segment_bytes, checkpoint_log_bytes, catch_up_bytes, chunk_bytes, ..usual };
+        Self { tuning, ..self }
+    }
+
     /// For scripted runs: quick parts, small files, and queues that do not fill.
     pub fn steady(shape: Shape) -> Self {
         let pace = Pace {

@@ -48,3 +48,8 @@ fn ordinary_seeds_pass_on_slow_machines() {
 fn ordinary_seeds_pass_on_cold_caches() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Cold]);
 }
+
+#[test]
+fn ordinary_seeds_pass_under_faults_that_never_heal() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_100), &[Story::Chronic]);
+}

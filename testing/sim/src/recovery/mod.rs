@@ -11,7 +11,7 @@ use ledgerline_model::{Group, NodeId};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_storage::Lane;
 
-pub use self::demand::BOUND;
+pub use self::demand::{BOUND, write_everywhere};
 use self::demand::{Demand, Verdict};
 pub use self::under_load::{keys_keep_clearing, within_five_seconds_under_load};
 use crate::clients::Clients;
