@@ -11,8 +11,9 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-/// All that a build of the simulator reads.
-const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", "crates", "proto", "testing", "xtask"];
+/// All that a build reads.
+const SOURCES: [&str; 7] =
+    ["Cargo.toml", "Cargo.lock", "crates", "proto", "testing", "workloads", "xtask"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +33,8 @@ enum Catcher {
     RushSeeds(u64),
     /// The simulator's scripted test of this name.
     Test(String),
+    /// The opening of the cluster of this name in `testing/saved`, such as `f7c2f21-killed`.
+    Saved(String),
 }
 
 #[derive(Deserialize)]
@@ -129,6 +132,7 @@ impl Catcher {
                 ("run", format!("-- --first 0 --seeds {count} --failures 1 --story rush"))
             }
             Self::Test(name) => ("test", format!("--test scripted -- --exact {name}")),
+            Self::Saved(name) => return open_saved(tree, name),
         };
         let output = Command::new(crate::cargo_program())
             .args([words, "--quiet", "--profile", "sim", "--package", "ledgerline-sim"])
@@ -144,7 +148,7 @@ impl Catcher {
             Self::Seeds(_) | Self::RushSeeds(_) => {
                 between("\nseed ", "\n\n").map(|it| format!("seed {it}"))
             }
-            Self::Test(name) => {
+            Self::Test(name) | Self::Saved(name) => {
                 between(" stdout ----", "\nfailures:").map(|it| format!("{name}: {it}"))
             }
         };
@@ -156,6 +160,16 @@ impl Catcher {
         );
         Ok(failure.map(|failure| Vec::from_iter(failure.split_whitespace()).join(" ")))
     }
+}
+
+/// How the tree's `ledgerline` failed to open a saved cluster, if it did.
+fn open_saved(tree: &Path, name: &str) -> Result<Option<String>> {
+    let mut build = Command::new(crate::cargo_program());
+    build.args(["build", "--quiet", "--package", "ledgerline"]).current_dir(tree);
+    ensure!(build.env("CARGO_TARGET_DIR", tree.join("target")).status()?.success(), "no build");
+    let test = format!("tests/test_saved_directories.py::test_a_saved_cluster_opens_whole[{name}]");
+    let failure = crate::python::failure_of(&test, &tree.join("target/debug/ledgerline"))?;
+    Ok(failure.map(|failure| format!("{name}: {failure}")))
 }
 
 fn copy_sources(root: &Path, scratch: &Path) -> Result<()> {

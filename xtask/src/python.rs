@@ -1,7 +1,7 @@
 //! The tests and lints that need Python. They install their packages when first run. If that
 //! fails they are skipped, and say why.
 
-use std::{env, fs, path::PathBuf, process::Command};
+use std::{env, fs, path::Path, path::PathBuf, process::Command};
 
 use anyhow::{Context, Result, ensure};
 
@@ -45,6 +45,17 @@ pub fn run_defects() -> Result<()> {
     let path = [root().join(".venv/bin")].into_iter().chain(env::split_paths(&others));
     let mut all = Command::new(root().join("testing/defects/all.sh"));
     run(all.env("PATH", env::join_paths(path)?).env("LEDGERLINE", release_binary()?), "")
+}
+
+/// Runs one test on that `ledgerline`. Returns what it found wrong, if it failed.
+pub fn failure_of(test: &str, binary: &Path) -> Result<Option<String>> {
+    ensure!(set_up_for("tests of planted mistakes")?, "{test} needs Python");
+    let mut pytest = Command::new(python());
+    pytest.args(["-m", "pytest", "--tb=short", test]).env("LEDGERLINE_BINARY", binary);
+    let printed = String::from_utf8(pytest.current_dir(root()).output()?.stdout)?;
+    let failure = printed.lines().rev().find_map(|line| line.strip_prefix("E   AssertionError: "));
+    ensure!(failure.is_some() || printed.contains(" 1 passed"), "{printed}");
+    Ok(failure.map(String::from))
 }
 
 pub fn lint() -> Result<()> {

@@ -260,4 +260,17 @@ mod tests {
         .map(hash);
         assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
     }
+
+    /// Users' feeds hold these hashes. A build that computed others would halt at its first takeover.
+    #[test]
+    fn the_hash_of_writes_is_frozen() {
+        let every_kind = vec![
+            ("a", put("bc")),
+            ("b", Kind::Write(None)),
+            ("c", Kind::Write(Some(Value::Counter { total: -7, tag: 1 }))),
+            ("d", add(-3, 0)),
+            ("e", Kind::Append(258, b"row")),
+        ];
+        assert_eq!(hash(every_kind), [40, 193, 197, 192, 200, 204, 252, 206]);
+    }
 }

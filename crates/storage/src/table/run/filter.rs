@@ -62,4 +62,15 @@ mod tests {
         });
         assert!(small < 700 && large < 40, "{small} and {large} of 100,000");
     }
+
+    /// Filters are in users' runs. One that was read in another way would hide rows.
+    #[test]
+    fn the_bits_of_a_name_are_frozen() {
+        let hashes = Vec::from_iter((0..100).map(|seat| hash(format!("seat-{seat}").as_bytes())));
+        let filter = build(&hashes, 0);
+        assert_eq!(
+            (hashes[0], filter.len(), crate::checksum(&filter)),
+            (0x11df_2cb6_d794_7b38, 160, 0x9f3a_0347)
+        );
+    }
 }

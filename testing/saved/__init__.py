@@ -1,0 +1,1 @@
+"""Data directories that releases wrote, and the check that a later build opens them whole."""
