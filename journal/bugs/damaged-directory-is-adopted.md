@@ -11,7 +11,7 @@ and a node that it does not name refuses to start and changes nothing.
 **Test.** `directories::a_node_refuses_another_clusters_directory_whose_identity_is_lost`.
 
 **Cost.** One more name in each directory. A node that has no room for it logs a warning, and tries again at its next start.
-A directory that has lost both the identity and the name is still taken: nothing in it then says whose it is.
+A directory that has lost both the identity and the name is still taken, but [its files are kept](unnamed-directory-is-deleted.md).
 
 **Not done.** To refuse every directory that has logs and no identity would make an operator's job of each damaged identity, which a replica now repairs by itself.
 

@@ -10,7 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Access, CHECKSUM_BYTES, Disk, Job, Lane, directory, seal, unseal};
 
-const PREFIX: &str = "archive-";
+pub(crate) const PREFIX: &str = "archive-";
 
 pub struct Archive {
     disk: Arc<dyn Disk>,

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use crate::{Access, Disk, File, Space, directory};
 
-const REMOVED: &str = "removed-";
+pub(crate) const REMOVED: &str = "removed-";
 /// Beyond the limit, this share of it may be kept open after removal.
 const KEPT_DIVISOR: usize = 4;
 

@@ -126,6 +126,42 @@ async fn a_node_refuses_another_clusters_directory_whose_identity_is_lost() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_that_are_not_known_to_be_a_replicas_own_stay_when_it_has_caught_up() {
+    let cluster = Cluster::small().await;
+    let (shard, node) = (cluster.group("orders-0"), cluster.group("orders-0").members[2]);
+    for member in shard.members {
+        cluster.until_sound(shard, member).await;
+    }
+    cluster.kill(node);
+    let replica = cluster.data_dir(node).join("orders-0");
+    let stranger = replica.join("owner.orders-0+of+a+stranger");
+    fs::write(&stranger, "").unwrap();
+    let mut start = Command::new("timeout");
+    start.args(["60", BINARY]);
+    let refused = node_command(start, &cluster, node, &cluster.cluster_file()).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("files of orders-0 of a stranger"));
+
+    fs::remove_dir_all(&replica).unwrap();
+    fs::create_dir(&replica).unwrap();
+    let theirs = ["log-0", "run-0", "archive-0", "removed-0", "damaged-1-run-0"];
+    theirs.iter().for_each(|name| fs::write(replica.join(name), "theirs").unwrap());
+    cluster.start_node(node).unwrap();
+    cluster.until_sound(shard, node).await;
+
+    // The removal of a file that it sets aside later shows that it has tidied up.
+    cluster.kill(node);
+    fs::write(replica.join("identity"), "its own").unwrap();
+    cluster.start_node(node).unwrap();
+    cluster.until_sound(shard, node).await;
+    let count = |content: &[u8]| {
+        let files = fs::read_dir(&replica).unwrap().flat_map(|it| fs::read(it.unwrap().path()));
+        files.filter(|it| it == content).count()
+    };
+    until("it to remove its own", async || count(b"its own") == 0).await;
+    assert_eq!(count(b"theirs"), theirs.len());
+}
+
 /// As if the last start had been killed just after it made them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_start_syncs_the_directories_that_it_finds_into_their_parents() {

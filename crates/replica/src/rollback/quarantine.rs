@@ -85,7 +85,8 @@ impl Replica {
         let entries = Vec::from_iter(entries.map(|it| (it.term, it.index, it.data.clone())));
         self.set_aside.note_more(entries.iter().map(|it| it.2.len() as u64).sum());
         let disk = self.disk.clone();
-        let write = move || directory::write_aside(&*disk, "entries", &codec::encode(&entries));
+        let write =
+            move || directory::write_aside(&*disk, directory::ENTRIES, &codec::encode(&entries));
         self.spawn(Job::new(Lane::Log, write), |()| Finished::Chore);
     }
 

@@ -15,12 +15,8 @@ pub fn owners(directory: &Path) -> Vec<String> {
     names.filter_map(|name| Some(name.to_str()?.strip_prefix(PREFIX)?.replace('+', " "))).collect()
 }
 
-/// Leaves `owner` as the only one. It does not wait for room, and is synced when the replica opens its log.
+/// It does not wait for room, and is synced when the replica opens its log.
 pub fn put(directory: &Path, owner: &str) -> io::Result<()> {
-    let path = |owner: &str| directory.join(format!("{PREFIX}{}", owner.replace(' ', "+")));
-    let found = owners(directory);
-    if !found.iter().any(|it| it == owner) {
-        private_file().create(true).open(path(owner))?;
-    }
-    found.iter().filter(|it| *it != owner).try_for_each(|other| fs::remove_file(path(other)))
+    let path = directory.join(format!("{PREFIX}{}", owner.replace(' ', "+")));
+    private_file().create(true).open(path).map(drop)
 }

@@ -18,7 +18,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::{Group, GroupId, NodeId, Topology};
 use ledgerline_node::HypervisorWatch;
 use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory};
@@ -87,19 +87,13 @@ impl DataDir {
                 .with_context(|| format!("opening {witness:?}"))?;
             let replica = ReplicaDir::new(path.join(&group.name), witness);
             if replica.path.exists() {
-                directory::check_owner(&replica, &topology.describe_replica(group, me))?;
+                replica.check_owner(&topology.describe_replica(group, me))?;
             }
             replicas.insert(group.id, Arc::new(replica));
         }
         // Only now, so that a start that is refused changes nothing.
         for group in topology.groups_of(me) {
-            let path = &replicas[&group.id].path;
-            create_durably(path)?;
-            replicas[&group.id].hold()?;
-            // A node must start on a full disk too.
-            if let Err(error) = label::put(path, &topology.describe_replica(group, me)) {
-                tracing::warn!(%error, ?path, "cannot label a directory with its owner");
-            }
+            replicas[&group.id].claim(&topology.describe_replica(group, me))?;
         }
         let witnesses = replicas.values().map(|it| it.witness.clone()).collect();
         let _keeper = WitnessKeeper::start(runtime, witnesses)?;
@@ -143,6 +137,34 @@ impl ReplicaDir {
     /// it is touched: the error counts as damage, and the node's restart checks what is there.
     fn own_path(&self) -> io::Result<&Path> {
         self.held.get().map_or(Ok(()), HeldPath::check).map(|()| &*self.path)
+    }
+
+    fn check_owner(&self, owner: &str) -> Result<()> {
+        directory::check_owner(self, owner)?;
+        match label::owners(&self.path).into_iter().find(|it| it != owner) {
+            None => Ok(()),
+            Some(other) => bail!(
+                "{} also has files of {other}. Move those away, with their `owner.…` file",
+                self.path.display()
+            ),
+        }
+    }
+
+    /// Once the directory bears this owner's label, whatever is in it counts as the replica's own.
+    fn claim(&self, owner: &str) -> io::Result<()> {
+        let path = &self.path;
+        create_durably(path)?;
+        self.hold()?;
+        let is_named = !label::owners(path).is_empty()
+            || directory::owner_in(&directory::identity(self).unwrap_or_default()).is_some();
+        if !is_named && directory::keep_unclaimed(self)? {
+            tracing::error!(?path, "nothing says whose these files are: keeping them as damaged-*");
+        }
+        // A node must start on a full disk too.
+        if let Err(error) = label::put(path, owner) {
+            tracing::warn!(%error, ?path, "cannot label a directory with its owner");
+        }
+        Ok(())
     }
 }
 
