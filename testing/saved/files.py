@@ -30,6 +30,10 @@ def salts(cluster: Path) -> dict[str, int]:
     return found
 
 
+def formats(cluster: Path) -> set[int]:
+    return {take_varint(path.read_bytes())[0] for path in cluster.glob("data/*/*/identity")}
+
+
 def witness_directory(cluster: Path) -> Path:
     (cluster_id,) = re.findall(r'(?m)^id = "(.*)"', (cluster / "cluster.toml").read_text())
     return cluster / "runtime" / f"ledgerline-{os.geteuid()}" / str(cluster_id)

@@ -453,7 +453,9 @@ fn replay(
 
     let set_aside = Quarantine::find(&**disk, durable_state.last_loss)?;
     let (lost, unused) = (durable_state.lost, durable_state.term == 0 && set_aside.is_empty());
-    let scrub = Scrub::resume(durable_state.scrubbed, directory::identity(&**disk)?);
+    // Only now, so that the build which wrote a directory can still have it if this one cannot read it.
+    let identity = directory::raise_format(&**disk)?;
+    let scrub = Scrub::resume(durable_state.scrubbed, identity);
     Ok(Recovered {
         log,
         table,
