@@ -70,10 +70,10 @@ groups:
           summary: "{{ $labels.group }} has found commits lost, and serves nobody. See `ledgerline status`."
 
       - alert: LedgerlineCommitsLost
-        expr: increase(ledgerline_lost_total[1h]) > 0
+        expr: max by (group) (ledgerline_losses) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.group }} went on without commits. The log of {{ $labels.instance }} says which."
+          summary: "{{ $labels.group }} went on from a loss, so transactions may be partial. See `ledgerline losses`."
 
       - alert: LedgerlineSlowDisk
         expr: >

@@ -49,6 +49,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-group-forgets-a-fence](restored-group-forgets-a-fence.md): A restored decision group took a deposed leader's vote
 - [second-life-wins-an-election](second-life-wins-an-election.md): A resumed leader was elected again on the entries of its second life
 - [unnamed-directory-is-deleted](unnamed-directory-is-deleted.md): A directory that named no owner was taken, and its files deleted
+- [vouched-cluster-hides-partial-sales](vouched-cluster-hides-partial-sales.md): After a restore and its vouches, `status` said "all sound" over partial sales
 - [damaged-directory-is-adopted](damaged-directory-is-adopted.md): Another cluster's directory was taken if its identity was damaged
 
 **Fixed: wrong answers**

@@ -111,6 +111,9 @@ def make(binary: Path, story: Story, archive: Path) -> None:
             original, copy = Path(scratch, "original"), Path(scratch, "copy")
             original.mkdir()
             shop, expected = write(binary, original, story)
+            # These name paths of this machine.
+            for record in original.glob("data/*/runtime"):
+                shutil.rmtree(record)
             shutil.copytree(original, copy)
             expected |= observe(binary, copy, shop, expected, story)
             if story.has_commits_in_feeds and len(expected["replaying_stores"]) < len(STORES):

@@ -185,7 +185,9 @@ function drawHealth(className, text) {
 function drawFindings({ nodes, silent, groups, shed }) {
   const those = (test) => groups.filter(test).map((group) => group.name);
   const leaderless = those((group) => !group.leader);
+  const losses = groups.flatMap(({ name, losses }) => losses.map((it) => `${name} ${it.detail}`));
   const findings = [
+    [losses, "Transactions may be partial (“ledgerline losses” lists every loss)"],
     [leaderless, "No leader (“ledgerline status” says why), so work is held up in"],
     [silent, "Not answering"],
     [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
@@ -197,7 +199,7 @@ function drawFindings({ nodes, silent, groups, shed }) {
     element("li", {}, `${what}: `, element("b", {}, some(names)))));
   const led = groups.length - leaderless.length;
   drawHealth(
-    leaderless.length ? "bad" : findings.length ? "warn" : "good",
+    leaderless.length || losses.length ? "bad" : findings.length ? "warn" : "good",
     `${nodes - silent.length} of ${nodes} nodes up, ${led} of ${groups.length} groups led`,
   );
 }

@@ -9,6 +9,7 @@ mod demo;
 mod dev;
 mod init;
 mod locks;
+mod losses;
 mod node;
 mod read;
 mod rekey;
@@ -50,6 +51,7 @@ enum Command {
     Bootstrap(bootstrap::Args),
     Status(status::Args),
     Vouch(vouch::Args),
+    Losses(losses::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
     Drain(upkeep::Args),
     /// Hash a node's data, reading all of it. Replicas that have applied as much must agree
@@ -88,6 +90,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => node::run(args),
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Vouch(args) => vouch::run(args),
+        Command::Losses(args) => losses::run(args),
         Command::Drain(args) => upkeep::drain(args),
         Command::Digest(args) => upkeep::digest(args),
         Command::Token(args) => token::run(args),

@@ -2,19 +2,23 @@
 
 mod generation_ids;
 
+mod restart;
+
 use std::{io::Write, process::ExitCode, time::Duration};
 
 use anyhow::{Result, bail};
-use ledgerline_model::overview::{ClusterStatus, GroupStatus, SOME_GROUP_WAITS};
+use ledgerline_client::{Client, Error};
+use ledgerline_model::overview::{ClusterStatus, GroupStatus, SOME_GROUP_WAITS, SOME_LOSS_STANDS};
 use ledgerline_model::status::{Halt, LOCKS_CLEAR_WITHIN, ReplicaStatus, Standing, Work};
-use ledgerline_model::{Group, NodeId, Topology};
+use ledgerline_model::{Group, NodeId, Rejection, Topology};
 
 use crate::cluster::{ClusterArg, survey};
 use crate::table::table;
 use crate::vouch::{flag_for, rebooted::Members};
 
 /// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down. Exits with 3 if
-/// some group has no leader, or no majority of it answers
+/// some group has no leader, or no majority of it answers. Otherwise exits with 4 if some group has
+/// a loss that has not been cleared
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -25,27 +29,74 @@ pub struct Args {
     /// How long to wait for a node that does not answer
     #[arg(long, default_value_t = 1000)]
     timeout_ms: u64,
+    /// Also say whether these nodes or hosts can be stopped or rebooted together now. It then exits
+    /// with 0 if they can, and with 5 if not
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', conflicts_with = "json")]
+    before_restart: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let topology = args.cluster.load()?;
+    let leaving = restart::nodes_named(&topology, &args.before_restart)?;
     let timeout = Duration::from_millis(args.timeout_ms);
-    let mut answers =
-        crate::block_on(async { Ok(survey(&args.cluster.client()?.with_timeout(timeout)).await) })?;
-    if answers.iter().all(Result::is_err) {
-        let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
-        bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
-    }
-    let status = ClusterStatus::new(&topology, answers.into_iter().map(Result::ok).collect());
-    let view = View { topology: &topology, status: &status };
+    let Survey { status, refusing } = crate::block_on(async {
+        Survey::take(&args.cluster.client()?.with_timeout(timeout)).await
+    })?;
+    let view = View { topology: &topology, status: &status, refusing: &refusing };
     let text = if args.json { view.json()? } else { view.table() };
     writeln!(std::io::stdout(), "{text}")?;
-    Ok(if view.every_group_serves() { ExitCode::SUCCESS } else { SOME_GROUP_WAITS.into() })
+    if !leaving.is_empty() {
+        let (verdict, code) = match &restart::obstacles(&view, &leaving)[..] {
+            [] => ("Safe to restart".into(), 0),
+            obstacles => {
+                (format!("NOT safe to restart: {}", obstacles.join("; ")), restart::NOT_SAFE)
+            }
+        };
+        writeln!(std::io::stdout(), "{verdict}.")?;
+        return Ok(code.into());
+    }
+    Ok(if !view.every_group_serves() {
+        SOME_GROUP_WAITS.into()
+    } else if status.groups.iter().any(|group| !group.losses.is_empty()) {
+        SOME_LOSS_STANDS.into()
+    } else {
+        ExitCode::SUCCESS
+    })
+}
+
+/// What the nodes say of themselves.
+pub struct Survey {
+    pub status: ClusterStatus,
+    /// Those that are up, and do not take the caller's token.
+    refusing: Vec<NodeId>,
+}
+
+impl Survey {
+    /// Fails if no node gives a report.
+    pub async fn take(client: &Client) -> Result<Self> {
+        let (topology, mut answers) = (client.topology(), survey(client).await);
+        if answers.iter().all(Result::is_err) {
+            let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
+            bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
+        }
+        let refuses = |node: &NodeId| {
+            let error =
+                answers[usize::from(node.0)].as_ref().err().and_then(|it| it.downcast_ref());
+            matches!(
+                error,
+                Some(Error::Rejected(Rejection::Unauthenticated | Rejection::Forbidden(_)))
+            )
+        };
+        let refusing = topology.nodes().filter(refuses).collect();
+        let status = ClusterStatus::new(topology, answers.into_iter().map(Result::ok).collect());
+        Ok(Self { status, refusing })
+    }
 }
 
 struct View<'a> {
     topology: &'a Topology,
     status: &'a ClusterStatus,
+    refusing: &'a [NodeId],
 }
 
 impl View<'_> {
@@ -71,7 +122,8 @@ impl View<'_> {
     fn table(&self) -> String {
         let rows = self.groups().map(|(group, status)| {
             let troubles = group.members.iter().flat_map(|&m| self.trouble(group, m));
-            let troubles: Vec<_> = troubles.chain(old_lock(status)).collect();
+            let loss = (!status.losses.is_empty()).then(|| "it went on from a LOSS".into());
+            let troubles: Vec<_> = troubles.chain(old_lock(status)).chain(loss).collect();
             [
                 status.name.clone(),
                 status.leader.clone().unwrap_or("-".into()),
@@ -92,7 +144,16 @@ impl View<'_> {
             let why = self.why_waiting(group, status);
             lines.extend(why.map(|why| format!("{} waits: {why}", group.name)));
         }
-        let waiting = self.groups().filter(|(_, it)| it.leader.is_none() && it.term.0 > 0);
+        if !self.refusing.is_empty() {
+            lines.push(format!(
+                "{} nodes are up but refuse this token, so their groups may well be serving. During a \
+                 change of keys, try the other root token. Vouch for nothing on this report.",
+                self.refusing.len()
+            ));
+        }
+        let waiting = self
+            .groups()
+            .filter(|(group, it)| it.leader.is_none() && it.term.0 > 0 && !self.is_hidden(group));
         // The longer command does all that the shorter does.
         if let Some(cure) = waiting.filter_map(|(group, _)| self.members(group).cure()).max() {
             lines.push(format!(
@@ -100,6 +161,7 @@ impl View<'_> {
                  deals with every group at once. Without --yes it only says what that risks."
             ));
         }
+        lines.extend(crate::losses::report(self.status));
         lines.join("\n")
     }
 
@@ -108,6 +170,7 @@ impl View<'_> {
         let what = match replica.map(|replica| &replica.standing) {
             _ if replica.is_some_and(|replica| replica.halt().is_some()) => "has HALTED".into(),
             Some(Standing::Sound) => return None,
+            None if self.refusing.contains(&node) => "refuses this token".into(),
             None => "does not answer".into(),
             Some(Standing::Suspect { lost: true, .. }) => "has an empty or incomplete disk".into(),
             Some(Standing::Suspect { .. }) if replica.is_some_and(ReplicaStatus::is_torn) => {
@@ -132,6 +195,9 @@ impl View<'_> {
         let halt = |node| Some((node, self.replica(group, node)?.halt()?));
         if let Some((node, halt)) = group.members.into_iter().find_map(halt) {
             return Some(self.why_halted(node, halt));
+        }
+        if self.is_hidden(group) {
+            return None;
         }
         let awaited =
             group.members.iter().find_map(|&node| match &self.replica(group, node)?.work {
@@ -286,6 +352,11 @@ impl View<'_> {
         }
     }
 
+    /// A member that refuses the token may be the leader, so nothing shows that the group waits.
+    fn is_hidden(&self, group: &Group) -> bool {
+        group.members.iter().any(|member| self.refusing.contains(member))
+    }
+
     /// The command for that member.
     fn vouch(&self, group: &Group, name: &str) -> String {
         let replica = self.topology.node_named(name).and_then(|node| self.replica(group, node));
@@ -401,7 +472,7 @@ mod tests {
                 generation_id_source: None,
             });
         }
-        View { topology: &topology, status: &ClusterStatus::new(&topology, nodes) }
+        View { topology: &topology, status: &ClusterStatus::new(&topology, nodes), refusing: &[] }
             .why_no_election(group)
     }
 

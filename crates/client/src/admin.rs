@@ -212,6 +212,11 @@ impl NodeClient {
         self.order(&self.path(group, "vouch-torn")).await
     }
 
+    /// Has the group stop reporting the loss of this id. It repairs nothing.
+    pub async fn clear_loss(&self, group: GroupId, id: u32) -> Result<(), Error> {
+        self.order(&self.path(group, &format!("clear-loss?loss={id}"))).await
+    }
+
     /// Makes the node hand over every leadership, and take none until it restarts.
     pub async fn drain(&self) -> Result<(), Error> {
         self.order("/v1/node/drain").await

@@ -12,6 +12,7 @@ pub mod kv;
 pub mod layout;
 pub mod ledger;
 pub mod limits;
+pub mod loss;
 mod membership;
 mod outcome;
 pub mod overview;

@@ -2,11 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::loss::Loss;
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
 use crate::{ByNode, Group, GroupKind, NodeId, Term, Topology};
 
 /// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
 pub const SOME_GROUP_WAITS: u8 = 3;
+/// Its exit code when every group serves, but some group has a loss that no operator has cleared.
+pub const SOME_LOSS_STANDS: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -32,6 +35,16 @@ pub struct GroupStatus {
     pub in_doubt: u64,
     /// The age of the oldest lock that a shard's leader holds. Zero if there is none.
     pub oldest_lock_ms: u64,
+    /// Those that any member reports, oldest first.
+    pub losses: Vec<LossReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossReport {
+    #[serde(flatten)]
+    pub loss: Loss,
+    /// The cause in words, which follow the group's name.
+    pub detail: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +119,10 @@ impl GroupStatus {
             Work::Shard(stats) => Some(stats),
             _ => None,
         });
+        let mut losses = Vec::from_iter(replicas().flat_map(|(_, it)| it.storage.losses.clone()));
+        losses.sort_by_key(|loss| (loss.unix_ms, loss.id));
+        losses.dedup();
+        let report = |loss: Loss| LossReport { loss, detail: loss.cause.describe(topology) };
         let name_of = |node| topology.node(node).name.clone();
         let kind = match group.kind {
             GroupKind::Catalog => "catalog",
@@ -121,6 +138,7 @@ impl GroupStatus {
             lag: applied().max().unwrap_or(0) - applied().min().unwrap_or(0),
             in_doubt: shard.map_or(0, |stats| stats.in_doubt),
             oldest_lock_ms: shard.map_or(0, |stats| stats.oldest_lock_ms),
+            losses: losses.into_iter().map(report).collect(),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+use crate::loss::Loss;
 use crate::{GroupId, NodeId, Reason, Term, Topology, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +114,7 @@ impl ReplicaStatus {
             Some(Halt::Forgotten { shard, .. }) => groups.push(shard),
             Some(Halt::Invalid { .. } | Halt::Diverged { .. }) | None => {}
         }
+        groups.extend(self.storage.losses.iter().filter_map(|loss| loss.cause.other_group()));
         nodes.iter().all(|node| topology.group(self.group).members.contains(node))
             && groups.iter().all(|&group| topology.find_group(group).is_some())
     }
@@ -207,6 +209,8 @@ pub struct StorageStats {
     /// After a reboot, the log ended in a write that is not intact. It was torn by the power cut, or
     /// else it was damaged later and may have been acknowledged. This ends when the replica is sound.
     pub has_broken_end: bool,
+    /// Those of its group that no operator has cleared.
+    pub losses: Vec<Loss>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -107,6 +107,8 @@ pub enum Admin {
     VouchTorn(GroupId),
     /// A word that accepts no risk. It is rejected unless no commit can be lost by it.
     VouchIfSafe(GroupId),
+    /// An operator has dealt with the group's loss of this id, so it is no longer to be reported.
+    ClearLoss(GroupId, u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -114,6 +114,8 @@ impl Labelled<'_> {
         self.gauge("has_leader", "Whether it knows a leader", replica.leader.is_some().into());
         self.gauge("sound", "Whether its disk is known to be current", is_sound.into());
         self.gauge("halted", "Whether it has found commits lost, and waits", is_halted.into());
+        let losses = storage.losses.len() as u64;
+        self.gauge("losses", "Losses that its group went on from, and nobody has cleared", losses);
         self.gauge("term", "The latest term that it knows", replica.term.0);
         self.gauge("last_index", "The end of its log", replica.last_index);
         self.gauge("applied_index", "How much of the log it has applied", replica.applied_index);

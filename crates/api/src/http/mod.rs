@@ -48,6 +48,8 @@ pub fn routes(api: &Api) -> Vec<Route> {
             .with_query(&["accept_loss"]),
         Route::new(Admin, "/v1/node/groups/{group}/vouch-rebooted", post(operate::vouch_rebooted)),
         Route::new(Admin, "/v1/node/groups/{group}/vouch-torn", post(operate::vouch_torn)),
+        Route::new(Admin, "/v1/node/groups/{group}/clear-loss", post(operate::clear_loss))
+            .with_query(&["loss"]),
         Route::new(Admin, "/v1/node/groups/{group}/digest", get(operate::digest)),
     ];
     if api.is_coordinator() {

@@ -27,6 +27,7 @@ use super::{batch, metrics, operate, portable, problem, tokens};
         operate::vouch,
         operate::vouch_rebooted,
         operate::vouch_torn,
+        operate::clear_loss,
         operate::digest,
         tokens::create,
         tokens::list,

@@ -177,6 +177,19 @@ pub async fn vouch_torn(api: Api, group: Segment) -> Result<Json<Done>, Problem>
     done(api.ask_me(Admin::VouchTorn(api.my_group(group)?)).await)
 }
 
+/// Clear a loss
+///
+/// Your word that you have dealt with the loss of this id, which the group then reports no longer. It
+/// repairs nothing. It does nothing unless this replica reports that loss.
+#[utoipa::path(post, path = "/v1/node/groups/{group}/clear-loss",
+    params(("group" = String, Path, example = "catalog"), ("loss" = u64, Query, maximum = 4294967295u32)),
+    responses((status = 200, description = "Done.", body = Done)),
+)]
+pub async fn clear_loss(api: Api, group: Segment, uri: Uri) -> Result<Json<Done>, Problem> {
+    let id = number_in_query(&uri, "loss")?.ok_or(Invalid::new("loss", "is missing"))?;
+    done(api.ask_me(Admin::ClearLoss(api.my_group(group)?, id)).await)
+}
+
 /// A digest of a replica's data
 ///
 /// Replicas at the same index have the same digest. This reads all of the data in the background.

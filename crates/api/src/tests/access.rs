@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 36] = [
+const RULES: [(&str, &str); 37] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -62,6 +62,7 @@ const RULES: [(&str, &str); 36] = [
     ("POST /v1/node/groups/{group}/vouch", "aR"),
     ("POST /v1/node/groups/{group}/vouch-rebooted", "aR"),
     ("POST /v1/node/groups/{group}/vouch-torn", "aR"),
+    ("POST /v1/node/groups/{group}/clear-loss", "aR"),
     ("GET /v1/node/groups/{group}/digest", "aR"),
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),

@@ -11,6 +11,7 @@ pub mod roll_call;
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
+use ledgerline_model::loss::Cause;
 use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
@@ -99,6 +100,12 @@ impl DecisionReplica {
     pub fn vouch(&mut self) {
         // The operator cannot have accepted a loss that the leader has yet to find.
         if let Some(roll_call) = self.roll_call.as_mut().filter(|it| !it.has_found_nothing()) {
+            self.replica.note_loss(match roll_call.halt() {
+                Some(Halt::Forgotten { shard, commits }) => {
+                    Cause::ForgottenOutcomes { shard, commits }
+                }
+                _ => Cause::Contradicted,
+            });
             roll_call.accept_loss();
             self.trust = Trust::Vouched;
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_model::{GroupId, Timestamp, loss::Cause};
 use ledgerline_protocol::{FeedOffset, Moment, codec, work::Work};
 
 use super::{Context, Keys};
@@ -67,12 +67,20 @@ impl Batches {
     }
 
     /// Has the table's place in a feed be this one, as it is already unless commits are lost.
-    pub fn pass_over(&mut self, group: GroupId, to: FeedOffset, cx: &mut Context) {
+    /// The caller may know `why` they are.
+    pub fn pass_over(
+        &mut self,
+        group: GroupId,
+        to: FeedOffset,
+        why: Option<Cause>,
+        cx: &mut Context,
+    ) {
         let from = self.progress.place(group);
         if from != to {
             let group_name = &cx.setup.topology.group(group).name;
             tracing::error!(group_name, ?from, ?to, "this shard's log and its feed do not meet");
             cx.stats.lost += to.0.abs_diff(from.0);
+            cx.replica.note_loss(why.unwrap_or(Cause::Gap { group, logged: from.0, fed: to.0 }));
             self.advance(group, to, Timestamp::default(), cx.now);
         }
     }

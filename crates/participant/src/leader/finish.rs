@@ -56,7 +56,7 @@ impl Leader {
             Decision::Commit { at, place } => {
                 let place = self.sessions.reach(attempt, place);
                 // If the group has forgotten commits, to halt now would only put this one at risk.
-                self.batches.pass_over(attempt.group, place.previous(), cx);
+                self.batches.pass_over(attempt.group, place.previous(), None, cx);
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
             }

@@ -22,7 +22,7 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, Limits, NodeId, status::Halt};
+use ledgerline_model::{GroupId, Limits, NodeId, loss::Cause, status::Halt};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
@@ -261,7 +261,7 @@ impl Takeover {
     pub fn vouch(&mut self, batches: &mut Batches, cx: &mut Context) {
         if self.halt().is_some() {
             self.is_vouched = true;
-            self.stage = self.pass_over_losses(batches, cx);
+            self.stage = self.pass_over_losses(None, batches, cx);
         }
     }
 
@@ -331,7 +331,11 @@ impl Takeover {
             }
             _ if self.is_vouched => {
                 tracing::error!(%transaction, "going on without this shard's part of a commit");
-                return Ok(self.pass_over_losses(batches, cx));
+                return Ok(self.pass_over_losses(
+                    Some(Cause::Skipped { transaction }),
+                    batches,
+                    cx,
+                ));
             }
             _ => return Ok(halted(Halt::Invalid { transaction })),
         };
@@ -345,6 +349,7 @@ impl Takeover {
             }
             // Its other branches have taken effect, so this is nearer the truth than nothing.
             tracing::error!(%transaction, "going on with other writes than were voted for");
+            cx.replica.note_loss(Cause::Diverged { transaction });
         }
         batches.commit(&intent, (*group, commit.place), commit.at, keys, cx);
         cx.stats.replayed += 1;
@@ -371,9 +376,14 @@ impl Takeover {
         Ok(true)
     }
 
-    fn pass_over_losses(&self, batches: &mut Batches, cx: &mut Context) -> Stage {
+    fn pass_over_losses(
+        &self,
+        why: Option<Cause>,
+        batches: &mut Batches,
+        cx: &mut Context,
+    ) -> Stage {
         for (&group, feed) in &self.feeds {
-            batches.pass_over(group, feed.start(), cx);
+            batches.pass_over(group, feed.start(), why, cx);
         }
         Stage::Replaying(None)
     }

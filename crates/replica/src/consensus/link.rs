@@ -134,11 +134,13 @@ impl Replica {
             history: self.history.excerpt(link.reach),
             is_in_use: self.is_in_use,
             is_excused: self.is_excused,
+            losses: self.losses.news_for(to),
             message,
         }
     }
 
     pub(crate) fn unwrap_envelope(&mut self, from: Member, envelope: Envelope) -> Option<Message> {
+        self.losses.hear(from, &envelope.losses);
         self.links[from.0].reach = envelope.history.reach();
         let is_astray = self.compare_histories(&envelope.history, &envelope.marks)
             || envelope.last.is_some_and(|it| self.has_forked(from, it, &envelope.marks));

@@ -3,12 +3,14 @@
 //! - `rejoin`, `hearsay` and `marks`: finding out what this replica may have forgotten;
 //! - `history`, `samples` and `forks`: telling whether two logs have parted;
 //! - `content`: what an entry holds;
+//! - `losses`: what the group has gone on without;
 //! - `quarantine`: when files that a start could not use may be deleted.
 
 pub mod content;
 pub mod forks;
 pub mod hearsay;
 pub mod history;
+pub mod losses;
 pub mod marks;
 pub mod quarantine;
 pub mod rejoin;

@@ -11,6 +11,7 @@
 
 use std::io;
 
+use ledgerline_model::loss::Cause;
 use ledgerline_protocol::codec;
 use ledgerline_storage::{Disk, Job, Lane, directory};
 
@@ -71,6 +72,16 @@ impl Replica {
     /// The group goes on by an operator's word, which may be wrong.
     pub fn keep_set_aside(&mut self) {
         self.set_aside.accept_loss(self.unix_ms);
+    }
+
+    /// The group goes on without commits, or may. It reports that until an operator clears it.
+    pub fn note_loss(&mut self, cause: Cause) {
+        self.losses.accept(cause, self.unix_ms);
+    }
+
+    pub fn clear_loss(&mut self, id: u32) {
+        tracing::warn!(group = self.group.name, id, "an operator cleared a loss");
+        self.losses.clear(id);
     }
 
     /// The entries from this index on are about to leave the log. After an accepted loss they may be the last

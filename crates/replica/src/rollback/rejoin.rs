@@ -28,7 +28,7 @@
 
 use std::{io, mem};
 
-use ledgerline_model::{Membership, status};
+use ledgerline_model::{Membership, loss::Cause, status};
 use ledgerline_protocol::probe;
 use ledgerline_storage::Provenance;
 use raft::StateRole;
@@ -191,6 +191,7 @@ impl Replica {
             _ => return false,
         }
         if has_broken_end {
+            self.note_loss(Cause::BrokenWrite);
             self.keep_set_aside();
         }
         probe!("an operator vouches for a disk");
@@ -246,6 +247,9 @@ impl Replica {
     pub fn vouch(&mut self) {
         probe!("an operator vouches for a disk");
         tracing::warn!(group = self.group.name, "an operator vouched for this replica");
+        if let Some(cause) = self.cost_of_a_vouch() {
+            self.note_loss(cause);
+        }
         if self.standing.is_lost()
             || self.history.is_forked
             || self.standing.is_sound() && self.lacks_a_marked_entry()
@@ -257,6 +261,18 @@ impl Replica {
             Standing::CatchingUp { .. } => self.become_sound(),
             Standing::Sound if self.has_the_last_table() => self.go_on_from_the_table(),
             Standing::Sound => {}
+        }
+    }
+
+    fn cost_of_a_vouch(&self) -> Option<Cause> {
+        match self.standing {
+            _ if self.history.is_forked => Some(Cause::OtherHistory),
+            Standing::Suspect { .. } | Standing::CatchingUp { lost: true, .. } => {
+                Some(Cause::EmptyOrOldDisk)
+            }
+            Standing::CatchingUp { .. } => Some(Cause::MissingEntries),
+            Standing::Sound if self.has_the_last_table() => Some(Cause::OldTable),
+            Standing::Sound => self.lacks_a_marked_entry().then_some(Cause::MissingEntries),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The only table that is left of a group is the old one of a replica that was copying a newer.
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::Admin;
@@ -95,6 +96,7 @@ fn goes_on(group: GroupId, others_first: bool, crashes_after_ms: Option<u64>) ->
     script.accept_each_loss(group)?;
     script.finds_sold(&["1"])?;
     script.replicas_agree(group)?;
+    script.reports_loss(group, Cause::OldTable)?;
     if group == SHARD {
         let has_it = |file: &Vec<u8>| file.windows(10).any(|it| it == b"lost buyer");
         ensure!(script.contents(hollow, "damaged-").iter().any(has_it), "its log is gone");
