@@ -136,6 +136,14 @@ def test_text_is_kept_byte_for_byte(driver, name):
     assert json.loads(driver.read(on_key("doc.get", name, text))[0]["body"]) == {text: text}
 
 
+def test_half_a_surrogate_pair_is_refused_and_not_respelt(language, driver, name):
+    if language in ("rust", "go"):
+        pytest.skip("its strings are UTF-8")
+    assert driver.commit(on_key("kv.put", name, "\ud83c", value=""))["outcome"] != "committed"
+    scan = {"op": "kv.scan", "partition": name, "limit": 9}
+    assert driver.call("scan", reads=[scan]) == {"results": []}
+
+
 def test_a_scan_gives_every_page_as_of_its_first(driver, name):
     keys = [f"{n:02}" for n in range(25)]
     committed(driver.commit(*(on_key("kv.put", name, key, value="") for key in keys)))

@@ -7,7 +7,6 @@ What the last command prints must be the `text` block. tests/test_documents.py h
 import re
 import shutil
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -25,8 +24,10 @@ def run(command, directory, **options):
     return done.stdout
 
 
-def follow_readme(client, directory):
-    repository = directory / "repository"
+@pytest.mark.parametrize("client", BUILD_TOOLS)
+def test_the_readme_installs_the_client_and_its_checkout_prints_what_it_says(client, tmp_path):
+    tool(BUILD_TOOLS[client])
+    repository = tmp_path / "repository"
     for part in ("proto", f"sdk/{client}"):
         shutil.copytree(ROOT / part, repository / part, ignore=BUILT)
     author = "-c user.name=test -c user.email=test@example.com -c commit.gpgsign=false"
@@ -40,27 +41,16 @@ def follow_readme(client, directory):
             script += block
         else:
             shown = block
-    with dev(directory / "cluster") as cluster:
+    with dev(tmp_path / "cluster") as cluster:
         env = cluster.env | {"REPOSITORY": repository.as_uri()}
-        return shown, run(script, directory, env=env, timeout=900)
-
-
-@pytest.fixture(scope="module")
-def readmes(request, tmp_path_factory):
-    """Building takes most of the time, so the chosen clients do that side by side."""
-    tests = [it for it in request.session.items if "readmes" in it.fixturenames]
-    clients = [it.callspec.params["client"] for it in tests]
-    with ThreadPoolExecutor() as pool:
-        return {it: pool.submit(follow_readme, it, tmp_path_factory.mktemp(it)) for it in clients}
-
-
-@pytest.mark.parametrize("client", BUILD_TOOLS)
-def test_the_readme_installs_the_client_and_its_checkout_prints_what_it_says(client, readmes):
-    tool(BUILD_TOOLS[client])
-    shown, printed = readmes[client].result()
-    assert printed.endswith(shown)
+        assert run(script, tmp_path, env=env, timeout=900).endswith(shown)
 
 
 def test_typescript_refuses_what_only_javascript_can_get_wrong():
     tool("npm")
     run("node --test dist/test/input.test.js", ROOT / "sdk/typescript")
+
+
+def test_go_refuses_what_only_go_can_get_wrong():
+    tool("go")
+    run("go test .", ROOT / "sdk/go")

@@ -62,7 +62,9 @@ func equals(value *pb.Value) Condition {
 // [ConditionFailed]. An operation on a key or a document can have one condition.
 func (o Op) If(condition Condition) Op {
 	with := Op{&pb.Op{Store: o.message.GetStore()}, errors.Join(o.err, condition.err)}
-	if kv := o.message.GetKv(); kv != nil && kv.Condition == nil {
+	if condition.message == nil {
+		with.err = errors.New("the condition is the zero value")
+	} else if kv := o.message.GetKv(); kv != nil && kv.Condition == nil {
 		with.message.Action = &pb.Op_Kv{Kv: &pb.KvOp{
 			Partition: kv.Partition, Key: kv.Key, Change: kv.Change, Condition: condition.message,
 		}}

@@ -23,6 +23,7 @@ type Tx struct {
 	conditionsFirst bool
 	// isDoomed stays set even if the body ignores the error of the read that found a conflict.
 	isDoomed bool
+	hasEnded bool
 }
 
 // Transact runs body and commits what it wrote. After a conflict, or another transient abort, it
@@ -61,7 +62,11 @@ func (c *Client) run(
 	ctx context.Context, body func(*Tx) error, id func() uuid.UUID, origin idOrigin,
 ) (Committed, error) {
 	tx := &Tx{client: c}
-	if err := body(tx); err != nil {
+	err := body(tx)
+	tx.mutex.Lock()
+	tx.hasEnded = true
+	tx.mutex.Unlock()
+	if err != nil {
 		return Committed{}, err
 	}
 	// The cluster takes the same content for a resend, and tells both calls "committed". No two reads
@@ -107,10 +112,14 @@ func (tx *Tx) Read(ctx context.Context, reads ...Read) (Timestamp, error) {
 	return Timestamp(response.Snapshot), nil
 }
 
-// Write adds operations. Nothing is sent until the body has returned.
+// Write adds operations. Nothing is sent until the body has returned. After that it panics,
+// since the operations would be lost.
 func (tx *Tx) Write(ops ...Op) {
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()
+	if tx.hasEnded {
+		panic("ledgerline: Write after the transaction's body has returned")
+	}
 	tx.ops = append(tx.ops, ops...)
 }
 
