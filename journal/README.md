@@ -94,7 +94,7 @@ Read in this order, they explain the system.
 **Users and security**
 
 - [The safest layout, and other warnings that became defaults](the-safest-layout.md)
-- [Clients that cannot mislead](clients-that-cannot-mislead.md)
+- [Clients that cannot mislead](clients-that-cannot-mislead.md), and [those for Go, TypeScript and Java](three-more-clients.md)
 - [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
 - [One parser, and one spelling for each document](canonical-json.md)
 - [Telling a repeat from a reused id](content-digest.md)
