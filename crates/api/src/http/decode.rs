@@ -4,7 +4,7 @@
 //! rounds large numbers and forgets the path. So an object is split into its fields, each still
 //! as written, and the variant that `op` names is read from those.
 
-use std::{collections::BTreeMap, convert::Infallible, fmt, iter, str::FromStr, time::Duration};
+use std::{borrow::Cow, convert::Infallible, fmt, iter, str::FromStr, time::Duration};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::{HeaderMap, StatusCode, Uri, header::CONTENT_TYPE, request::Parts};
@@ -147,9 +147,9 @@ pub fn in_query<T: FromStr>(uri: &Uri, name: &str, rule: &str) -> Result<Option<
 
 /// Reads a body, which must be one JSON object.
 pub fn object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Invalid> {
-    let Fields(fields) =
+    let fields: Fields =
         serde_json::from_slice(body).map_err(|error| Invalid::new("body", clip(&error)))?;
-    tracked::deserialize(MapDeserializer::new(fields.into_iter())).map_err(|e| explain(&e, 0))
+    read(|| fields.as_map(), 0)
 }
 
 /// Reads the elements of the list `name`, each as the variant that its `op` names.
@@ -169,11 +169,21 @@ pub fn list<'a, T: Deserialize<'a>, U>(
     elements.iter().enumerate().map(read).collect()
 }
 
-fn variant<'a, T: Deserialize<'a>>(Fields(mut fields): Fields<'a>) -> Result<T, Invalid> {
-    let op = fields.remove("op").ok_or_else(|| Invalid::new("op", "is missing"))?;
-    let op = String::deserialize(op).map_err(|_| Invalid::new("op", "must be a string"))?;
-    let tagged = MapDeserializer::new(iter::once((op, MapDeserializer::new(fields.into_iter()))));
-    tracked::deserialize(MapAccessDeserializer::new(tagged)).map_err(|error| explain(&error, 1))
+fn variant<'a, T: Deserialize<'a>>(mut fields: Fields<'a>) -> Result<T, Invalid> {
+    let at = fields.position("op").ok_or_else(|| Invalid::new("op", "is missing"))?;
+    let op = Name::deserialize(fields.0.remove(at).1);
+    let Name(op) = op.map_err(|_| Invalid::new("op", "must be a string"))?;
+    let tagged = || MapDeserializer::new(iter::once((&*op, fields.as_map())));
+    read(|| MapAccessDeserializer::new(tagged()), 1)
+}
+
+/// To keep track of the path allocates at every step, so only input that has failed is read that way.
+fn read<'a, T: Deserialize<'a>, D: Deserializer<'a, Error = serde_json::Error>>(
+    input: impl Fn() -> D,
+    skipped: usize,
+) -> Result<T, Invalid> {
+    let again = |_| tracked::deserialize(input()).map_err(|error| explain(&error, skipped));
+    T::deserialize(input()).or_else(again)
 }
 
 /// The first `skipped` steps of the error's path are the variant's name, which is no field.
@@ -184,7 +194,7 @@ fn explain(error: &tracked::Error<serde_json::Error>, skipped: usize) -> Invalid
         path.push(name.trim_matches('`').into());
         problem = "is missing".into();
     } else if path == ["if"] {
-        problem = r#"must be "absent", "present", {"equals": …} or {"version": …}"#.into();
+        problem = r#"must be "absent", "present", {"equals": …}, {"equals_counter": …} or {"version": …}"#.into();
     }
     Invalid::new(if path.is_empty() { "op".into() } else { path.join(".") }, problem)
 }
@@ -202,11 +212,27 @@ fn clip(text: &impl fmt::Display) -> String {
 
 /// A JSON object's fields, each as it was written. A name may not come twice: two programs could
 /// then disagree about an amount.
-struct Fields<'a>(BTreeMap<String, &'a RawValue>);
+struct Fields<'a>(Vec<(Name<'a>, &'a RawValue)>);
+
+/// It is borrowed from the body unless it has escapes.
+#[derive(serde::Deserialize)]
+struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl<'a> Fields<'a> {
+    fn position(&self, wanted: &str) -> Option<usize> {
+        self.0.iter().position(|(Name(name), _)| name == wanted)
+    }
+
+    fn as_map(
+        &self,
+    ) -> MapDeserializer<'a, impl Iterator<Item = (&str, &'a RawValue)>, serde_json::Error> {
+        MapDeserializer::new(self.0.iter().map(|(Name(name), value)| (&**name, *value)))
+    }
+}
 
 impl<'de> Deserialize<'de> for Fields<'de> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self(BTreeMap::new()))
+        deserializer.deserialize_map(Self(Vec::with_capacity(8)))
     }
 }
 
@@ -219,13 +245,13 @@ impl<'de> Visitor<'de> for Fields<'de> {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
         use serde::de::Error;
-        while let Some((name, value)) = map.next_entry::<String, _>()? {
-            if self.0.contains_key(&name) {
+        while let Some((Name(name), value)) = map.next_entry()? {
+            if self.position(&name).is_some() {
                 return Err(Error::custom(format!("has the field `{name}` twice")));
             } else if self.0.len() == FIELDS {
                 return Err(Error::custom("has too many fields"));
             }
-            self.0.insert(name, value);
+            self.0.push((Name(name), value));
         }
         Ok(self)
     }
