@@ -1,8 +1,9 @@
 //! A workload file, as `workloads/FORMAT.md` defines it.
 
-use std::{fs, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_text_file as text_file;
 use serde::{Deserialize, Serialize};
 
 use crate::Overrides;
@@ -106,7 +107,7 @@ impl Default for Phase {
 impl Workload {
     /// Returns the file's name too, as a title for the report.
     pub fn read(path: &Path, overrides: &Overrides) -> Result<(String, Self)> {
-        let text = fs::read_to_string(path).map_err(Into::into);
+        let text = text_file::read(path).map_err(Into::into);
         let workload = text.and_then(|text| Self::parse(&text, overrides));
         let title = path.file_name().unwrap_or_default().display().to_string();
         Ok((title, workload.with_context(|| path.display().to_string())?))

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials};
 use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
 use ledgerline_security::{Keys, ROOT_APP};
+use ledgerline_text_file as text_file;
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
@@ -83,7 +84,7 @@ impl IdentityArg {
                 .read_root_token()
                 .context("this cluster needs a token: set LEDGERLINE_TOKEN")?,
         };
-        let read = |path| fs::read_to_string(path).with_context(|| format!("reading {path:?}"));
+        let read = |path| text_file::read(path).with_context(|| format!("reading {path:?}"));
         let authority = self.ca.as_ref().map(read).transpose()?;
         Ok(Credentials { token: Some(token), authority, app: self.as_app.clone() })
     }
@@ -91,7 +92,7 @@ impl IdentityArg {
 
 pub fn load(file: &Path) -> Result<Arc<Topology>> {
     let load = || -> Result<_> {
-        let topology = Topology::new(ClusterFile::parse(&fs::read_to_string(file)?)?)?;
+        let topology = Topology::new(ClusterFile::parse(&text_file::read(file)?)?)?;
         topology.file().check_addresses()?;
         Ok(topology)
     };

@@ -1,11 +1,12 @@
 //! `ledgerline rekey`: new keys for a cluster, or its first.
 
-use std::{collections::BTreeSet, fs, path::Path, path::PathBuf};
+use std::{collections::BTreeSet, path::Path, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_local::say;
 use ledgerline_model::{Topology, cluster::ClusterFile};
 use ledgerline_security::Keys;
+use ledgerline_text_file as text_file;
 
 /// Make new certificates and a new root token, and put them in the cluster file
 ///
@@ -33,7 +34,7 @@ pub struct AuthorityArg {
 pub fn run(Args { cluster, authority, new_cluster }: Args) -> Result<()> {
     let topology = crate::cluster::load(&cluster)?;
     ensure!(
-        new_cluster || is_layout_as_written(&topology, &fs::read_to_string(&cluster)?),
+        new_cluster || is_layout_as_written(&topology, &text_file::read(&cluster)?),
         "the layout in {} has been edited: its id, node names, groups or stores. Nodes that have \
          data would refuse it, so undo that. If no node has been started yet, pass --new-cluster",
         cluster.display()
@@ -61,7 +62,7 @@ fn is_layout_as_written(topology: &Topology, text: &str) -> bool {
 impl AuthorityArg {
     /// Secures `file`, which is to be written at `path`. Returns what to do with the keys.
     pub fn issue(&self, file: &mut ClusterFile, path: &Path) -> Result<String> {
-        let read = |path| fs::read_to_string(path).with_context(|| format!("reading {path:?}"));
+        let read = |path| text_file::read(path).with_context(|| format!("reading {path:?}"));
         let authority = self.authority.as_ref().map(read).transpose()?;
         let keys = Keys::beside(path);
         let dir = keys.0.display();

@@ -2,13 +2,14 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::{fs, process::ExitCode};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::json::{Draft, Outcome};
 use ledgerline_client::{Error, Verdict};
 use ledgerline_local::note;
 use ledgerline_model::{Rejection, TxnId, limits};
+use ledgerline_text_file as text_file;
 
 use crate::cluster::ClusterArg;
 
@@ -88,7 +89,7 @@ pub fn resolve(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
 }
 
 pub fn read_file(file: &Path) -> Result<String> {
-    let text = if file == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(file) };
+    let text = if file == "-" { text_file::read_from(io::stdin()) } else { text_file::read(file) };
     text.with_context(|| file.display().to_string())
 }
 

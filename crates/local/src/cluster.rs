@@ -18,6 +18,7 @@ use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::overview::SOME_GROUP_WAITS;
 use ledgerline_model::{GroupKind, NodeId, Topology, TxnId};
 use ledgerline_security::Keys;
+use ledgerline_text_file as text_file;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
@@ -102,7 +103,7 @@ impl LocalCluster {
 
         let path = dir.join("cluster.toml");
         let mut file = if path.exists() {
-            ClusterFile::parse(&fs::read_to_string(&path)?).with_context(|| format!("{path:?}"))?
+            ClusterFile::parse(&text_file::read(&path)?).with_context(|| format!("{path:?}"))?
         } else {
             File::create(dir.join("unformed"))?;
             // Each process stands in for a host.

@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::{io, path::Path, path::PathBuf};
+use std::{path::Path, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_text_file as text_file;
 
 use crate::Token;
 
@@ -50,7 +51,7 @@ pub(crate) fn read_secret(path: &Path) -> Result<String> {
         let file = File::open(path)?;
         let is_private = file.metadata()?.mode() & 0o027 == 0;
         ensure!(is_private, "other users have access to it; `chmod 600` it");
-        Ok(io::read_to_string(file)?)
+        Ok(text_file::read_from(file)?)
     };
     read().with_context(|| path.display().to_string())
 }

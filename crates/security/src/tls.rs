@@ -1,8 +1,9 @@
 //! TLS 1.3, trusting the cluster's authority and no other.
 
-use std::{fs, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use ledgerline_text_file as text_file;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
@@ -62,7 +63,7 @@ impl NodeTls {
     /// Fails now, and says why, if other nodes or clients would refuse this one.
     pub fn load(authority: &str, cluster_id: &str, node: &str, keys: &Keys) -> Result<Self> {
         let path = keys.certificate(node);
-        let read_chain = || certificates(&fs::read_to_string(&path)?);
+        let read_chain = || certificates(&text_file::read(&path)?);
         let chain = read_chain().with_context(|| path.display().to_string())?;
         let key = read_secret(&keys.private_key(node))?;
         // The parser's own error may quote the key.
