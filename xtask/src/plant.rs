@@ -12,8 +12,16 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 /// All that a build reads.
-const SOURCES: [&str; 7] =
-    ["Cargo.toml", "Cargo.lock", "crates", "proto", "testing", "workloads", "xtask"];
+const SOURCES: [&str; 8] = [
+    "Cargo.toml",
+    "Cargo.lock",
+    "crates",
+    "proto",
+    "sdk/conformance/rust",
+    "testing",
+    "workloads",
+    "xtask",
+];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
