@@ -65,24 +65,27 @@ impl<S: Sync> FromRequest<S> for Body {
         if kept.starts_with(BYTE_ORDER_MARK) {
             kept.drain(..BYTE_ORDER_MARK.len());
         }
-        if !is_utf_8(&kept, &headers) {
-            let problem = "must be JSON in UTF-8, and not compressed";
-            return Err(Problem::unreadable(Invalid::new("body", problem)));
-        }
+        check_utf_8(&kept, &headers)?;
         Ok(Self(kept))
     }
 }
 
 /// Some libraries declare Latin-1 unasked, which does no harm while the text is ASCII. JSON in UTF-16
 /// has a zero among its first two bytes.
-fn is_utf_8(body: &[u8], headers: &HeaderMap) -> bool {
+fn check_utf_8(body: &[u8], headers: &HeaderMap) -> Result<(), Problem> {
     let declares_another = || {
         let media_type = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
         let media_type = media_type.unwrap_or_default().to_ascii_lowercase().replace('-', "");
         media_type.split_once("charset=").is_some_and(|(_, name)| !name.contains("utf8"))
     };
     let is_wide = body.iter().take(2).any(|&byte| byte == 0);
-    !is_wide && (body.is_ascii() || str::from_utf8(body).is_ok() && !declares_another())
+    if is_wide || str::from_utf8(body).is_err() {
+        Err(Invalid::new("body", "must be JSON in UTF-8, and not compressed").into())
+    } else if !body.is_ascii() && declares_another() {
+        Err(Problem::unreadable(Invalid::new("content-type", "must have no charset but UTF-8")))
+    } else {
+        Ok(())
+    }
 }
 
 fn interrupted(error: axum::Error) -> Problem {

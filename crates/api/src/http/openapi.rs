@@ -49,7 +49,7 @@ const PROBLEMS: [(&str, &str); 12] = [
     ("410", "The id or the snapshot has expired."),
     ("413", "The request, or its `field`, is too large."),
     ("414", "The path and the query are too long."),
-    ("415", "The body is compressed, or is not in UTF-8."),
+    ("415", "A header says that the body is compressed, or is not in UTF-8."),
     ("422", "The id was already used for a transaction with other content."),
     ("429", "There is no room for the request just now. Send it again."),
     ("503", "Too many requests are in flight."),

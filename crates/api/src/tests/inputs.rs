@@ -144,9 +144,9 @@ async fn a_body_in_another_encoding_is_called_that() {
 
     let declared = commit().header("Content-Encoding", "gzip");
     assert_eq!(fate(declared, gzip).await, unreadable("content-encoding"));
-    assert_eq!(fate(commit(), gzip).await, unreadable("body"));
-    assert_eq!(fate(commit(), wide).await, unreadable("body"));
-    assert_eq!(fate(latin(), accented.clone()).await, unreadable("body"));
+    assert_eq!(fate(commit(), gzip).await, Fate::Rejected(400, "body".into()));
+    assert_eq!(fate(commit(), wide).await, Fate::Rejected(400, "body".into()));
+    assert_eq!(fate(latin(), accented.clone()).await, unreadable("content-type"));
     assert_eq!(fate(latin(), EVERYTHING).await, begun_under(ID));
     assert_eq!(fate(utf_8, accented).await, begun_under(ID));
     assert_eq!(fate(commit(), format!("\u{feff}{EVERYTHING}")).await, begun_under(ID));
