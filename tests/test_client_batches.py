@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 
 import httpx
 import pytest
@@ -145,3 +146,31 @@ def test_an_old_call_gives_up_its_place_only_if_it_is_stuck_rather_than_slow(mon
     window.leave(tickets[4], is_answered=True)
     assert review_after(1.0) == 9, "three have been overtaken"
     assert review_after(1.0) == 13, "nothing moves"
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_crowd_counts_once_when_its_coordinator_fails_within_batches(
+    cluster, client, monkeypatch, fault
+):
+    leader, count = cluster.leader("decision-0"), 5_000
+    first = cluster.urls.index(cluster.nodes[leader]["http"])
+    monkeypatch.setattr("random.randrange", lambda _: first)
+
+    async def main():
+        async with AsyncClient(cluster.urls, timeout=PATIENCE) as crowd:
+
+            async def buy(number):
+                await crowd.commit(seats.add("A", "sold", 1), orders.put("A", str(number), {}))
+                if number == count // 5:
+                    faults[fault]()
+
+            await asyncio.gather(*map(buy, range(count)))
+
+    with ExitStack() as pause:
+        faults = {
+            "kill": lambda: cluster.kill(leader),
+            "pause": lambda: pause.enter_context(cluster.paused(leader)),
+        }
+        asyncio.run(main())
+    assert client.read(seats.get("A", "sold")).value == count
+    assert sum(1 for _ in client.scan(orders.scan("A", limit=count))) == count

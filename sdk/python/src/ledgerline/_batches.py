@@ -4,6 +4,7 @@ A request costs Python many times what a commit in it does. A call knows nothing
 the reply that it would have got alone, as soon as the coordinator has it. Nothing here does I/O.
 """
 
+import json
 import math
 import threading
 from collections import Counter
@@ -59,9 +60,10 @@ class Batch:
         """Takes the next part of the answer, and returns the window if that names one."""
         *lines, self._unread = (self._unread + chunk).split(b"\n")
         deciding, window = response.headers.get(DECIDING_HEADER, ""), None
-        for line in map(json_or_none, lines):
+        for text in lines:
             # A line of any other shape is not Ledgerline's, and answers nothing.
             with suppress(TypeError, LookupError, ValueError):
+                line = json.loads(text)
                 for result in line["results"]:
                     send, _ = self.members[index := result["index"]]
                     self._tell(index, send.reply(int(result["status"]), result, deciding))

@@ -9,7 +9,6 @@ import random
 import time
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
 from urllib.parse import quote
 
@@ -93,15 +92,44 @@ class Favourite:
             self.index, self._slow_answers = (index + 1) % self._count, 0
 
 
-@dataclass
+@dataclass(slots=True)
 class Exchange:
-    """One request, sent to one coordinator after another until there is an answer."""
+    """One request, sent to one coordinator after another until there is an answer.
 
+    The answer must be about `id`, or if that is None have so many `results`.
+    """
+
+    method: str
+    path: str
+    request: str | None
+    id: str | None
+    results: int
+    deadline: float
     status: int | None = None
     body: Json = None
     # A send that had no answer may have arrived all the same.
     unanswered: bool = False
     failure: str = "no answer came before the timeout"
+
+    def send_to(self, coordinator: str, wait: float, kind: Kind) -> Send:
+        path, left = self.path, max(self.deadline - time.monotonic(), 0.001)
+        timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
+        if self.request is None:
+            path, content = f"{path}?timeout_ms={timeout_ms}", None
+        else:
+            content = f'{self.request[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
+        return Send(self.method, coordinator, path, content, min(wait, left), self.accepts, kind)
+
+    def accepts(self, status: int, body: Json) -> bool:
+        """False for what a proxy may have written, and for the answer to any other request."""
+        if not isinstance(body, dict):
+            return False
+        # In a batch, a commit whose id cannot be read is rejected under none.
+        if "outcome" in body and (body["outcome"], body.get("id")) != ("rejected", None):
+            return self.id is not None and is_same_id(body.get("id"), self.id)
+        if "results" in body:
+            return self.id is None and len(body["results"]) == self.results
+        return "detail" in body and status >= 400 and status != ABORTED
 
     def rejection(self) -> Rejected | None:
         if self.status is None or self.status in (200, ABORTED):
@@ -234,31 +262,21 @@ class Cluster:
     def _exchange(
         self, method: str, path: str, body: str | None, id: str | None, results: int = 0
     ) -> Call[Exchange]:
-        """The answer must be about `id`, or if that is None have so many `results`.
-
-        Silence may mean a frozen coordinator, which must be passed quickly, or a slow answer, which
-        must be waited for. So after one, a *patient* send stays open, for twice as long each time,
-        while short ones go round the coordinators.
+        """Silence may mean a frozen coordinator, which must be passed quickly, or a slow answer,
+        which must be waited for. So after one, a *patient* send stays open, for twice as long each
+        time, while short ones go round the coordinators.
         """
-        exchange, deadline = Exchange(), time.monotonic() + self.timeout
-        accepts, first = partial(_is_answer, id, results), self._favourite.index
+        deadline, first = time.monotonic() + self.timeout, self._favourite.index
+        exchange = Exchange(method, path, body, id, results, deadline)
         short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
         patient: Pending | None = None
-
-        def send_to(index: int, wait: float, kind: Kind) -> Send:
-            target, left = path, max(deadline - time.monotonic(), 0.001)
-            timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
-            if body is None:
-                target, content = f"{path}?timeout_ms={timeout_ms}", None
-            else:
-                content = f'{body[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
-            return Send(method, self._urls[index], target, content, min(wait, left), accepts, kind)
 
         try:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
                 index, sent = (first + tries) % len(self._urls), time.monotonic()
                 if patient is None and silences:
-                    patient = yield Start(send_to(index, short * 2**silences, "patient"))
+                    send = exchange.send_to(self._urls[index], short * 2**silences, "patient")
+                    patient = yield Start(send)
                     patient_index, patient_sent, tries = index, sent, tries + 1
                     yield Wait(patient, min(left, short))
                     continue
@@ -274,7 +292,8 @@ class Cluster:
                     yield Wait(patient, min(deadline - time.monotonic(), short))
                     continue
                 else:
-                    reply = yield send_to(index, short, "again" if tries else "first")
+                    kind: Kind = "again" if tries else "first"
+                    reply = yield exchange.send_to(self._urls[index], short, kind)
                     tries += 1
 
                 if isinstance(reply, Answer):
@@ -301,18 +320,6 @@ class Cluster:
             "GET", url, "/healthz", None, wait, lambda status, _: status < 500, "again"
         )
         return isinstance(reply, Answer)
-
-
-def _is_answer(id: str | None, results: int, status: int, body: Json) -> bool:
-    """False for what a proxy may have written, and for the answer to any other request."""
-    if not isinstance(body, dict):
-        return False
-    # In a batch, a commit whose id cannot be read is rejected under none.
-    if "outcome" in body and (body["outcome"], body.get("id")) != ("rejected", None):
-        return id is not None and is_same_id(body.get("id"), id)
-    if "results" in body:
-        return id is None and len(body["results"]) == results
-    return "detail" in body and status >= 400 and status != ABORTED
 
 
 class Pages(Generic[T]):

@@ -246,9 +246,10 @@ class AsyncConnections:
         # The event loop keeps no task alive.
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def take(self, step: Step) -> "Reply | Pending | None":
-        if isinstance(step, Send):
-            return await self._send(step)
+    def take(self, step: Step) -> Awaitable["Reply | Pending | None"]:
+        return self._send(step) if isinstance(step, Send) else self._take_other(step)
+
+    async def _take_other(self, step: Start | Wait | float) -> "Pending | None":
         if isinstance(step, Start):
             return asyncio.ensure_future(self._send(step.send))
         if isinstance(step, Wait):
