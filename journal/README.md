@@ -87,6 +87,7 @@ Read in this order, they explain the system.
 - [What a write costs, and why one machine stops short of 200,000 a second](what-a-write-costs.md)
 - [A bounded edge](a-bounded-edge.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
+- [Batches over HTTP, and a Python client that uses them](batches-over-http.md)
 - [How much is left in decoding and planning?](what-decoding-costs.md)
 - [Fencing the generator](fencing-the-generator.md)
 - [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
@@ -97,6 +98,7 @@ Read in this order, they explain the system.
 - [Clients that cannot mislead](clients-that-cannot-mislead.md), and [those for Go, TypeScript and Java](three-more-clients.md)
 - [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
 - [One parser, and one spelling for each document](canonical-json.md)
+- [Every input is honoured or rejected](honoured-or-rejected.md)
 - [Telling a repeat from a reused id](content-digest.md)
 - [How a client knows a coordinator from a store node](knowing-a-coordinator.md)
 - [Tokens without a round trip](tokens-without-a-round-trip.md), and [cheap handshakes](cheap-handshakes.md)
