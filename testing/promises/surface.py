@@ -381,6 +381,8 @@ def permissions(c):
     for bad in [doc("put", "12", "k", body=1), doc("check", "12", "k"), kv("check", "12", "k", if_="absent"), kv("put", "12", "k", value="x", if_="absent"), kv("delete", "12", "k", if_="present"),
                 kv("add", "12", "n", delta=0, max=5), kv("add", "12", "n", delta=0, min=5), ledger("open", "12c", overdraft=True)]:
         expect(f"a writer sends {bad}", c.commit(mark, bad, token=writer), 403)
+        batch = {"transactions": [{"id": new_id(), "ops": [mark, bad]}]}
+        expect("and in a batch", c.call("POST", "/v1/batch", batch, token=writer)[1]["results"][0]["status"], 403)
     expect("a writer's reads in a commit", c.commit(mark, snapshot=snapshot, reads=[kv("get", "12", "k")], token=writer), 403)
     for token in writer, admin, metrics:
         expect("reading without `read`", c.read(kv("get", "12", "n"), token=token), 403)
@@ -389,7 +391,7 @@ def permissions(c):
     expect("a reader of another store", [c.read(kv("get", "12", "n"), other, token=reader) for other in (doc("scan", "12"), ledger("entries", "12a"))], [403, 403])
     expect("none changed anything", c.read(kv("get", "12", "n"), token=reader)["value"], 1)
     for method, path in routes(c):
-        if not path.startswith(("/v1/transactions", "/v1/reads")):
+        if not path.startswith(("/v1/transactions", "/v1/batch", "/v1/reads")):
             expect(f"{method} {path} by a writer", c.raw(method, path, b"{}" if method == "POST" else None, writer)[0], 403)
         if path != "/metrics":
             expect(f"{method} {path} with the metrics token", c.raw(method, path, b"{}" if method == "POST" else None, metrics)[0], 403, *[400] * (path in ("/v1/transactions", "/v1/reads")))

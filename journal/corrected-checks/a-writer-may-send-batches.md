@@ -1,0 +1,8 @@
+# A writer may send batches
+
+Case 12 of `testing/promises/surface.py` takes its routes from `/openapi.json`, and demands 403 for an application's token on all but those for data.
+`/v1/batch` is a new route for data, so it joins those.
+
+In return, each operation that the case forbids to a writer is now sent in a batch too. It must get 403 there, and change nothing.
+
+Nobody but its author has reviewed this change yet.
