@@ -20,6 +20,9 @@ The kind is any file that a running node needs again, and that is removed or rep
 **One directory.** The witness fell back through four places, which differ between a login, `sudo` and `cron`, and a stale one in any of them could speak for an old disk. The data directory now records the place.
 While the witnesses are there, a start without `LEDGERLINE_RUNTIME_DIR` follows the record, and one that names another removes them first, or is refused if it cannot.
 The first version always refused. That broke the recorder, which forms a cluster in one runtime directory and then gives each node its own, and would have broken any operator's script that does so. Removing them leaves no stale witness either, so the recorder is unchanged. The record is in a subdirectory, because several tools take every entry of a data directory for one.
-It goes when a disk is wiped, and a user who cannot read the old place is not refused. Only the other replicas' marks cover those cases, as before.
+
+**The record goes back with the disk.** An independent check moved a disk away, ran the node on an empty one with another `XDG_RUNTIME_DIR`, and put the first disk back. Its record led to its own stale witness, and the replica started as sound.
+f7c2f21 took the same disk for lost. A start now also looks in the place that its environment names, in `/run/user/UID` and in `/dev/shm`. If several places have witnesses, it keeps the first, marks those as copies, which can only speak against a disk, and removes the rest.
+To believe the latest by its date would trust the wall clock. Another user's place, or one that is neither recorded, named nor a default, is still not found. Only the other replicas' marks cover those.
 
 Tests: `removed_files.rs` on real processes, and `scrub::a_deleted_log_and_identity_are_written_again_without_waiting_for_their_turn`. All five failed before the fix.

@@ -100,6 +100,42 @@ async fn a_node_keeps_to_its_runtime_directory_or_leaves_no_witness_there() {
     assert!(!former.exists(), "it could later speak for an old copy of the disk");
 }
 
+/// An old disk has an old record, which leads to the very witness that agrees with that disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_is_put_back_is_not_believed_on_the_word_of_its_own_old_witness() {
+    for variable in [None, Some("XDG_RUNTIME_DIR"), Some("LEDGERLINE_RUNTIME_DIR")] {
+        let cluster = Cluster::small().await;
+        let (shard, node) = (cluster.group("seats-0"), cluster.group("seats-0").members[1]);
+        let start_with = |variable: Option<&str>| {
+            let mut command = Command::new(BINARY);
+            command.env_remove("LEDGERLINE_RUNTIME_DIR").env_remove("XDG_RUNTIME_DIR");
+            command.envs(variable.map(|it| (it, cluster.dir().join("first"))));
+            ByHand::start(&cluster, node, &mut command)
+        };
+        for member in shard.members {
+            cluster.until_sound(shard, member).await;
+        }
+        cluster.kill(node);
+        let first = start_with(Some("LEDGERLINE_RUNTIME_DIR"));
+        cluster.until_sound(shard, node).await;
+        drop(first);
+
+        let (disk, away) = (cluster.data_dir(node), cluster.dir().join("away"));
+        fs::rename(&disk, &away).unwrap();
+        let on_another_disk = start_with(None);
+        cluster.until_sound(shard, node).await;
+        drop(on_another_disk);
+
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(away, disk).unwrap();
+        // A member that remembers would expose the disk too.
+        cluster.kill(shard.members[0]);
+        cluster.kill(shard.members[2]);
+        let _on_the_old_disk = start_with(variable);
+        assert_ne!(standing_at_start(&cluster, node).await, Standing::Sound, "{variable:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_leaves_alone_a_directory_that_has_taken_the_place_of_its_own() {
     let cluster = Cluster::small().await;

@@ -3,6 +3,8 @@
 //! A witness that is left behind in one directory, while the node goes on with another, would later
 //! speak for an old copy of the disk. So the data directory records where the witnesses are, and a
 //! node uses no other place until it has removed them from there.
+//!
+//! A new disk has no record, and an old disk an old one. So a start looks in the default places too.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -14,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use super::{create_private_directory, private_file, witness};
 
 const VARIABLE: &str = "LEDGERLINE_RUNTIME_DIR";
+const LOGIN_VARIABLE: &str = "XDG_RUNTIME_DIR";
 /// Under the data directory. It has that directory's own path, since a copy elsewhere is another
 /// machine's disk, and then the witnesses', each on a line. It matters only until the next reboot.
 const RECORD: &str = "runtime/directory";
@@ -21,7 +24,7 @@ const RECORD: &str = "runtime/directory";
 pub struct RuntimeDirectory {
     pub path: PathBuf,
     data: PathBuf,
-    /// The node's witnesses in the recorded directory, if that is another.
+    /// The node's witnesses in every other place that has some.
     left_behind: Vec<PathBuf>,
 }
 
@@ -30,20 +33,33 @@ impl RuntimeDirectory {
     /// a login, `sudo` and `cron`, so they give way to the record without a word.
     pub fn choose(data: &Path, cluster_id: &str, names: &[String]) -> Result<Self> {
         let data = data.canonicalize()?;
-        let is_in_use =
-            |path: &PathBuf| names.iter().any(|it| witness::is_of_this_boot(&path.join(it)));
-        let Some(recorded) = recorded_in(&data).filter(is_in_use) else {
+        let of_a_login = format!("/run/user/{}", rustix::process::geteuid().as_raw());
+        let bases =
+            [named(VARIABLE), named(LOGIN_VARIABLE), Some(of_a_login.into()), Some(shared())];
+        let places = bases.iter().flatten().map(|base| under(base, cluster_id));
+        let mut in_use =
+            places.chain(recorded_in(&data).map(Ok)).collect::<io::Result<Vec<_>>>()?;
+        in_use.retain(|place| names.iter().any(|it| witness::is_of_this_boot(&place.join(it))));
+        let Some(first) = in_use.first() else {
             return Ok(Self {
                 path: witness_directory(cluster_id)?,
                 data,
                 left_behind: Vec::new(),
             });
         };
-        let recorded_base = recorded.ancestors().nth(2).unwrap_or(&recorded);
-        let path = under(&named(VARIABLE).unwrap_or(recorded_base.into()), cluster_id)?;
+        let first_base = first.ancestors().nth(2).unwrap_or(first);
+        let path = under(&named(VARIABLE).unwrap_or(first_base.into()), cluster_id)?;
         create(&path)?;
-        let has_moved = path.canonicalize()? != recorded.canonicalize()?;
-        let left_behind = names.iter().filter(|_| has_moved).map(|it| recorded.join(it)).collect();
+        let mut left_behind = Vec::new();
+        for place in &in_use {
+            if place.canonicalize()? != path.canonicalize()? {
+                left_behind.extend(names.iter().map(|it| place.join(it)));
+            }
+        }
+        // Nothing says which place was used last.
+        if !left_behind.is_empty() {
+            names.iter().try_for_each(|it| witness::mark_as_a_copy(&path.join(it)))?;
+        }
         Ok(Self { path, data, left_behind })
     }
 
@@ -77,9 +93,8 @@ impl RuntimeDirectory {
 
 /// The private directory, created if need be, that the environment gives for one cluster's witnesses.
 pub fn witness_directory(cluster_id: &str) -> Result<PathBuf> {
-    let in_memory = || Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir());
-    let base = [VARIABLE, "XDG_RUNTIME_DIR"].into_iter().find_map(named).or_else(in_memory);
-    let path = under(&base.unwrap_or_else(env::temp_dir), cluster_id)?;
+    let base = [VARIABLE, LOGIN_VARIABLE].into_iter().find_map(named);
+    let path = under(&base.unwrap_or_else(shared), cluster_id)?;
     create(&path)?;
     Ok(path)
 }
@@ -98,6 +113,10 @@ pub fn create(path: &Path) -> Result<()> {
 
 fn named(variable: &str) -> Option<PathBuf> {
     env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+fn shared() -> PathBuf {
+    Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir()).unwrap_or_else(env::temp_dir)
 }
 
 fn under(base: &Path, cluster_id: &str) -> io::Result<PathBuf> {
