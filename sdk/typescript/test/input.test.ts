@@ -46,3 +46,9 @@ test("a misplaced id and half a surrogate pair are refused before anything is se
   await assert.rejects(client.commit([seats.put("p", "\ud83c", "v")]), { kind: "invalid" });
   await assert.rejects(client.commit([put]), { name: "UnavailableError" });
 });
+
+test("bounds that are given in place of the options are refused, and not dropped", () => {
+  for (const options of [0, 0n, true, Promise.resolve({ min: 0 }), new Map([["min", 0]])]) {
+    assert.throws(() => seats.add("p", "left", -1, options as never), TypeError);
+  }
+});
