@@ -21,6 +21,7 @@ export class Transaction {
   #state: "open" | "doomed" | "ended" = "open";
   /** Reads go in turn, so that each has the first one's snapshot. */
   #turn: Promise<unknown> = Promise.resolve();
+  #unansweredReads = 0;
 
   private constructor(requests: Requests) {
     this.#requests = requests;
@@ -49,7 +50,8 @@ export class Transaction {
     this.#ensureNotEnded();
     const response = this.#turn.then(() => this.#read(reads.map((read) => read.message)));
     this.#turn = response.catch(() => {});
-    return resultsOf(reads, await response);
+    this.#unansweredReads++;
+    return resultsOf(reads, await response.finally(() => this.#unansweredReads--));
   }
 
   scan<T>(scan: Scan<T>): AsyncGenerator<T> {
@@ -79,9 +81,12 @@ export class Transaction {
   }
 
   async #commit(savedId: Id | undefined): Promise<boolean> {
-    await this.#turn;
     if (this.#state === "doomed") throw this.#doom();
     this.#state = "ended";
+    // Writes may depend on them, and to commit without those would make half a transaction.
+    if (this.#unansweredReads > 0) {
+      throw new Error("the body returned before its reads were answered: is an await missing?");
+    }
     if (this.#ops.length === 0) return false;
     // The cluster takes the same content for a resend, and tells both calls "committed". No two
     // reads get the same snapshot, so with one this run's content is its own.

@@ -52,3 +52,15 @@ test("bounds that are given in place of the options are refused, and not dropped
     assert.throws(() => seats.add("p", "left", -1, options as never), TypeError);
   }
 });
+
+test("a body that returns before its reads are answered commits nothing", async () => {
+  const server = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  await once(server.unref(), "listening");
+  const client = new Client({ urls: `127.0.0.1:${(server.address() as AddressInfo).port}` });
+  client.close();
+  const checkout = client.transact((transaction) => {
+    transaction.read(seats.get("p", "k")).catch(() => {});
+    transaction.write(payments.transfer("a", "b", 1));
+  });
+  await assert.rejects(checkout, /is an await missing/);
+});
