@@ -113,15 +113,19 @@ fn objection_to(name: &str, value: &[u8], method: &Method) -> Option<Objection> 
         "content-range" | "http-method" | "http-method-override" | "method-override" => {
             "is not supported"
         }
-        name if name.contains("idempoten")
-            || ["id", "transaction-id", "txn-id", "repeatability-request-id"].contains(&name) =>
-        {
+        name if name.contains("idempoten") || names_an_id(name) => {
             "is not supported: give a transaction's id as `id`, or in `Idempotency-Key`"
         }
         name if name.starts_with("ledgerline") => "is not a header that this server knows",
         _ => return None,
     };
     Some(Objection::Input(invalid(problem)))
+}
+
+fn names_an_id(header: &str) -> bool {
+    let letters = || header.trim_start_matches('x').bytes().filter(u8::is_ascii_alphanumeric);
+    let names = ["id", "transactionid", "txnid", "txid", "repeatabilityrequestid"];
+    names.into_iter().any(|name| letters().eq(name.bytes()))
 }
 
 pub async fn check(State(takes): State<Takes>, mut request: Request, next: Next) -> Response {

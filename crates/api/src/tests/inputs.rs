@@ -133,6 +133,14 @@ async fn every_route_rejects_the_parameters_headers_and_body_that_it_would_not_h
     assert_eq!(fate(read, only_reads()).await, rejected("/v1/reads", "idempotency-key"));
 }
 
+#[tokio::test]
+async fn a_header_for_an_id_is_rejected_however_its_words_are_joined() {
+    for name in ["transaction_id", "transactionid", "x_transaction_id", "x-txnid", "tx-id"] {
+        let got = fate(to("POST", "/v1/transactions").header(name, ID), "{}").await;
+        assert_eq!(got, rejected("/v1/transactions", name));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_body_in_another_encoding_is_called_that() {
     let commit = || to("POST", "/v1/transactions");
