@@ -93,6 +93,23 @@ def test_a_commit_that_waits_for_a_shard_holds_up_no_other_in_its_batch(cluster,
         asyncio.run(main())
 
 
+@pytest.mark.parametrize("turns", range(1, 5))
+def test_a_commit_ends_though_every_task_was_cancelled_just_before_it(cluster, turns):
+    """As at a shutdown, after which a program releases its holds."""
+
+    async def main():
+        async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as client:
+            hold = asyncio.create_task(client.commit(seats.put("A", "1", "held")))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                task.cancel()
+            await asyncio.wait([hold])
+            await asyncio.wait_for(client.commit(seats.delete("A", "2")), PATIENCE)
+
+    asyncio.run(main())
+
+
 def test_a_result_about_another_id_is_no_answer(monkeypatch):
     """The coordinator swaps two results, then answers in plain JSON as if `Accept` were lost."""
     orders_told = [[1, 0], [0, 1]]

@@ -7,7 +7,7 @@ the reply that it would have got alone, as soon as the coordinator has it. Nothi
 import json
 import math
 import threading
-from collections import Counter
+from collections import defaultdict
 from contextlib import suppress
 
 import httpx
@@ -97,7 +97,7 @@ class Batches:
     def __init__(self, window: Window) -> None:
         self._window, self._lock = window, threading.Lock()
         self._open: dict[tuple[str, Kind, int], Batch] = {}
-        self._unanswered: Counter[tuple[str, Kind]] = Counter()
+        self._unanswered: dict[tuple[str, Kind], set[Batch]] = defaultdict(set)
 
     def join(self, send: Send, pending: Pending) -> tuple[Batch, bool]:
         """If the batch is new, the caller must send it once it has lingered."""
@@ -107,22 +107,27 @@ class Batches:
             if (batch := self._open.get(key)) and batch.take(send, pending):
                 return batch, False
             batch = self._open[key] = Batch(send, pending)
-            batch.linger = LINGER * self._unanswered[batch.route]
+            batch.linger = LINGER * len(self._unanswered[batch.route])
             return batch, True
 
     def depart(self, batch: Batch) -> None:
         with self._lock:
-            self._open = {key: it for key, it in self._open.items() if it is not batch}
-            self._unanswered[batch.route] += 1
+            self._close(batch)
+            self._unanswered[batch.route].add(batch)
         batch.members = [it for it in batch.members if not it[1].cancelled()]
 
     def hear(self, batch: Batch, response: httpx.Response, chunk: bytes) -> None:
         """The coordinator gives each batch a window, and this client has their sum."""
         if (window := batch.hear(response, chunk)) is not None:
-            total = window * sum(list(self._unanswered.values()))
+            total = window * sum(map(len, list(self._unanswered.values())))
             self._window.size = max(LEAST_WINDOW, min(total, LARGEST_WINDOW))
 
     def end(self, batch: Batch, reply: Reply) -> None:
+        """Every batch must end, even one that has not departed."""
         with self._lock:
-            self._unanswered[batch.route] -= 1
+            self._close(batch)
+            self._unanswered[batch.route].discard(batch)
         batch.end(reply)
+
+    def _close(self, batch: Batch) -> None:
+        self._open = {key: it for key, it in self._open.items() if it is not batch}

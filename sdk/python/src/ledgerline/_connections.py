@@ -268,29 +268,25 @@ class AsyncConnections:
         pending: asyncio.Future[Reply] = self.loop.create_future()
         batch, is_new = self._batches.join(send, pending)
         if is_new:
-            self._spawn(self._carry(batch))
+            # A task that is cancelled before it has begun runs no `finally`.
+            carrier = self._spawn(self._carry(batch))
+            carrier.add_done_callback(lambda _: self._batches.end(batch, OVERDUE))
         return pending
 
     async def _carry(self, batch: Batch) -> None:
-        reply: Reply = OVERDUE
-        try:
-            try:
-                await asyncio.sleep(batch.linger)
-            finally:
-                self._batches.depart(batch)
-            match batch.members:
-                case []:
-                    return
-                case [(send, pending)]:
-                    task = self._spawn(self._send_alone(send, send.timeout))
-                    pending.add_done_callback(lambda _: task.cancel())
-                case _:
-                    task = self._spawn(self._send_all(batch))
-            await asyncio.wait([task], timeout=batch.timeout + GRACE)
-            if not task.cancel() and not task.cancelled():
-                reply = task.result()
-        finally:
-            self._batches.end(batch, reply)
+        await asyncio.sleep(batch.linger)
+        self._batches.depart(batch)
+        match batch.members:
+            case []:
+                return
+            case [(send, pending)]:
+                task = self._spawn(self._send_alone(send, send.timeout))
+                pending.add_done_callback(lambda _: task.cancel())
+            case _:
+                task = self._spawn(self._send_all(batch))
+        await asyncio.wait([task], timeout=batch.timeout + GRACE)
+        if not task.cancel() and not task.cancelled():
+            self._batches.end(batch, task.result())
 
     async def _send_in_turn(self, send: Send) -> Reply:
         room, began = self._rooms[send.content is None, send.kind], time.monotonic()
