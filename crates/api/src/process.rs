@@ -1,4 +1,4 @@
-//! What `/metrics` reports of the process around the node, which the node itself knows nothing of.
+//! What the API knows of the process around the node, without asking the node.
 
 use std::sync::Arc;
 
@@ -12,10 +12,16 @@ pub struct Process {
     pub certificates: Vec<Lifetime>,
     /// The lines that could not be written to standard error in time.
     pub dropped_lines: Count,
+    /// Asks the hypervisor whether this machine has been resumed from a snapshot since the start.
+    pub was_resumed: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Default for Process {
     fn default() -> Self {
-        Self { certificates: Vec::new(), dropped_lines: Arc::new(|| 0) }
+        Self {
+            certificates: Vec::new(),
+            dropped_lines: Arc::new(|| 0),
+            was_resumed: Arc::new(|| false),
+        }
     }
 }

@@ -4,14 +4,16 @@
 //! checked before the request's body is read. Which stores a request may touch is checked later,
 //! by the [`Caller`](crate::auth::caller::Caller).
 
-use axum::middleware::from_fn_with_state;
-use axum::{Router, routing::MethodRouter};
+use std::{future, sync::Arc};
+
+use axum::middleware::{from_fn_with_state, map_response_with_state};
+use axum::{Router, extract::State, response::Response, routing::MethodRouter};
 
 use crate::auth::caller::Need;
 use crate::auth::guard;
 use crate::inputs::{self, Takes};
 use crate::limits::uploads::Framing;
-use crate::{Api, grpc, http};
+use crate::{Api, Process, grpc, http};
 
 pub struct Route {
     pub path: String,
@@ -67,5 +69,12 @@ pub fn router(api: Api) -> Router {
         router.route(&path, guarded)
     });
     let router = http::with_fallbacks(router);
+    let router = router.layer(map_response_with_state(api.process.clone(), unless_resumed));
     router.layer(from_fn_with_state(api.clone(), guard::same_origin)).with_state(api)
+}
+
+/// A handler can answer without the node, as after a timeout, and name an id that it has drawn. On a
+/// resumed machine that id is from the snapshot's dice, so another transaction may have had it since.
+async fn unless_resumed(State(process): State<Arc<Process>>, response: Response) -> Response {
+    if (process.was_resumed)() { future::pending().await } else { response }
 }

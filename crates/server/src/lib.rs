@@ -112,6 +112,8 @@ pub fn run(config: Config) -> Result<()> {
     let connections = files.clients.min(memory::connections(&tuning, replicas));
     let is_default = budget_bytes.is_none();
     let tuning = if is_default { memory::shared(tuning, &topology, me) } else { tuning };
+    let hypervisor = config.hypervisor.clone();
+    let was_resumed = Arc::new(move || hypervisor.check().is_err());
     let node = Node::open(topology.clone(), me, tuning, seed, clock, config.hypervisor, |group| {
         data.disk(group.id)
     })?;
@@ -125,7 +127,7 @@ pub fn run(config: Config) -> Result<()> {
         listener: clients,
         connections,
         tls: tls.as_ref().map(|tls| tls.api.clone()),
-        process: Process { certificates, dropped_lines: config.dropped_lines },
+        process: Process { certificates, dropped_lines: config.dropped_lines, was_resumed },
     };
     let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?

@@ -1,7 +1,8 @@
 //! A file stands in for the hypervisor. `testing/drills/resume.py` uses a real one.
 
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
-use std::{fs, path::PathBuf};
+use std::{fs, net::TcpStream, path::PathBuf};
 
 use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::NodeId;
@@ -57,6 +58,39 @@ async fn a_new_generation_id_counts_as_a_reboot_and_a_restart_under_the_same_doe
     .await;
     cluster.start_node(away).unwrap();
     cluster.until_sound(shard, node).await;
+}
+
+/// The API's threads draw an id for this transaction, and answer without asking the node.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_thread_of_a_resumed_process_answers_a_request() {
+    let cluster = Cluster::small().await;
+    let (id, node) = (IdFile::new(&cluster), NodeId(0));
+    id.restart(&cluster, node);
+    let address = cluster.topology().node(node).api.clone();
+    let body = r#"{"transactions":[{"ops":[]}]}"#;
+    let head = format!("POST /v1/batch HTTP/1.1\r\nHost: {address}\r\nContent-Length");
+    let request = format!("{head}: {}\r\n\r\n{body}", body.len());
+    for round in 1..=3 {
+        cluster.until_sound(cluster.group("catalog"), node).await;
+        let connections = Vec::from_iter((0..16).map(|_| {
+            let mut connection = TcpStream::connect(&address).unwrap();
+            connection.write_all(request.as_bytes()).unwrap();
+            connection.peek(&mut [0]).unwrap();
+            connection
+        }));
+        cluster.pause(node);
+        id.change(round);
+        for mut connection in &connections {
+            let _ = connection.write_all(request.as_bytes());
+        }
+        cluster.resume(node);
+        for mut connection in connections {
+            let mut answers = Vec::new();
+            let _ = connection.read_to_end(&mut answers);
+            let answers = String::from_utf8_lossy(&answers);
+            assert_eq!(answers.matches("HTTP/1.1").count(), 1, "{answers}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
