@@ -9,6 +9,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import ssl
@@ -525,6 +526,207 @@ def leaving(_):
         expect("commits that a node accepted, and left unanswered after SIGTERM", outcomes.count("committed"), 0)
 
 
+def batches(c):
+    def txn(*ops):
+        return {"id": new_id(), "ops": ops}
+
+    for accept in "application/json", "application/x-ndjson":
+        def send(*transactions, **more):
+            status, text, _ = c.raw("POST", "/v1/batch", {"transactions": transactions, **more}, headers={"Accept": accept})
+            return sorted((r for line in text.splitlines() for r in json.loads(line)["results"]), key=lambda r: r["index"]) if status == 200 else status
+
+        count = kv("add", "20", accept, delta=1)
+        sent = [txn(count), txn(count, kv("check", "20", "never", if_="present")), txn(count, pay("a", "b", 0)), txn(count, {**count, "colour": 1}), {**txn(count), "id": new_id(-2 * 86400)}]
+        first = send(*sent)
+        expect("each has its own outcome", [(r["index"], r["status"], r["outcome"]) for r in first],
+               [(0, 200, "committed"), (1, 409, "aborted"), (2, 400, "rejected"), (3, 400, "rejected"), (4, 410, "rejected")])
+        expect("the same batch again", send(*sent)[:4], first[:4])
+        for one, result in zip(sent[:2], first):
+            alone = c.call("POST", "/v1/transactions", one)[1]
+            expect("the fields of a lone commit", only(result, *alone), alone)
+        expect("other content", send({**sent[0], "ops": [count, count]})[0]["status"], 422)
+        expect("4,097 transactions", send(*(txn(count) for _ in range(4097))), 413)
+        expect("over 4 MiB", send(*(txn(count, kv("put", "20", "k", value="v" * (256 << 10))) for _ in range(16))), 413)
+        expect("bad fields of the batch", [send(txn(count), **more) for more in ({"colour": 1}, {"timeout_ms": 0}, {"id": new_id()})], [400] * 3)
+        expect("only one took effect", c.read(kv("get", "20", accept))["value"], 1)
+        most = [txn(count) for _ in range(4096)]
+        got = send(*most, timeout_ms=30000)
+        expect("4,096 transactions", [r["id"] for r in got], [t["id"] for t in most])
+        with ThreadPoolExecutor(16) as crowd:
+            outcomes = list(crowd.map(lambda r: c.ask(r["id"], "/resolve") if r["outcome"] == "unknown" else r["outcome"], got))
+        expect("their sum", c.read(kv("get", "20", accept))["value"], 1 + outcomes.count("committed"))
+
+
+def keys_in_headers(c):
+    def send(key, name="Idempotency-Key", **more):
+        return c.call("POST", "/v1/transactions", {"ops": [kv("add", "21", "n", delta=1)], **more}, headers={name: key})
+
+    id = new_id()
+    first = send(id)
+    expect("the key is the id", (first[0], first[1].get("id")), (200, id))
+    expect("resends", [send(id), send(id, id=id), send(id, "X-Idempotency-Key")], [first] * 3)
+    expect("another id in the body, and keys that are no ids", [send(id, id=new_id())[0], send("order-1")[0], send(str(uuid.uuid4()))[0], send("")[0]], [400] * 4)
+    expect("other content", send(id, ops=[kv("add", "21", "n", delta=2)])[0], 422)
+    batch = {"transactions": [{"ops": [kv("add", "21", "n", delta=1)]}] * 2}
+    expect("one key for a batch", c.call("POST", "/v1/batch", batch, headers={"Idempotency-Key": new_id()})[0], 400)
+    expect("resolving with a key", [c.ask(id, "/resolve", headers={"Idempotency-Key": key}) for key in (id, new_id())], ["committed", 400])
+    file = c.dir / "count.json"
+    file.write_text(json.dumps(batch["transactions"][0]), encoding="utf-16")
+    id = subprocess.run([BINARY, "id"], capture_output=True, text=True).stdout.strip()
+    expect("`send --id` twice, of a file in UTF-16", [c.command("send", file, "--id", id).returncode for _ in range(2)], [0, 0])
+    expect("each took effect once", c.read(kv("get", "21", "n"))["value"], 2)
+
+
+def nothing_ignored(c):
+    body, id = {"ops": [kv("add", "22", "n", delta=1)]}, new_id()
+    for name in "Transaction-Id Snapshot Timeout-Ms Ledgerline-Colour If-Match If-None-Match If-Unmodified-Since Content-Range X-HTTP-Method-Override".split():
+        expect(f"the header {name}", c.raw("POST", "/v1/transactions", body, headers={name: id})[0], 400)
+        expect("and for a batch", c.raw("POST", "/v1/batch", {"transactions": [body]}, headers={name: id})[0], 400)
+    for headers in {"Content-Encoding": "gzip"}, {"Content-Type": "application/json; charset=iso-8859-1"}:
+        accented = json.dumps({"ops": [*body["ops"], kv("put", "22", "k", value="\u00e9")]}, ensure_ascii=False).encode()
+        expect(f"a body with {headers}", c.raw("POST", "/v1/transactions", accented, headers=headers)[0], 415)
+    expect("an id in the query", c.raw("POST", f"/v1/transactions?id={id}", body)[0], 400)
+    expect("a long query", c.raw("POST", "/v1/transactions?" + "x" * 600, body)[0], 414)
+    for path in "/healthz", "/readyz", "/v1/status", f"/v1/transactions/{id}":
+        expect(f"a query for {path}", c.raw("GET", f"{path}?colour=1")[0], 400)
+    expect("a body for `resolve`", [c.ask(id, "/resolve", body={"timeout_ms": 5}), c.ask(id)], [400, "unknown"])
+    expect("a proxy's own header", c.raw("POST", "/v1/transactions", body, headers={"X-Request-Id": id})[0], 200)
+    expect("only that one took effect", c.read(kv("get", "22", "n"))["value"], 1)
+
+
+def large_numbers(c):
+    big = str(10**18 + 50)
+    expect("numbers as strings", c.commit(ledger("open", "23a", overdraft=True), ledger("open", "23b"), pay("23a", "23b", big),
+                                          kv("add", "23", "n", delta=big, min=big, max=big), kv("check", "23", "n", if_={"equals_counter": big})), "committed")
+    expect("their digits", [c.read(ledger("balance", "23b"))["balance_text"], c.read(ledger("entries", "23a"))["items"][0]["amount_text"], c.read(kv("get", "23", "n"))["value_text"],
+                            c.read(kv("scan", "23"))["items"][0]["value_text"]], [big, f"-{big}", big, big])
+    for bad in "", "1.5", "1e3", "0x10", str(MOST + 1):
+        expect(f"the amount {bad!r}", c.commit(pay("23a", "23b", bad)), 400)
+
+
+def eventually(look, wanted):
+    """What `look` gives as soon as that is what is wanted, or else after 30 s."""
+    until = time.monotonic() + 30
+    while (got := look()) != wanted and time.monotonic() < until:
+        time.sleep(0.2)
+    return got
+
+
+@contextlib.contextmanager
+def by_hand(*options):
+    """A cluster that `dev` has formed and left, with functions to start and to kill its nodes."""
+    with cluster(*options) as c:
+        c.stop()
+        running = {}
+
+        def start(*names, **env):
+            for name in names:
+                with open(c.dir / f"{name}.log", "a") as log:
+                    running[name] = subprocess.Popen(c.nodes[name]["command"], stdout=log, stderr=log, env={**c.env, **env})
+
+        def kill(*names):
+            for name in names:
+                running[name].kill()
+                running.pop(name).wait()
+
+        try:
+            yield c, start, kill
+        finally:
+            kill(*running)
+
+
+def all_sound(c):
+    def look():
+        groups = json.loads(c.command("status", "--json").stdout or "{}").get("groups", [])
+        return bool(groups) and all(g["leader"] and set(g["standings"]) == {"sound"} for g in groups)
+
+    return eventually(look, True)
+
+
+def restarting(_):
+    with by_hand() as (c, start, kill):
+        start(*c.nodes)
+        assert all_sound(c)
+        expect("one of three may restart, and two may not", [c.command("status", "--before-restart", *names).returncode for names in (["seats-0a"], ["seats-0a", "--before-restart", "seats-0b"])], [0, 5])
+        kill("seats-0c")
+        expect("nor one while another is down", c.command("status", "--before-restart", "seats-0b").returncode, 5)
+        expect("but the one that is down may", eventually(lambda: c.command("status", "--before-restart", "seats-0c").returncode, 0), 0)
+        expect("a name that is nobody's", c.command("status", "--before-restart", "nobody").returncode != 0, True)
+
+
+def losses(_):
+    with by_hand() as (c, start, kill):
+        def listed():
+            return [str(loss["id"]) for g in json.loads(c.command("status", "--json").stdout)["groups"] for loss in g["losses"]]
+
+        def replace(*names):
+            kill(*names)
+            for name in names:
+                shutil.rmtree(c.nodes[name]["data_dir"])
+            start(*names)
+
+        start(*c.nodes)
+        assert all_sound(c)
+        expect("a commit", c.commit(kv("put", "25", "k", value="x"), doc("put", "25", "k", body=1)), "committed")
+        replace("seats-0a")
+        expect("one empty disk is no loss", (all_sound(c), listed(), c.command("status").returncode), (True, [], 0))
+        replace("seats-0a", "seats-0b", "seats-0c")
+        assert eventually(lambda: "every replica has lost" in c.command("status").stdout, True)
+        expect("accepting the loss of all three", c.command("vouch", "--name", "seats-0a", "--accept-loss").returncode, 0)
+
+        def vouch():
+            status = c.command("status")
+            for offer in re.findall(r"ledgerline (vouch [^`]*)", status.stdout)[:1]:
+                c.command(*offer.split())
+            return status.returncode
+
+        expect("`status` exits with 4 once the operator has done what it offers", eventually(vouch, 4), 4)
+        assert all_sound(c)
+        ids = listed()
+        expect("`status` lists it", bool(ids) and all(f"LOSS {id}" in c.command("status").stdout for id in ids), True)
+        expect("the metric counts it", bool(re.search(rb"(?m)^ledgerline_losses\S* [1-9]", c.raw("GET", "/metrics", url=c.nodes["seats-0a"]["http"])[1])), True)
+        for name in "seats-0a", "seats-0b", "seats-0c":
+            replace(name)
+            assert all_sound(c)
+        kill(*c.nodes)
+        start(*c.nodes)
+        expect("it outlasts replaced disks and restarts", (all_sound(c), listed(), c.command("status").returncode), (True, ids, 4))
+        expect("clearing it", {c.command("losses", "--clear", id).returncode for id in ids}, {0})
+        expect("it is gone", eventually(lambda: c.command("status").returncode, 0), 0)
+
+
+def generations(_):
+    with by_hand() as (c, start, kill):
+        said = refusal([*c.nodes["seats-0a"]["command"], "--generation-id", "none", "--require-generation-id"], c.env)
+        expect(f"a node that needs a generation id refuses to start without, saying {said!r}", "generation" in said, True)
+        file = c.dir / "generation"
+        file.write_bytes(os.urandom(16))
+        start("seats-0a", LEDGERLINE_GENERATION_ID=str(file))
+        start(*c.nodes.keys() - {"seats-0a"})
+        assert all_sound(c)
+        c.commit(kv("put", "26", "k", value="x"))
+        with file.open("r+b") as same:
+            same.write(os.urandom(16))
+        expect("a node notices a new id", eventually(lambda: "the hypervisor reports" in (c.dir / "seats-0a.log").read_text(), True), True)
+        expect("and rejoins", (all_sound(c), only(c.read(kv("get", "26", "k")), "value")), (True, {"value": "x"}))
+        runtime = Path(c.env["LEDGERLINE_RUNTIME_DIR"])
+        witnesses = {p for p in runtime.rglob("*") if p.is_file()}
+        assert witnesses
+        runtime.rename(c.dir / "removed")
+        expect("witnesses that are not put back", eventually(lambda: [p for p in witnesses if not p.exists()], []), [])
+
+
+def zones(c):
+    for n, letters in enumerate(["abc", "aabc", "aaabc", "aabbc", "aaaabbc", "aaaaaabcd", "aabbccdd"]):
+        file = c.dir / f"zones-{n}.toml"
+        hosts = ",".join(f"127.0.3.{i + 1}@{zone}" for i, zone in enumerate(letters))
+        done = subprocess.run([BINARY, "init", "--insecure", "--out", file, "--store", "a:kv:5", "--store", "b:ledger:2", "--hosts", hosts], capture_output=True, text=True, check=True)
+        zone_of = {name: letters[int(i) - 1] for name, i in re.findall(r'name = "(.*)"\npeer = "127.0.3.(\d+):', file.read_text())}
+        groups = [[zone_of[name] for name in json.loads(g)] for g in re.findall(r'\["[^\[\]]*"\]', file.read_text())]
+        expect(f"groups that need one of the zones {letters}", [g for g in groups if 2 * max(map(g.count, g)) >= len(g)] if len(groups) > 8 else "too few", [])
+        expect("it says so", all(f"Everything survives the loss of zone {zone}" in done.stdout + done.stderr for zone in letters), True)
+
+
 @contextlib.contextmanager
 def cluster(*options):
     with tempfile.TemporaryDirectory(prefix="surface-") as folder:
@@ -537,6 +739,7 @@ def cluster(*options):
 
 CASES = [order_and_conditions, spellings, bounds, ids, expiry, rejections, limits, sending, directories, placing,
          strangers, permissions, applications, revocation, secrets, browsers, draining, rekeying, leaving]
+CASES += [batches, keys_in_headers, nothing_ignored, large_numbers, restarting, losses, generations, zones]
 
 broken, failed = [], []
 with cluster("--secure") as shared:
