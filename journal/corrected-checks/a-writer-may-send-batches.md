@@ -5,4 +5,4 @@ Case 12 of `testing/promises/surface.py` takes its routes from `/openapi.json`, 
 
 In return, each operation that the case forbids to a writer is now sent in a batch too. It must get 403 there, and change nothing.
 
-Nobody but its author has reviewed this change yet.
+An independent check read the change and found it as strict. The unchanged case failed on this route alone, with 400 for its empty body. Strangers and the metrics token must still be refused there.

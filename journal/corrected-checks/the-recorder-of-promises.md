@@ -97,3 +97,8 @@ The third reviewer, who also only read, found that no limit of time had been loo
 | A late resend in a flood gives exit 3, like the faults that no system can pass. | The README says so. The report names the fault, so read that. |
 | The check that a clock has moved passes if its request fails. | Not changed. |
 | `outage+kill` changes the targets of the later traps, for old seeds. | Listed here. Run 11 and the trial came before it. |
+
+## Batches and `Idempotency-Key`
+
+No check, limit, fault or seed changed. Two blocks of `Client.call` became `willWrite` and `record`, word for word, so that the new clients share them.
+The clients of `ways.go` run beside the old ones in every run, and add about 270 transactions a second. They draw nothing from the faults' seed.

@@ -717,10 +717,11 @@ def generations(_):
 
 
 def zones(c):
-    for n, letters in enumerate(["abc", "aabc", "aaabc", "aabbc", "aaaabbc", "aaaaaabcd", "aabbccdd"]):
+    for n, layout in enumerate(["abc", "aabc", "aaabc", "aaabc --coordinators 5", "abccc --coordinators 12", "aabbc", "aaaabbc", "aaaaaabcd", "aabbccdd"]):
+        letters, *options = layout.split()
         file = c.dir / f"zones-{n}.toml"
         hosts = ",".join(f"127.0.3.{i + 1}@{zone}" for i, zone in enumerate(letters))
-        done = subprocess.run([BINARY, "init", "--insecure", "--out", file, "--store", "a:kv:5", "--store", "b:ledger:2", "--hosts", hosts], capture_output=True, text=True, check=True)
+        done = subprocess.run([BINARY, "init", "--insecure", "--out", file, "--store", "a:kv:5", "--store", "b:ledger:2", "--hosts", hosts, *options], capture_output=True, text=True, check=True)
         zone_of = {name: letters[int(i) - 1] for name, i in re.findall(r'name = "(.*)"\npeer = "127.0.3.(\d+):', file.read_text())}
         groups = [[zone_of[name] for name in json.loads(g)] for g in re.findall(r'\["[^\[\]]*"\]', file.read_text())]
         expect(f"groups that need one of the zones {letters}", [g for g in groups if 2 * max(map(g.count, g)) >= len(g)] if len(groups) > 8 else "too few", [])
