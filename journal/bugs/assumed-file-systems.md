@@ -8,8 +8,11 @@ Calling every read a miss would have been simpler, but a caller that keeps no bl
 so a file that is not cached just after a read goes back to waiting. That case has a unit test, and has not been tried on ZFS.
 
 The script cannot tell a read of a cached block from one that waits, so it still counts some, and passes because of the warning.
+An independent check traced `mincore` too, on a real overlay. Each of the 87 reads came straight after an answer that the block was cached, and none after any of the 126 misses.
+It also found that a file went back to waiting for good, if a cache under pressure dropped one page between a read and the look at it. Now the next read corrects that.
 
 A size of zero counts as unlimited. The start warns of a file system that does not last, and refuses limits on threads and on a file's size, which would otherwise end the node at some later merge (`crates/server/src/container.rs`).
 Refusing overlayfs and tmpfs was rejected: `dev` and `demo` must run there.
 
-**Tests.** `a_miss_is_known_without_reading_unless_reads_do_not_fill_the_cache`, `a_file_system_that_reports_no_size_is_not_taken_to_be_full` and `a_limit_that_would_end_the_node_later_is_named_at_the_start`.
+**Tests.** `a_file_system_with_no_reads_without_waiting_still_reports_a_miss`, `one_page_that_is_dropped_as_soon_as_it_is_read_does_not_make_every_later_read_wait`,
+`a_miss_is_known_without_reading_unless_reads_do_not_fill_the_cache`, `a_file_system_that_reports_no_size_is_not_taken_to_be_full` and `a_limit_that_would_end_the_node_later_is_named_at_the_start`.

@@ -90,9 +90,10 @@ impl Residence {
         misses
     }
 
-    /// What has just been read must be in the cache, if the answers are of any use.
+    /// What has just been read must be in the cache, if the answers are of any use. A cache under pressure
+    /// can have dropped it already, so the next read gets to correct that verdict.
     fn note_read(&self, file: &fs::File, offset: u64, bytes: usize) {
-        if self.has_missed.swap(false, Relaxed) {
+        if self.has_missed.swap(false, Relaxed) || self.is_unknown.load(Relaxed) {
             self.is_unknown.store(!os::is_cached(file, offset, bytes).unwrap_or(false), Relaxed);
         }
     }
@@ -297,6 +298,29 @@ mod tests {
         assert!(residence.would_wait(&file, hole, 9));
         residence.note_read(&file, 2 * hole, 9);
         assert!(!residence.would_wait(&file, 3 * hole, 9));
+    }
+
+    #[test]
+    fn one_page_that_is_dropped_as_soon_as_it_is_read_does_not_make_every_later_read_wait() {
+        let (file, residence, hole) =
+            (tempfile::tempfile().unwrap(), Residence::default(), 64 << 20);
+        file.write_all_at(&[1; PAGE_BYTES], 0).unwrap();
+        file.set_len(4 * hole).unwrap();
+        assert!(residence.would_wait(&file, hole, 9));
+        residence.note_read(&file, 2 * hole, 9);
+        residence.note_read(&file, 0, 9);
+        assert!(residence.would_wait(&file, 3 * hole, 9));
+    }
+
+    /// Such a file rejects reads without waiting, as one on overlayfs does, and needs no mount.
+    #[test]
+    fn a_file_system_with_no_reads_without_waiting_still_reports_a_miss() {
+        let memory = rustix::fs::memfd_create("run", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+        let (file, hole, mut read) = (RealFile::new(memory.into(), Access::Bulk), 64 << 20, [0; 4]);
+        file.file.write_all_at(b"rows", 0).unwrap();
+        file.file.set_len(2 * hole).unwrap();
+        assert!(file.read_if_cached(0, &mut read).unwrap() && read == *b"rows");
+        assert!(!file.read_if_cached(hole, &mut read).unwrap());
     }
 
     /// What this thread has had the system fetch from a device.
