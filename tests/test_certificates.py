@@ -63,3 +63,24 @@ def test_the_end_of_each_certificate_is_exported_and_warned_of(secure_cluster, t
     env["FAKETIME_DONT_FAKE_MONOTONIC"] = "1"
     with log.open("w") as file, running(command, stdin=subprocess.PIPE, stderr=file, env=env):
         eventually("two warnings", lambda: log.read_text().count("certificate expires soon") >= 2)
+
+
+def test_a_certificate_that_expires_under_a_running_node_is_logged(secure_cluster, tmp_path):
+    shift, log = tmp_path / "shift", tmp_path / "log"
+    shift.write_text("+0")
+    env = os.environ | {
+        "LEDGERLINE_RUNTIME_DIR": str(secure_cluster.directory),
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_TIMESTAMP_FILE": str(shift),
+    }
+    # With that variable gone, the library reads the file.
+    shifted = [tool("faketime"), "-m", "-f", "+0", "env", "-u", "FAKETIME"]
+    command = [*shifted, *secure_cluster.nodes["orders-0a"]["command"], "--exit-with-stdin"]
+    secure_cluster.kill("orders-0a")
+    with log.open("w") as file, running(command, stdin=subprocess.PIPE, stderr=file, env=env):
+        eventually("its start", lambda: "started" in log.read_text())
+        assert "certificate" not in log.read_text()
+        (tmp_path / "later").write_text("+3660d")
+        (tmp_path / "later").rename(shift)
+        eventually("two errors", lambda: log.read_text().count("certificate has expired") >= 2)

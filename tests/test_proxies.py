@@ -85,3 +85,21 @@ def test_a_proxy_carries_large_requests_and_streams_and_passes_a_dead_coordinato
         secure_cluster.kill("coordinator-1")
         client.commit(seats.put("A", "1", "ann"))
         assert [health() for _ in range(6)] == [200] * 6
+
+
+def test_nginx_reaches_a_cluster_without_tls_under_the_documented_host(cluster, tmp_path):
+    advice = re.search(r"without TLS.*", (ROOT / "docs/proxies.md").read_text())[0]
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    text = settings("nginx", cluster, address).replace("server http://", "server ")
+    text = re.sub(r" ssl http2|.*ssl_.*", "", text).replace("s://", "://")
+    text = re.sub(r"proxy_set_header Host [^;]*", re.search(r"`(proxy_.*?)`", advice)[1], text)
+    (tmp_path / "proxy.conf").write_text(text)
+
+    def health():
+        with suppress(httpx.ConnectError):
+            url = f"http://{address}/healthz"
+            return httpx.get(url, headers={"Host": "shop.example"}, timeout=PATIENCE).status_code
+
+    with running([tool("nginx", "/usr/sbin/nginx"), *COMMANDS["nginx"]], cwd=tmp_path):
+        assert eventually("the proxy", health) == 200
