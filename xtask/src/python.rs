@@ -38,11 +38,13 @@ pub fn run_scripts(arguments: &[String]) -> Result<()> {
     run(pytest.args(["-m", "pytest", "-m", "script", "-v"]).args(arguments), "")
 }
 
-/// Runs every bug's script, whether the bug is open or fixed, with the Python of `.venv`.
+/// Runs every bug's script, whether the bug is open or fixed. Their packages conflict with the tests'.
 pub fn run_defects() -> Result<()> {
-    ensure!(set_up_for("scripts of the defects")?, "no script was run");
+    let tools = root().join(".venv/defects/bin");
+    run(&mut Command::new("python3"), "-m venv .venv/defects")?;
+    run(&mut Command::new(tools.join("pip")), "install -q -r testing/defects/requirements.txt")?;
     let others = env::var_os("PATH").unwrap_or_default();
-    let path = [root().join(".venv/bin")].into_iter().chain(env::split_paths(&others));
+    let path = [tools].into_iter().chain(env::split_paths(&others));
     let mut all = Command::new(root().join("testing/defects/all.sh"));
     run(all.env("PATH", env::join_paths(path)?).env("LEDGERLINE", release_binary()?), "")
 }
@@ -75,7 +77,7 @@ fn set_up_for(what: &str) -> Result<bool> {
     match set_up() {
         Err(error) if env::var_os("LEDGERLINE_REQUIRE_TOOLS").is_none() => {
             eprintln!("\nSKIPPED: the {what}.\n{error:#}.");
-            eprintln!("They need Python 3.10 with its `venv` module, and a way to reach PyPI.\n");
+            eprintln!("They need Python 3.11 with its `venv` module, and a way to reach PyPI.\n");
             Ok(false)
         }
         result => result.map(|()| true),
