@@ -9,6 +9,8 @@ The cost is that a node which is killed loses the lines that were still queued. 
 **`firewall-forgets-idle-links`.** Followers say nothing to each other, so a firewall forgot the very connections that an election needs, and each was found dead by a timeout of 2 s.
 Every connection now has TCP keepalive after 3 s. The listeners pass it on to what they accept, which covers clients in any language. Messages of our own would have woken the core thread for each.
 Between nodes the 2 s limit on unacknowledged data applies to probes too, so one lost probe closes an idle connection, and it is dialled again when it is needed.
+An independent check dropped 2% of the packets between twelve nodes for two minutes, once idle and once with sales. That closed 94 and 82 connections, and none on `f7c2f21`.
+The other end sees a reset and takes its peer for gone, but no term changed. Only a leader's going starts an election, and its links carry a heartbeat every 50 ms.
 Tests: `an_accepted_connection_is_never_silent_for_long` and `a_dialled_connection_is_never_silent_for_long`.
 
 **`ipv6-names-never-form`.** A host that was given by name listened on `0.0.0.0`. It now listens on `[::]` for both families, whatever the system's default, unless the kernel has no IPv6.

@@ -8,4 +8,4 @@ Answers gained `balance_text`, `amount_text` and `value_text`, so three checks o
 | `read_shows_each_type_of_store_and_no_control_characters` in `client_commands.rs` beside it | Likewise. | Likewise. |
 | `testing/independent/client.py` | It drops such a string from an answer before recording it, if the string spells the number beside it. | The model still compares whole answers. A string that differs is left in, and fails that comparison. |
 
-Nobody but their author has reviewed these changes yet.
+**An independent check** read the three changes and found them as strict. The recorder does not notice a string that is missing, but the first two checks do.

@@ -1,7 +1,5 @@
 # Fixed seeds in the merge gate
 
-**Review: none yet.**
-
 `.ci/run` drew fresh simulator seeds on every run, and the eight `proptest!` blocks drew fresh cases. So it did two jobs: it judged a change,
 and it searched for old bugs. A rare old bug refused whichever change happened to draw its seed, even a change to a document, and the next
 run then passed. That invites running a test until it passes, and loses the seed.
@@ -27,3 +25,6 @@ that every probe is reached. But nothing forces anybody to run it.
 
 **Still random.** Tests on real processes never repeat their timing, so their own draws are left unseeded: which calls are impatient in `told.rs` and
 `test_clients_under_faults.py`, and which packets a bad link delays or loses. So are the bytes that fill test files.
+
+**An independent check** compared the two versions of `.ci/run`, and agrees on both counts. One run is as strict, with the same stories and counts.
+The gate no longer searches, so `cargo xtask explore` has to be run before a release.

@@ -1,9 +1,11 @@
 # Tests that followed the messages for a link's lag
 
-No assertion, limit, timing or seed was changed. These have not been reviewed yet.
+No assertion, limit, timing or seed was changed.
 
 | where | change | why it is as strict |
 |---|---|---|
 | `testing/sim/tests/traitor.rs` | The forged reminder has `links` in place of `hears_you` and `reaches`. | It claims the same, with no lag, and an absurd time besides. |
 | `testing/sim/tests/scripted/sent.rs`, `testing/sim/src/tangle/grudge.rs` | The patterns for `WhoLeads` ignore its new field. | They match the same messages. |
 | `crates/node/src/placement/prober.rs` | The tests' pongs have a time of sending. | Those tests do not read it. |
+
+**An independent check** read the three changes and found them as strict. The simulated link's new delay is zero in the older stories, and draws no dice.

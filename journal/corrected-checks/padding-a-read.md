@@ -6,4 +6,4 @@ a protobuf field that does not exist, and [such a request is now rejected](../ho
 The padding is now a first value for one read's `store`, which the second value replaces. The request has the same size and the same fifteen reads, and the
 assertions and their limits are unchanged. The server now also copies the padding, where it used to skip it.
 
-Nobody but its author has reviewed this change yet.
+**An independent check** read the change and found it as strict. The request differs by a few bytes of framing, and the answer not at all.

@@ -1,7 +1,5 @@
 # The scripts' filters name types
 
-**Review: none yet.**
-
 A script chose the messages to hold back by searching their debug text, as in `text.contains("Stage(")`. Once a message is renamed, such
 a filter matches nothing. A script notices if it holds nothing at all, but not if one half of an `||` has gone dead.
 
@@ -25,3 +23,6 @@ Some texts matched more than they seemed to, and the patterns keep that:
 
 About fifty filters still read text. One, in `five.rs`, picks every message whose first field is a certain group. The rest pick messages
 within a group, such as `MsgAppend` and `Chunk`, or placement's signals, whose types are private to their crates.
+
+**An independent check** compared each changed filter with its pattern, and found them as strict. It did not repeat the fingerprints. Across the moves and renames, it
+compared the numbers, strings, attributes, equality tests and counts of assertions in all 56 changed files that have tests. Only names and paths differ.

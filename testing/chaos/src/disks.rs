@@ -21,7 +21,8 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Returns the file and the offset, unless the directory holds no data.
 pub fn flip_a_byte(dir: &Path, rng: &mut Rng) -> io::Result<Option<(PathBuf, usize)>> {
-    let (runs, others): (Vec<_>, Vec<_>) = files(dir)?.into_iter().partition(|file| is_run(file));
+    let of_replicas = files(dir)?.into_iter().filter(|it| !it.starts_with(dir.join("runtime")));
+    let (runs, others): (Vec<_>, Vec<_>) = of_replicas.partition(|file| is_run(file));
     let mut candidates = if rng.bool() { [runs, others] } else { [others, runs] };
     candidates.iter_mut().for_each(|files| rng.shuffle(files));
     for file in candidates.into_iter().flatten() {
@@ -42,7 +43,7 @@ fn is_run(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"run-"))
 }
 
-/// A data directory has one subdirectory for each replica. Damage to its other one would prove nothing.
+/// A data directory has one subdirectory for each replica, and one for the record of its runtime directory.
 fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for replica in fs::read_dir(dir)? {
@@ -50,7 +51,6 @@ fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
             files.push(file?.path());
         }
     }
-    files.retain(|file| !file.starts_with(dir.join("runtime")));
     files.sort();
     Ok(files)
 }

@@ -176,10 +176,14 @@ mod tests {
 
     /// One segment with three frames, of which the second spans two windows.
     fn with_three_frames() -> (Arc<MemoryDisk>, Log) {
+        with_a_second_frame_of(WINDOW_BYTES)
+    }
+
+    fn with_a_second_frame_of(length: u64) -> (Arc<MemoryDisk>, Log) {
         let disk = Arc::<MemoryDisk>::default();
-        let spec = SegmentSpec { bytes: 3 * WINDOW_BYTES, is_filled: true };
+        let spec = SegmentSpec { bytes: 3 * length, is_filled: true };
         let (mut log, ..) = Log::open(disk.clone(), 7, 1, spec).unwrap();
-        for bytes in [100, WINDOW_BYTES as usize, 100] {
+        for bytes in [100, length as usize, 100] {
             log.append(&Bytes::from(vec![1; bytes]));
             log.write(false).1.run().unwrap();
             log.handle_synced();
@@ -216,6 +220,17 @@ mod tests {
             assert_eq!(job.run().unwrap().read_bytes, spec.bytes);
         });
         assert!(used.bytes_max < 1 << 20, "it took {} bytes", used.bytes_max);
+    }
+
+    #[test]
+    fn damage_is_found_in_and_behind_a_frame_of_many_windows() {
+        let (long, page) = (4 << 20, PAGE_BYTES as u64);
+        let found = [40, long / 2, long, long + 2 * page, 2 * long].map(|offset| {
+            let (disk, mut log) = with_a_second_frame_of(long);
+            disk.open("log-0", Access::Log).unwrap().write_at(offset, &[9]).unwrap();
+            log.handle_inspected(&log.inspect(0).run().unwrap())
+        });
+        assert_eq!(found, [true, true, true, true, false]);
     }
 
     #[test]
