@@ -192,3 +192,28 @@ fn a_follower_that_reboots_every_few_round_trips_holds_up_no_commit() -> Result<
     ensure!(sales.len() > 200, "only {} of 240 were sold", sales.len());
     script.finish()
 }
+
+/// These lives are too long to be ignored as brief. The longest gap is about 80 ms, and about 490 ms
+/// if stale envelopes bring no news.
+#[test]
+fn a_rejoining_follower_does_not_cost_twelve_a_round_trip_for_each_member() -> Result<()> {
+    let shape = Shape { coordinators: 12, replicas: 12, shards: [1, 0, 0], ..Shape::default() };
+    let mut setup = Setup::steady(shape);
+    setup.pace.network = ms(2);
+    let topology = setup.topology.clone();
+    let mut sim = Script::seeded(setup, 0);
+    sell(&mut sim, ms(2_000), &mut Vec::new());
+    let mut sales = vec![sim.now()];
+    for _ in 0..8 {
+        sim.cluster.crash(C1);
+        for group in topology.groups_of(C1) {
+            sim.cluster.swap_files(C1, group.id, Directory::default());
+        }
+        sim.cluster.start(C1);
+        sell(&mut sim, ms(600), &mut sales);
+    }
+    sales.push(sim.now());
+    let gap = sales.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default();
+    ensure!(gap < ms(300), "nothing was sold for {gap:?}");
+    Ok(())
+}
