@@ -9,3 +9,4 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The first version on 3 to 54 machines, with faults, and an estimate for a thousand nodes](many-machines.md)
 - [A virtual machine that is resumed during sales](resumed-under-qemu.md)
 - [An attempt to break the fixes made since f7c2f21](breaking-the-fixes.md)
+- [Every test and every script, on `2ffd258`](everything-together.md)
