@@ -202,3 +202,38 @@ fn a_commit_follows_a_read_that_a_deposed_leader_answered() -> Result<()> {
     read(&mut script, ops::get("block", "1"))?;
     end_sale(script, sale)
 }
+
+/// The catalog gets two batches in the wrong order, so the later one has the lower timestamps.
+#[test]
+fn a_log_is_sorted_though_batches_overtake_each_other() -> Result<()> {
+    let mut script = warmed_up()?;
+    hold(&mut script, |(from, to), it| match it {
+        protocol::Message::Coordinator(ToCoordinator::Stamp { .. }) => to == C0,
+        protocol::Message::Coordinator(ToCoordinator::Stamped { .. }) => from == C0,
+        _ => false,
+    });
+    let sales = ["1", "2"].map(|seat| {
+        let ask = script.led_by(C2, vec![ops::put("block", seat, "ann")]);
+        let sale = script.send(C2, ask, ms(5_000));
+        script.run_for(ms(2));
+        sale
+    });
+    // The questions go last to first. So do the answers, which puts those back in order.
+    for sender in [C2, C0] {
+        let held = script.cluster.held.extract_if(.., |((from, _), _)| *from == sender);
+        let held = Vec::from_iter(held);
+        ensure!(held.len() == 2, "{LOST_TRACK}");
+        for (link, bytes) in held.into_iter().rev() {
+            script.cluster.release(link, bytes);
+            script.run_for(ms(1));
+        }
+    }
+    script.cluster.hold = None;
+    script.run_for(ms(100));
+    let [first, second] = sales.map(|sale| match script.response(sale) {
+        Some(Response::Decided(Outcome::Committed(at))) => Some(at.0),
+        _ => None,
+    });
+    ensure!(first.is_some() && first < second, "{first:?} was logged before {second:?}");
+    script.finish()
+}

@@ -157,7 +157,7 @@ impl DecisionLeader {
             timed_undo: None,
             admission: Admission::new(group, kinds(&shared.topology), shared.tuning.attempts),
             contention: Contention::default(),
-            stamping: Stamping::default(),
+            stamping: Stamping::new(state.newest),
             collector: collect::Collector::new(last_tick, shared),
             chores: Every::new(Duration::from_millis(20)),
         }
@@ -290,6 +290,10 @@ impl DecisionLeader {
             Some(Outcome::Committed(at)) => Some(at),
             _ => None,
         };
+        assert!(
+            committed_at.is_none_or(|at| at == cx.state.newest),
+            "the log is sorted by timestamp"
+        );
         let attempt = self.end_attempt(pending.sequence, committed_at, cx);
         if let (Some(expired), None) = (attempt, committed_at) {
             // It was to commit, and had taken room in the feeds.

@@ -14,6 +14,9 @@
 //! No clock says what came after what. If this leader had heard of a shard's arrival number before it
 //! ordered a batch, the batch was asked for after that arrival and all earlier ones.
 //! `testing/models/timestamps.rs` shows what goes wrong without each condition.
+//!
+//! It must also be above the group's last commit, so that the log is sorted by timestamp and a reader of
+//! it knows that nothing earlier is to come. A commit waits for that only if batches have overtaken each other.
 
 use std::collections::BTreeSet;
 
@@ -25,15 +28,21 @@ use crate::shared::stamper::{Bounds, TimestampClient};
 /// A shard, and the term of the leader that a branch was sent to.
 type ShardLeader = (GroupId, Term);
 
-#[derive(Default)]
 pub struct Stamping {
     /// Each shard's latest leader that has voted, and the latest arrival voted for.
     heard: ByGroup<(Term, u64)>,
     /// Attempts that have all their votes: the batch that each waits for, and its sequence number.
     waiting: BTreeSet<(u64, u64)>,
+    /// No commit that is in the log, or on its way there, is above this.
+    latest: Timestamp,
 }
 
 impl Stamping {
+    /// `latest` is the highest timestamp in the group's log.
+    pub fn new(latest: Timestamp) -> Self {
+        Self { heard: ByGroup::default(), waiting: BTreeSet::new(), latest }
+    }
+
     /// A branch is being sent. Returns the latest arrival there that precedes the attempt's batch.
     pub fn note_sent(
         &self,
@@ -72,7 +81,9 @@ impl Stamping {
         bounds: Bounds,
         timestamp_client: &mut TimestampClient,
     ) -> Option<Timestamp> {
-        let taken = timestamp_client.take(bounds);
+        let taken =
+            timestamp_client.take(Bounds { above: bounds.above.max(self.latest), ..bounds });
+        self.latest = taken.unwrap_or(self.latest);
         if taken.is_none() {
             let next = timestamp_client.newest_batch() + 1;
             if bounds.batch < next {
