@@ -9,7 +9,8 @@
 //!   `detours` which links are cut or poor.
 //!
 //! These parts talk by messages even within a node, so there is one path whoever leads what. They
-//! share the thread by a `budget`, so that a turn is short however much is waiting.
+//! share the thread by a `budget`, so that a turn is short however much is waiting. The
+//! clock of the `waves` says when they write to the shards, ask for timestamps and log decisions.
 
 mod catalog;
 mod decision;
@@ -22,8 +23,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Every, Inquiry, Leader, Message, Nonce, Outbox, Request, RequestId, Response, ShardRead,
-    ToCoordinator, ToShard, Tuning, work,
+    Clock, Every, Inquiry, Leader, Message, Moment, Nonce, Outbox, Request, RequestId, Response,
+    ShardRead, ToCoordinator, ToShard, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -39,6 +40,7 @@ use self::shared::detours::Detours;
 use self::shared::directory::Directory;
 use self::shared::stamper::{Answer, Purpose, TimestampClient};
 use self::shared::tokens::Tokens;
+use self::shared::waves::Waves;
 
 const REMINDER_PERIOD: Duration = Duration::from_millis(250);
 
@@ -65,6 +67,7 @@ struct Shared {
     directory: Directory,
     timestamp_client: TimestampClient,
     tokens: Tokens,
+    waves: Waves,
     out: Outbox,
 }
 
@@ -75,7 +78,10 @@ struct Caller(NodeId, RequestId);
 impl Shared {
     fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         work::charge(budget::cost::MESSAGE);
-        self.out.push((to, message.into()));
+        match message.into() {
+            Message::Shard(message) => self.waves.hold(to, message),
+            message => self.out.push((to, message)),
+        }
     }
 
     fn respond(&mut self, Caller(node, id): Caller, response: Response) {
@@ -118,6 +124,7 @@ impl Coordinator {
                 directory: Directory::new(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
+                waves: Waves::new(&tuning),
                 life: first_number,
                 clock: Clock::default(),
                 out: Outbox::new(),
@@ -206,6 +213,7 @@ impl Coordinator {
     pub fn handle(&mut self, from: NodeId, shard: Option<GroupId>, message: ToCoordinator) {
         match (message, shard) {
             (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
+                self.shared.waves.note_reply(from);
                 if let Some((decision_leader, mut cx)) = self.decision_leader_of(attempt.group) {
                     decision_leader.handle_reply(attempt, shard, reply, &mut cx);
                 }
@@ -312,7 +320,9 @@ impl Coordinator {
     pub fn turn(&mut self) -> Result<(), Fault> {
         self.shared.budget.begin_round();
         self.hand_out_stamps();
-        let shared = &mut self.shared;
+        let (now, shared) = (self.shared.clock.now, &mut self.shared);
+        let timestamps = &shared.timestamp_client;
+        shared.waves.advance(timestamps.demand(now), timestamps.is_fetching(), now);
         if let Some(catalog) = &mut self.catalog {
             catalog.turn(shared);
         }
@@ -320,16 +330,26 @@ impl Coordinator {
             decision_replica.turn(shared)?;
         }
         self.gateway.turn(shared);
-        let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
-        shared.timestamp_client.turn(&shared.topology, attempts, shared.clock.now, &mut shared.out);
+        if shared.waves.grant_batch(shared.timestamp_client.demand(now), now) {
+            let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
+            shared.timestamp_client.close_batch(attempts, now);
+        }
+        shared.waves.release(now, &mut shared.out);
+        shared.timestamp_client.turn(&shared.topology, now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind();
         Ok(())
     }
 
-    /// Whether it has left work for the next turn, which should then come at once.
-    pub fn has_more(&self) -> bool {
-        self.shared.budget.has_run_out()
+    /// When it needs a turn for work that it has left, if it has left any.
+    pub fn due(&self) -> Option<Moment> {
+        let Shared { budget, clock, waves, .. } = &self.shared;
+        if budget.has_run_out() { Some(clock.now) } else { waves.due() }
+    }
+
+    /// Whether a wave is due within a tick, for which a new request would have to wait in any case.
+    pub fn is_gathering(&self) -> bool {
+        self.shared.waves.next_wave().is_some()
     }
 
     /// Messages to send, some of them to this node, to be drained.

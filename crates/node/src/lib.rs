@@ -221,11 +221,11 @@ impl Node {
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         output.wants_new_connections = mem::take(&mut self.wants_new_connections);
-        let has_more = match &self.role {
-            Role::Coordinator(coordinator) => coordinator.has_more(),
-            Role::Store(shard) => shard.has_more(),
+        let due = match &self.role {
+            Role::Coordinator(coordinator) => coordinator.due(),
+            Role::Store(shard) => shard.has_more().then_some(self.now),
         };
-        let mut next_turn = if has_more { self.now } else { self.now + Duration::from_secs(1) };
+        let mut next_turn = due.unwrap_or(self.now + Duration::from_secs(1));
         for replica in self.role.replicas() {
             let group = replica.group();
             let (work, due) = replica.flush();
@@ -238,6 +238,11 @@ impl Node {
         // Last of all, so that it covers every input on which the output depends.
         self.hypervisor.check()?;
         Ok(next_turn)
+    }
+
+    /// Whether a client's request may as well wait for the next turn, which is due within a tick.
+    pub fn is_gathering(&self) -> bool {
+        matches!(&self.role, Role::Coordinator(coordinator) if coordinator.is_gathering())
     }
 
     /// How many of the transactions that it coordinates have had to wait for a key.

@@ -10,7 +10,7 @@ use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
 use ledgerline_storage::Fault;
 
-use crate::network::{Arrival, Network, Urgency, is_bulk};
+use crate::network::{Arrival, Network, is_bulk};
 use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper, stopwatch::Stopwatch};
 
 pub struct CoreThread {
@@ -89,7 +89,7 @@ impl CoreThread {
         }
         for (to, message) in output.messages.drain(..) {
             let send = if is_bulk(&message) { Network::send_bulk } else { Network::send };
-            send(network, to, &message, Urgency::of(&message));
+            send(network, to, &message);
         }
         edge.count(taken, output.responses.len());
         edge.inbox.set_parked(node.parked());

@@ -7,3 +7,4 @@ pub mod directory;
 pub mod stamper;
 pub mod timers;
 pub mod tokens;
+pub mod waves;

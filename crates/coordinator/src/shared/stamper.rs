@@ -42,10 +42,20 @@ pub struct Bounds {
     pub above: Timestamp,
 }
 
+/// How soon another batch is wanted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Demand {
+    None,
+    /// For attempts that have yet to get their votes.
+    WithTheWave,
+    /// Somebody lacks nothing else.
+    Now,
+}
+
 pub struct TimestampClient {
     waiting: VecDeque<(Moment, Purpose)>,
-    /// Some commit needs the next batch.
-    is_ordered: bool,
+    /// What commits need of the next batch.
+    ordered: Demand,
     /// The newest valid batch's number, and those of its spare timestamps that are still unused.
     newest_batch: u64,
     spares: Range<u64>,
@@ -107,7 +117,7 @@ impl TimestampClient {
         let (waiting, issued, fences, unasked) = Default::default();
         Self {
             waiting,
-            is_ordered: false,
+            ordered: Demand::None,
             newest_batch: first_batch,
             spares: 0..0,
             batches: Vec::new(),
@@ -120,8 +130,19 @@ impl TimestampClient {
 
     /// Has another batch fetched, and returns its number. It will be asked for after this call.
     pub fn order(&mut self) -> u64 {
-        self.is_ordered = true;
+        self.ordered = self.ordered.max(Demand::WithTheWave);
         self.last_batch + 1
+    }
+
+    /// An attempt has all its votes, and waits for this batch.
+    pub fn hurry(&mut self, batch: u64) {
+        if batch > self.last_batch {
+            self.ordered = Demand::Now;
+        }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.newest_batch < self.last_batch
     }
 
     pub fn newest_batch(&self) -> u64 {
@@ -160,27 +181,32 @@ impl TimestampClient {
         self.fences[shard]
     }
 
-    /// `attempts` is how many are in progress on this node.
-    pub fn turn(&mut self, topology: &Topology, attempts: usize, now: Moment, out: &mut Outbox) {
-        while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
+    /// [`Demand::None`] while no further batch may be under way.
+    pub fn demand(&self, now: Moment) -> Demand {
         let is_time = self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP);
-        let is_wanted = self.is_ordered || !self.waiting.is_empty();
-        if is_time && is_wanted && self.batches.len() < BATCHES {
-            self.is_ordered = false;
-            self.last_batch += 1;
-            let taken = self.waiting.drain(..self.waiting.len().min(BATCH_STAMPS));
-            let purposes = Vec::from_iter(taken.map(|(_, purpose)| purpose));
-            let count = (purposes.len() + attempts).max(1) as u32;
-            let (number, answers) = (self.last_batch, Default::default());
-            self.batches.push(Batch {
-                number,
-                purposes,
-                count,
-                closed: now,
-                resend_at: now,
-                answers,
-            });
+        if !is_time || self.batches.len() >= BATCHES {
+            Demand::None
+        } else if self.waiting.is_empty() {
+            self.ordered
+        } else {
+            Demand::Now
         }
+    }
+
+    /// `attempts` is how many are in progress on this node.
+    pub fn close_batch(&mut self, attempts: usize, now: Moment) {
+        self.ordered = Demand::None;
+        self.last_batch += 1;
+        let taken = self.waiting.drain(..self.waiting.len().min(BATCH_STAMPS));
+        let purposes = Vec::from_iter(taken.map(|(_, purpose)| purpose));
+        let count = (purposes.len() + attempts).max(1) as u32;
+        let (number, answers) = (self.last_batch, Default::default());
+        self.batches.push(Batch { number, purposes, count, closed: now, resend_at: now, answers });
+    }
+
+    /// Sends the batches that are new or late.
+    pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+        while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
             let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.count };
             let unasked = mem::take(&mut self.unasked);

@@ -1,8 +1,8 @@
 //! Messages between nodes, on non-blocking sockets that the core thread serves itself.
 //!
 //! In a turn, each ready socket is read up to its share of the `intake`. Each peer's messages are
-//! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn or in
-//! one of the `waves`. Either end may `dial`, and both then use that connection. Delivery is best
+//! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn.
+//! Either end may `dial`, and both then use that connection. Delivery is best
 //! effort: what cannot be sent soon is dropped, and the protocol sends it again. The `receipts`
 //! of its peers tell a process that has gone back to a snapshot so.
 
@@ -21,7 +21,6 @@ mod receipts;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod waves;
 
 use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -33,11 +32,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
 use tracing::{info, warn};
 
+pub use self::bulk::is_bulk;
 use self::connection::{Closed, Connection, Content, State};
 use self::receipts::{GoneBack, Note};
 use self::{bulk::PIECE_BYTES, intake::Intake};
-pub use self::{bulk::is_bulk, waves::Urgency};
-use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream, waves::Waves};
+use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -80,7 +79,6 @@ pub struct Network<M> {
     ready: Vec<usize>,
     /// Peers whose queue may be able to move.
     to_flush: Vec<NodeId>,
-    waves: Waves,
     arrivals: Vec<Arrival<M>>,
     scratch: Vec<u8>,
     now: Moment,
@@ -101,7 +99,6 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
             peers: topology.nodes().map(|node| (node, new_peer(&topology, me, node))).collect(),
-            waves: Waves::default(),
             fingerprint: topology.fingerprint(),
             topology,
             me,
@@ -165,8 +162,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Nothing is written before [`Self::flush`].
-    pub fn send(&mut self, to: NodeId, message: &M, urgency: Urgency) {
-        self.schedule(to, urgency);
+    pub fn send(&mut self, to: NodeId, message: &M) {
+        self.schedule(to);
         let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
         let queue = &mut self.peers[to].queue;
         let queued =
@@ -175,8 +172,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Like [`Self::send`], for a message that must never be in the way of those sent with that.
-    pub fn send_bulk(&mut self, to: NodeId, message: &M, urgency: Urgency) {
-        self.schedule(to, urgency);
+    pub fn send_bulk(&mut self, to: NodeId, message: &M) {
+        self.schedule(to);
         let bulk = &mut self.peers[to].bulk;
         let queued = (!bulk.is_full()).then(|| bulk.push(message));
         self.report_if_dropped(to, queued);
@@ -195,8 +192,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         }
     }
 
-    fn schedule(&mut self, to: NodeId, urgency: Urgency) {
-        if self.waves.schedule(to, urgency, self.now) && self.to_flush.last() != Some(&to) {
+    fn schedule(&mut self, to: NodeId) {
+        if self.to_flush.last() != Some(&to) {
             self.to_flush.push(to);
         }
     }
@@ -204,16 +201,12 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// Writes what was sent, and returns when the network needs another turn.
     pub fn flush(&mut self, now: Moment) -> Moment {
         self.now = now;
-        // A wave takes a while, so it goes last.
-        self.write_queues();
-        self.waves.take(now, &mut self.to_flush);
         self.write_queues();
         if self.timers_due <= now {
             self.run_timers();
         }
         let due =
             if self.has_callers { self.timers_due.min(self.next_accept) } else { self.timers_due };
-        let due = self.waves.due().map_or(due, |wave| wave.min(due));
         if self.ready.is_empty() && self.arrivals.is_empty() { due } else { now }
     }
 

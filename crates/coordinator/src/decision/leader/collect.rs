@@ -62,10 +62,10 @@ impl DecisionLeader {
         if !self.collector.surveying.is_due(cx.now) {
             return;
         }
-        let Shared { topology, directory, out, .. } = cx.shared;
+        let Shared { topology, directory, waves, .. } = cx.shared;
         let owed = topology.shards().iter().filter(|it| cx.state.feeds.of(it.id).start().is_some());
         let leaders = owed.filter_map(|shard| directory.leader_of(shard.id));
-        out.extend(leaders.map(|leader| (leader.node, ToShard::Survey(self.group).into())));
+        leaders.for_each(|leader| waves.hold(leader.node, ToShard::Survey(self.group)));
     }
 
     pub fn handle_surveyed(&mut self, shard: GroupId, logged: FeedOffset, cx: &Context) {

@@ -42,6 +42,7 @@ use crate::decision::outcomes::{self, ANY_APP, Decided, Record, State};
 use crate::shared::budget::cost;
 use crate::shared::dates;
 use crate::shared::timers::{Timers, Walk};
+use crate::shared::waves::TickNumber;
 use crate::{Caller, Shared};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
@@ -72,6 +73,7 @@ pub struct DecisionLeader {
     recalled: BTreeSet<GroupId>,
     pub room: FeedBudget,
     proposals: Proposals,
+    last_entry: TickNumber,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
     cold: ColdRequests,
@@ -152,6 +154,7 @@ impl DecisionLeader {
                 shared.topology.shards().len(),
             ),
             proposals: Proposals::new(shared.tuning.turn_work),
+            last_entry: TickNumber::default(),
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
             timed_undo: None,
@@ -381,7 +384,10 @@ impl DecisionLeader {
         self.answer_lookups(cx)?;
         self.admit(cx);
         self.proposals.note_intake(cx.shared.budget.intake());
-        if cx.replica.can_propose()
+        if !self.proposals.is_empty()
+            && cx.replica.can_propose()
+            && (self.proposals.has_backlog()
+                || cx.shared.waves.grant_entry(&mut self.last_entry, cx.now))
             && let Some(entry) = self.proposals.pop()
         {
             work::charge(entry.len() as u64);

@@ -1,6 +1,6 @@
 //! The records that are waiting to go into the log, in entries that one turn can apply.
 //!
-//! An entry grows for as long as the log is busy, which is what batches the syncs. But every replica
+//! An entry grows until its tick, and while the log is busy, which batches the syncs. But every replica
 //! applies an entry in one go, so after a stall the records are split over several.
 //! Only if records keep coming faster than that do the entries grow, or the log would fall behind.
 //!
@@ -79,6 +79,11 @@ impl Proposals {
         }
         self.last_bytes = entry.len();
         Some(entry)
+    }
+
+    /// Whether what waits has come to a full entry, so that it should not wait for a tick too.
+    pub fn has_backlog(&self) -> bool {
+        self.peak_backlog >= self.entry_work
     }
 
     pub fn is_empty(&self) -> bool {

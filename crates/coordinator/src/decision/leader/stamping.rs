@@ -90,6 +90,7 @@ impl Stamping {
                 probe!("a timestamp that was fetched ahead is too low");
                 timestamp_client.order();
             }
+            timestamp_client.hurry(bounds.batch.max(next));
             self.waiting.insert((bounds.batch.max(next), sequence));
         }
         taken

@@ -102,8 +102,8 @@ fn messages_of_every_size_cross_in_both_directions() {
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
     let texts = [0, 1, SCRATCH_BYTES - 9, 3, 20 << 20, 5].map(|length| "x".repeat(length));
     for text in &texts {
-        a.network.send(B, text, Urgency::Now);
-        b.network.send(A, text, Urgency::Now);
+        a.network.send(B, text);
+        b.network.send(A, text);
     }
     run_until([&mut a, &mut b], |[a, b]| a.heard_from(B).len() + b.heard_from(A).len() == 12);
     assert!(a.heard_from(B) == texts && b.heard_from(A) == texts);
@@ -113,9 +113,9 @@ fn messages_of_every_size_cross_in_both_directions() {
 fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_new_address() {
     let (mut file, [a, b, _]) = cluster();
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
-    b.network.send(A, &"first".into(), Urgency::Now);
+    b.network.send(A, &"first".into());
     run_until([&mut a, &mut b], |[a, _]| a.heard_from(B) == ["first"]);
-    b.network.send(A, &"last".into(), Urgency::Now);
+    b.network.send(A, &"last".into());
     b.turn();
     drop(b);
     run_until([&mut a], |[a]| a.arrivals.contains(&Arrival::Gone(B)));
@@ -131,7 +131,7 @@ fn a_peer_that_leaves_is_heard_out_then_reported_gone_and_is_found_again_at_a_ne
     file.nodes[0].peer = "127.0.0.1:1".into();
     let mut b = End::new(&file, B, moved);
     run_until([&mut a, &mut b], |[_, b]| b.network.peers[NodeId(0)].accepted.is_some());
-    a.network.send(B, &"found".into(), Urgency::Now);
+    a.network.send(B, &"found".into());
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["found"]);
 }
 
@@ -141,15 +141,15 @@ fn a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more(
         let (file, [a, b, _]) = cluster();
         let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
         let snapshot = a.network.peers[NodeId(1)].receipts.snapshot();
-        a.network.send(B, &"ann has it".into(), Urgency::Now);
+        a.network.send(B, &"ann has it".into());
         run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
 
         a.network.peers[NodeId(1)].receipts = snapshot;
         if is_connection_new {
             [&mut a, &mut b].into_iter().for_each(|end| end.network.reconnect());
-            a.network.send(B, &"eve has it".into(), Urgency::Now);
+            a.network.send(B, &"eve has it".into());
         }
-        b.network.send(A, &"eve wants it".into(), Urgency::Now);
+        b.network.send(A, &"eve wants it".into());
         let has_news =
             |a: &End| a.arrivals.contains(&Arrival::GoneBack) || a.heard_from(B) != [""; 0];
         run_until([&mut a, &mut b], |[a, _]| has_news(a));
@@ -162,7 +162,7 @@ fn a_process_that_has_gone_back_finds_out_before_it_hears_or_says_anything_more(
 fn a_process_that_makes_its_connections_anew_dials_at_once_with_nothing_to_say() {
     let (file, [a, b, _]) = cluster();
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
-    a.network.send(B, &"ann has it".into(), Urgency::Now);
+    a.network.send(B, &"ann has it".into());
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
     a.network.reconnect();
     // The clock all but stands still.
@@ -188,12 +188,12 @@ fn dialled_at_once() -> (End, End) {
 #[test]
 fn a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room() {
     let (mut a, mut b) = dialled_at_once();
-    b.network.send(A, &"x".repeat(30 << 20), Urgency::Now);
+    b.network.send(A, &"x".repeat(30 << 20));
     b.turn();
     let spare = b.network.peers[NodeId(0)].dialled.take().unwrap();
     b.network.connections.remove(spare);
     run_until([&mut a], |[a]| a.network.peers[NodeId(1)].accepted.is_none());
-    a.network.send(B, &"it has come".into(), Urgency::Now);
+    a.network.send(B, &"it has come".into());
     // On a crowded machine the full connection may time out instead, which ends the silence too.
     run_until([&mut a, &mut b], |[_, b]| {
         b.heard_from(A) == ["it has come"] || b.network.link(A).is_none()
@@ -205,13 +205,13 @@ fn a_receipt_that_is_asked_for_behind_a_full_socket_is_given_once_there_is_room(
 fn a_spare_connection_does_not_hide_that_a_process_has_gone_back() {
     let (mut a, mut b) = dialled_at_once();
     let snapshot = a.network.peers[NodeId(1)].receipts.snapshot();
-    a.network.send(B, &"ann has it".into(), Urgency::Now);
+    a.network.send(B, &"ann has it".into());
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["ann has it"]);
 
     a.network.peers[NodeId(1)].receipts = snapshot;
     let used = a.network.link(B).unwrap();
     a.network.close(used, &io::Error::from(io::ErrorKind::ConnectionReset).into());
-    a.network.send(B, &"eve has it".into(), Urgency::Now);
+    a.network.send(B, &"eve has it".into());
     run_until([&mut a, &mut b], |[a, b]| {
         a.arrivals.contains(&Arrival::GoneBack) || b.heard_from(A).len() > 1
     });
@@ -231,7 +231,7 @@ fn two_nodes_that_moved_find_each_other_through_a_third() {
     run_until([&mut a, &mut b], |[a, _]| a.network.link(B).is_some());
     let mut c = moved(C);
     run_until([&mut a, &mut b, &mut c], |[_, b, _]| b.network.peers[NodeId(2)].accepted.is_some());
-    b.network.send(C, &"found".into(), Urgency::Now);
+    b.network.send(C, &"found".into());
     run_until([&mut b, &mut c], |[_, c]| c.heard_from(B) == ["found"]);
 }
 
@@ -244,7 +244,7 @@ fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
         let mut a = End::new(&file, A, a);
         change(&mut file);
         let mut b = End::new(&file, B, b);
-        a.network.send(B, &"vote".into(), Urgency::Now);
+        a.network.send(B, &"vote".into());
         run_until([&mut a, &mut b], |[a, b]| a.has_refused() && b.has_refused());
         assert!(b.heard_from(A).is_empty());
     }
@@ -256,7 +256,7 @@ fn a_hello_with_an_address_that_no_host_has_is_refused() {
     let mut b = End::new(&file, B, b);
     file.nodes[0].peer = format!("{}:1", "x".repeat(10_000));
     let mut a = End::new(&file, A, a);
-    a.network.send(B, &"vote".into(), Urgency::Now);
+    a.network.send(B, &"vote".into());
     run_until([&mut a, &mut b], |[_, b]| b.has_refused() || !b.heard_from(A).is_empty());
     assert!(b.heard_from(A).is_empty());
 }
@@ -273,7 +273,7 @@ fn a_peer_that_comes_and_goes_without_end_is_seldom_logged() {
 fn a_message_never_reaches_the_wrong_node_at_the_right_address() {
     let (file, [a, b, _]) = cluster();
     let (mut a, mut c) = (End::new(&file, A, a), End::new(&file, C, b));
-    a.network.send(B, &"for b".into(), Urgency::Now);
+    a.network.send(B, &"for b".into());
     run_until([&mut a, &mut c], |[a, _]| a.has_refused());
     assert!(c.heard_from(A).is_empty());
 }
@@ -283,7 +283,7 @@ fn what_waits_for_a_peer_that_does_not_read_is_bounded() {
     let (file, [a, _paused, _]) = cluster();
     let (mut a, text) = (End::new(&file, A, a), "x".repeat(1 << 20));
     for _ in 0..100 {
-        a.network.send(B, &text, Urgency::Now);
+        a.network.send(B, &text);
         a.turn();
         let unwritten: usize = a.network.connections.iter().map(|(_, c)| c.unwritten_bytes()).sum();
         assert!(unwritten + a.network.peers[NodeId(1)].queue.len() < QUEUED_BYTES + 2 * text.len());
@@ -296,12 +296,12 @@ fn a_backlog_of_bulk_is_overtaken_by_other_messages_and_causes_none_of_them_to_b
     let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
     let answer = "x".repeat(1 << 20);
     for _ in 0..100 {
-        a.network.send_bulk(B, &answer, Urgency::Now);
+        a.network.send_bulk(B, &answer);
         a.turn();
     }
-    a.network.send(B, &"vote".into(), Urgency::Now);
+    a.network.send(B, &"vote".into());
     run_until([&mut a, &mut b], |[a, _]| a.network.peers[NodeId(1)].bulk.is_empty());
-    a.network.send_bulk(B, &"last".into(), Urgency::Now);
+    a.network.send_bulk(B, &"last".into());
     run_until([&mut a, &mut b], |[_, b]| b.heard_from(A).last() == Some(&"last"));
     let heard = b.heard_from(A);
     let vote = heard.iter().position(|&text| text == "vote").expect("the vote was dropped");
@@ -312,12 +312,12 @@ fn a_backlog_of_bulk_is_overtaken_by_other_messages_and_causes_none_of_them_to_b
 fn a_turn_takes_a_bounded_part_of_a_flood_and_hears_the_other_peers_too() {
     let (file, [a, b, c]) = cluster();
     let [mut a, mut b, mut c] = [(A, a), (B, b), (C, c)].map(|(me, it)| End::new(&file, me, it));
-    b.network.send(A, &"hello".into(), Urgency::Now);
-    c.network.send(A, &"hello".into(), Urgency::Now);
+    b.network.send(A, &"hello".into());
+    c.network.send(A, &"hello".into());
     run_until([&mut a, &mut b, &mut c], |[a, ..]| a.arrivals.len() == 2);
     let flood = Vec::from_iter((0..100_000).map(|number| number.to_string()));
-    flood.iter().for_each(|text| b.network.send(A, text, Urgency::Now));
-    c.network.send(A, &"heartbeat".into(), Urgency::Now);
+    flood.iter().for_each(|text| b.network.send(A, text));
+    c.network.send(A, &"heartbeat".into());
     (0..10).for_each(|_| [&mut b, &mut c].into_iter().for_each(End::turn));
 
     a.turn();

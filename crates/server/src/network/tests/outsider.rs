@@ -87,7 +87,7 @@ fn a_store_node_is_believed_about_the_addresses_of_its_own_shard_alone() {
     for node in [B, COLLEAGUE, RIVAL] {
         store.network.peers[node].hear_address("127.0.0.1:2");
     }
-    store.network.send(A, &"hello".into(), Urgency::Now);
+    store.network.send(A, &"hello".into());
     run_until([&mut store, &mut coordinator], |[_, it]| it.heard_from(STORE) == ["hello"]);
     let is_news = |node: NodeId| coordinator.network.peers[node].consider_address("127.0.0.1:2");
     assert_eq!([B, COLLEAGUE, RIVAL].map(is_news), [true, false, true]);

@@ -26,13 +26,13 @@ fn messages_of_every_size_cross_and_a_leaver_is_heard_out() {
     let (mut a, mut b) = (end(&file, A, a, &of_a), end(&file, B, b, &of_b));
     let texts = [0, 1, 16 << 10, SCRATCH_BYTES, 3, 20 << 20, 5].map(|length| "x".repeat(length));
     for text in &texts {
-        a.network.send(B, text, Urgency::Now);
-        b.network.send(A, text, Urgency::Now);
+        a.network.send(B, text);
+        b.network.send(A, text);
     }
     run_until([&mut a, &mut b], |[a, b]| a.heard_from(B).len() + b.heard_from(A).len() == 14);
     assert!(a.heard_from(B) == texts && b.heard_from(A) == texts);
 
-    b.network.send(A, &"last".into(), Urgency::Now);
+    b.network.send(A, &"last".into());
     b.turn();
     drop(b);
     run_until([&mut a], |[a]| a.arrivals.contains(&Arrival::Gone(B)));
@@ -58,8 +58,8 @@ fn only_a_nodes_own_certificate_speaks_or_listens_for_it() {
             file.nodes[usize::from(dialler.0)].peer = "127.0.0.1:1".into();
             let (mut a, mut b) = (end(&file, A, a, &of_a), End::new(&file, B, b));
             b.network.tls.clone_from(&impostor);
-            a.network.send(B, &"secret".into(), Urgency::Now);
-            b.network.send(A, &"vote".into(), Urgency::Now);
+            a.network.send(B, &"secret".into());
+            b.network.send(A, &"vote".into());
             run_until([&mut a, &mut b], |[a, _]| a.has_refused());
             b.turn();
             assert!(a.heard_from(B).is_empty() && a.heard_from(C).is_empty());
@@ -77,7 +77,7 @@ fn idle_strangers_are_bounded_and_keep_no_peer_out() {
     let (mut a, mut b) = (end(&file, A, a, &of_a), end(&file, B, b, &of_b));
     let stranger = |_| TcpStream::connect(&file.nodes[0].peer).unwrap();
     let _strangers: Vec<_> = (0..accept::STRANGERS + 100).map(stranger).collect();
-    b.network.send(A, &"vote".into(), Urgency::Now);
+    b.network.send(A, &"vote".into());
     run_until([&mut a, &mut b], |[a, _]| {
         assert!(a.network.connections.len() <= accept::STRANGERS + 3);
         a.heard_from(B) == ["vote"]
