@@ -96,6 +96,7 @@ impl CoreThread {
         edge.inbox.set_date(node.date_ms());
         edge.inbox.respond(output.responses.drain(..));
         let network_due = network.flush(clock.now);
+        sleeper.is_dozing = node.is_gathering();
 
         let (wall, cpu) = stopwatch.lap(clock.now, os::monotonic(), os::cpu_time);
         let due = due.min(network_due);

@@ -66,7 +66,7 @@ pub fn start(
         .build()?;
     let (node, inbox) = ledgerline_api::channel({
         let bell = bell.clone();
-        move || bell.ring()
+        move || bell.knock()
     });
     let (end, ended) = mpsc::sync_channel(1);
     let unanswered = Arc::<AtomicUsize>::default();

@@ -20,12 +20,16 @@ const SCHEDULER_PERIOD: Duration = Duration::from_millis(50);
 const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
 const RUNG: u8 = 2;
+/// Asleep for so short a time that a knock can wait.
+const DOZING: u8 = 3;
 
 pub struct Sleeper {
     poll: Poll,
     events: Events,
     alarm: Alarm,
     bell: Arc<Bell>,
+    /// The next sleep is a short one, which no knock need end.
+    pub is_dozing: bool,
     metered: Clock,
     metering: Every,
     scheduler: Scheduler,
@@ -40,8 +44,16 @@ pub struct Bell {
 
 impl Bell {
     pub fn ring(&self) {
-        if self.state.swap(RUNG, SeqCst) == ASLEEP {
+        if matches!(self.state.swap(RUNG, SeqCst), ASLEEP | DOZING) {
             self.waker.wake().expect("the waker is open");
+        }
+    }
+
+    /// Rings, unless the thread is about to wake by itself.
+    pub fn knock(&self) {
+        // An exchange, so that the swap which ends the doze sees whatever was queued before this.
+        if self.state.compare_exchange(DOZING, DOZING, SeqCst, SeqCst).is_err() {
+            self.ring();
         }
     }
 }
@@ -55,6 +67,7 @@ impl Sleeper {
             events: Events::with_capacity(4096),
             alarm: Alarm::new(poll.registry(), WAKE)?,
             bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
+            is_dozing: false,
             metered: Clock::default(),
             scheduler: Scheduler::of_this_thread(),
             asking_the_scheduler: Every::new(SCHEDULER_PERIOD),
@@ -74,7 +87,8 @@ impl Sleeper {
     /// Reports the ready sockets and returns the time. It may return early.
     pub fn sleep_until(&mut self, due: Moment, mut ready: impl FnMut(&Event)) -> io::Result<Clock> {
         let now = os::monotonic();
-        let timeout = if due <= now || self.bell.state.swap(ASLEEP, SeqCst) == RUNG {
+        let sleep = if self.is_dozing { DOZING } else { ASLEEP };
+        let timeout = if due <= now || self.bell.state.swap(sleep, SeqCst) == RUNG {
             Some(Duration::ZERO)
         } else {
             self.alarm.set(now, due)?
@@ -125,6 +139,16 @@ mod tests {
         for _ in 0..20 {
             let due = os::monotonic() + Duration::from_micros(300);
             assert!(sleeper.sleep_until(due, |_| ()).unwrap().now < due + HOUR / 2);
+        }
+    }
+
+    #[test]
+    fn a_knock_is_a_ring_unless_the_thread_dozes() {
+        let bell = Sleeper::new().unwrap().bell();
+        for (before, after) in [(AWAKE, RUNG), (ASLEEP, RUNG), (DOZING, DOZING)] {
+            bell.state.store(before, SeqCst);
+            bell.knock();
+            assert_eq!(bell.state.load(SeqCst), after);
         }
     }
 
