@@ -96,6 +96,13 @@ impl Waves {
         self.messages += 1;
     }
 
+    /// Has whatever is held for the node leave at the end of this turn.
+    pub fn hurry(&mut self, to: NodeId) {
+        if !self.held[to].is_empty() {
+            self.early.push(to);
+        }
+    }
+
     pub fn note_reply(&mut self, from: NodeId) {
         if let Some(at) = self.voters.iter().position(|&voter| voter == from) {
             self.voters.swap_remove(at);

@@ -45,6 +45,11 @@ impl DecisionLeader {
                 self.begin(Attempt::first(plan, first, deadline), cx);
             }
         }
+        // A shard must not sit idle while branches that it has yet to be sent keep its window shut.
+        for leader in self.admission.shut().filter_map(|group| cx.shared.directory.leader_of(group))
+        {
+            cx.shared.waves.hurry(leader.node);
+        }
     }
 
     /// Forgets a transaction that has no attempt under way, and gives it no outcome.
