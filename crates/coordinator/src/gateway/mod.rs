@@ -28,6 +28,7 @@ use crate::gateway::forwarding::{Forwarding, Kind};
 use crate::gateway::occupancy::Occupancy;
 use crate::shared::budget::cost;
 use crate::shared::dates;
+use crate::shared::numbered::Numbered;
 use crate::shared::stamper::Purpose;
 use crate::shared::timers::{Timers, Walk};
 
@@ -41,8 +42,7 @@ const RESEND_PERIOD: Duration = Duration::from_millis(20);
 const LEAST_TIMER_WORK: work::Work = 64 * (cost::VISIT + cost::MESSAGE);
 
 pub struct Gateway {
-    calls: BTreeMap<u64, Box<Call>>,
-    next_number: u64,
+    calls: Numbered<Box<Call>>,
     occupancy: Occupancy,
     /// For each decision group.
     forwarding: BTreeMap<GroupId, Forwarding>,
@@ -115,8 +115,7 @@ impl Gateway {
     pub fn new(first_number: u64, topology: &Topology, tuning: &Tuning) -> Self {
         let decision_groups = topology.decision_groups().iter();
         Self {
-            calls: BTreeMap::new(),
-            next_number: first_number,
+            calls: Numbered::starting_at(first_number + 1),
             occupancy: Occupancy::new(tuning.requests),
             forwarding: decision_groups.map(|it| (it.id, Forwarding::new(tuning))).collect(),
             timers: Timers::default(),
@@ -169,8 +168,8 @@ impl Gateway {
 
     /// Ends these clients' calls, so that nothing more is sent for them.
     pub fn withdraw(&mut self, clients: &BTreeSet<RequestId>, shared: &Shared) {
-        let calls = self.calls.iter().filter(|(_, call)| clients.contains(&call.client));
-        for number in Vec::from_iter(calls.map(|(&number, _)| number)) {
+        let calls = self.calls.iter_from(0).filter(|(_, call)| clients.contains(&call.client));
+        for number in Vec::from_iter(calls.map(|(number, _)| number)) {
             self.time_out(number, shared);
         }
     }
@@ -182,7 +181,7 @@ impl Gateway {
         response: Response,
         shared: &mut Shared,
     ) {
-        let Some(call) = self.calls.get(&id.0) else { return };
+        let Some(call) = self.calls.get(id.0) else { return };
         let response = match (&call.work, response) {
             (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
             (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _) => return,
@@ -211,7 +210,7 @@ impl Gateway {
     }
 
     pub fn handle_stamp(&mut self, number: u64, fresh: Timestamp, shared: &mut Shared) {
-        let Some(call) = self.calls.get_mut(&number) else { return };
+        let Some(call) = self.calls.get_mut(number) else { return };
         let Work::Stamp(plan) = &mut call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);
         if call.deadline <= shared.clock.now {
@@ -239,7 +238,7 @@ impl Gateway {
         result: Result<Readings, ReadFailure>,
         shared: &mut Shared,
     ) {
-        let Some(call) = self.calls.get_mut(&number) else { return };
+        let Some(call) = self.calls.get_mut(number) else { return };
         let Work::Read { plan, awaited, gathered, .. } = &mut call.work else { return };
         let Some(at) = awaited.iter().position(|part| part.shard == shard) else { return };
         let response = match result {
@@ -307,7 +306,7 @@ impl Gateway {
         while shared.budget.allows(slice)
             && let Some(number) = self.timers.pop_due(now)
         {
-            let Some(call) = self.calls.get_mut(&number) else { continue };
+            let Some(call) = self.calls.get_mut(number) else { continue };
             if call.deadline <= now || call.resend_at.is_some_and(|at| at <= now) {
                 call.work.groups(&shared.topology).for_each(|group| shared.directory.doubt(group));
                 call.make_late(number, &mut self.late);
@@ -325,7 +324,7 @@ impl Gateway {
         while shared.budget.allows(slice)
             && let Some(number) = self.rerouting.next(&self.calls)
         {
-            let call = self.calls.get_mut(&number).expect("the walk has just found it");
+            let call = self.calls.get_mut(number).expect("the walk has just found it");
             let has_changed = |it: GroupId| self.last_election[it] > call.sent_after;
             if call.work.groups(&shared.topology).any(has_changed) {
                 call.make_late(number, &mut self.late);
@@ -343,7 +342,7 @@ impl Gateway {
             && let Some(number) = self.late.pop_front()
         {
             let is_wanted = |call: &&mut Box<Call>| call.resend_at.is_none() && now < call.deadline;
-            if let Some(call) = self.calls.get_mut(&number).filter(is_wanted) {
+            if let Some(call) = self.calls.get_mut(number).filter(is_wanted) {
                 self.resends_left -= 1;
                 if call.may_go(number, &mut self.forwarding, &shared.topology) {
                     call.send(number, self.elections, shared);
@@ -360,7 +359,7 @@ impl Gateway {
                 && shared.budget.allows(slice)
                 && let Some(number) = forwarding.release(shared.clock.now)
             {
-                let call = self.calls.get_mut(&number).expect("a call that ends is forgotten");
+                let call = self.calls.get_mut(number).expect("a call that ends is forgotten");
                 call.send(number, self.elections, shared);
             }
             if let Some(count) = forwarding.poll_ping(shared.clock.now)
@@ -372,13 +371,13 @@ impl Gateway {
     }
 
     fn begin(&mut self, mut call: Box<Call>, shared: &mut Shared) {
-        self.next_number += 1;
+        let number = self.calls.next_number();
         call.resend_at = None;
-        if call.may_go(self.next_number, &mut self.forwarding, &shared.topology) {
-            call.send(self.next_number, self.elections, shared);
+        if call.may_go(number, &mut self.forwarding, &shared.topology) {
+            call.send(number, self.elections, shared);
         }
-        self.timers.set(call.next_timer(shared.clock.now), self.next_number);
-        self.calls.insert(self.next_number, call);
+        self.timers.set(call.next_timer(shared.clock.now), number);
+        self.calls.push(call);
     }
 
     /// Under a new number, so that no answer to its earlier work is taken for one to this.
@@ -392,7 +391,7 @@ impl Gateway {
     }
 
     fn remove(&mut self, number: u64, topology: &Topology) -> Box<Call> {
-        let call = self.calls.remove(&number).expect("it is under way");
+        let call = self.calls.remove(number).expect("it is under way");
         if let Some((group, kind)) = call.work.forwarded_as(topology) {
             self.forwarding.get_mut(&group).expect("it decides").forget(number, kind);
         }

@@ -4,6 +4,7 @@ pub mod budget;
 pub mod dates;
 pub mod detours;
 pub mod directory;
+pub mod numbered;
 pub mod stamper;
 pub mod timers;
 pub mod tokens;

@@ -1,10 +1,12 @@
 //! Two ways to come back to the entries of a large map without looking at all of them in one turn.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
 
 use ledgerline_protocol::Moment;
+
+use crate::shared::numbered::Numbered;
 
 /// The numbers of calls or attempts, by when each is next to be looked at. A timer is never
 /// cancelled: its owner ignores one whose number has gone.
@@ -48,17 +50,18 @@ impl Walk {
         self.is_requested = true;
     }
 
-    pub fn next<T>(&mut self, map: &BTreeMap<u64, T>) -> Option<u64> {
+    pub fn next<T>(&mut self, map: &Numbered<T>) -> Option<u64> {
         loop {
             if let Some(rest) = self.rest.take().filter(|rest| !rest.is_empty())
-                && let Some((&key, _)) = map.range(rest.clone()).next()
+                && let Some((key, _)) = map.iter_from(*rest.start()).next()
+                && rest.contains(&key)
             {
                 self.rest = Some(key + 1..=*rest.end());
                 return Some(key);
             } else if !std::mem::take(&mut self.is_requested) {
                 return None;
             }
-            self.rest = Some(0..=*map.last_key_value()?.0);
+            self.rest = Some(0..=map.next_number().checked_sub(1)?);
         }
     }
 }
@@ -79,13 +82,14 @@ mod tests {
 
     #[test]
     fn a_walk_ends_though_the_map_grows_and_later_requests_share_one_more() {
-        let mut map = BTreeMap::from_iter((1..=3).map(|key| (key, ())));
+        let mut map = Numbered::starting_at(1);
+        (1..=3).for_each(|_| map.push(()));
         let mut walk = Walk::default();
         assert_eq!(walk.next(&map), None);
         walk.request();
         assert_eq!(walk.next(&map), Some(1));
-        map.remove(&2);
-        map.insert(4, ());
+        map.remove(2);
+        map.push(());
         (0..3).for_each(|_| walk.request());
         assert!(iter::from_fn(|| walk.next(&map)).eq([3, 1, 3, 4]));
     }

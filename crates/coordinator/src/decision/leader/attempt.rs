@@ -243,25 +243,24 @@ impl Attempt {
 
 impl DecisionLeader {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
-        let sequence = self.next_sequence;
+        let sequence = self.attempts.next_number();
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
         (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
         work::charge(cost::STEP);
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
         attempt.send(
-            (self.attempt_id(sequence), self.floor()),
+            (self.attempt_id(sequence), self.attempts.floor()),
             false,
             (&mut self.admission, &self.stamping),
             cx,
         );
         self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
-        self.attempts.insert(sequence, attempt);
-        self.next_sequence += 1;
+        self.attempts.push(attempt);
     }
 
     pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
-        let (floor, sequence) = (self.floor(), id.sequence);
+        let (floor, sequence) = (self.attempts.floor(), id.sequence);
         if id.term != self.term {
             return;
         }
@@ -273,7 +272,7 @@ impl DecisionLeader {
             return timed.into_iter().for_each(|(_, since)| cx.stats.undo.record(cx.now - since));
         }
         work::charge(cost::VISIT);
-        let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
+        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let Some(at) = attempt.branch_of(shard) else { return };
         let Progress::Sent(term, heard) = attempt.progress[at] else { return };
         // A transaction counts once, however often it is blocked or queued before it is refused.
@@ -327,7 +326,7 @@ impl DecisionLeader {
 
     /// Every branch has replied, and one has failed.
     fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
-        let attempt = self.attempts.get_mut(&sequence).expect("it is live");
+        let attempt = self.attempts.get_mut(sequence).expect("it is live");
         if !blame::implies_good_reads(reason, &attempt.plan) {
             self.abort(sequence, reason, op, cx);
         } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
@@ -354,7 +353,7 @@ impl DecisionLeader {
 
     /// Proposes the commit of an attempt that has all its votes, unless it must wait for a timestamp.
     fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
-        let Some(attempt) = self.attempts.get_mut(&sequence) else { return };
+        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let timestamp_client = &mut cx.shared.timestamp_client;
         let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
         else {
@@ -390,7 +389,7 @@ impl DecisionLeader {
         while cx.shared.budget.allows(slice)
             && let Some(sequence) = self.rerouting.next(&self.attempts)
         {
-            let (attempt, directory) = (&self.attempts[&sequence], &cx.shared.directory);
+            let (attempt, directory) = (&self.attempts[sequence], &cx.shared.directory);
             let term_of = |shard| directory.leader_of(shard).map_or(Term::default(), |it| it.term);
             if attempt.phase == Phase::Committing {
                 continue;
@@ -408,7 +407,7 @@ impl DecisionLeader {
         while cx.shared.budget.allows(slice)
             && let Some(sequence) = self.timers.pop_due(cx.now)
         {
-            let attempt = self.attempts.get(&sequence);
+            let attempt = self.attempts.get(sequence);
             let Some(attempt) = attempt.filter(|it| it.phase != Phase::Committing) else {
                 continue;
             };
@@ -457,14 +456,14 @@ impl DecisionLeader {
         committed_at: Option<Timestamp>,
         cx: &mut Context,
     ) -> Option<Box<Attempt>> {
-        let attempt = self.attempts.remove(&sequence)?;
+        let attempt = self.attempts.remove(sequence)?;
         let timed = committed_at.is_none()
             && attempt.may_hold_keys()
             && self.timed_undo.is_none_or(|(_, since)| cx.now - since >= UNDO_SAMPLE_GAP);
         if timed {
             self.timed_undo = Some((sequence, cx.now));
         }
-        let (id, floor) = (self.attempt_id(sequence), self.floor());
+        let (id, floor) = (self.attempt_id(sequence), self.attempts.floor());
         for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
             if let Some(leader) = cx.shared.directory.leader_of(branch.shard)
                 && *progress != Progress::Idle
@@ -489,7 +488,7 @@ impl DecisionLeader {
     /// `unavailable` says that a store did not vote. If they all have, and the attempt lacks only the
     /// catalog's word, no reason would be true. So the id is left without an outcome, as if it had been shed.
     fn give_up(&mut self, sequence: u64, cx: &mut Context) {
-        let attempt = &self.attempts[&sequence];
+        let attempt = &self.attempts[sequence];
         if attempt.phase != Phase::Stamping || cx.state.has_expired(attempt.plan.key) {
             return self.abort(sequence, Reason::Unavailable, None, cx);
         }
@@ -517,17 +516,12 @@ impl DecisionLeader {
     }
 
     fn send(&mut self, sequence: u64, again: bool, cx: &mut Context) {
-        let header = (self.attempt_id(sequence), self.floor());
-        let attempt = self.attempts.get_mut(&sequence).expect("it is live");
+        let header = (self.attempt_id(sequence), self.attempts.floor());
+        let attempt = self.attempts.get_mut(sequence).expect("it is live");
         attempt.send(header, again, (&mut self.admission, &self.stamping), cx);
     }
 
     fn attempt_id(&self, sequence: u64) -> AttemptId {
         AttemptId { group: self.group, term: self.term, sequence }
-    }
-
-    /// Every attempt below this is over.
-    fn floor(&self) -> u64 {
-        self.attempts.first_key_value().map_or(self.next_sequence, |(sequence, _)| *sequence)
     }
 }

@@ -36,7 +36,7 @@ impl DecisionLeader {
                 // No shard has heard of it, so it can be forgotten without an outcome.
                 self.turn_away(plan.key, cause, cx);
             } else {
-                pending.first_sequence = self.next_sequence;
+                pending.first_sequence = self.attempts.next_number();
                 self.note_admitted(&plan, cx);
                 let contended = self.contention.predict(&plan.branches, cx.now);
                 // While it waits for a shard that is away, it should hold no keys in the others.
@@ -81,7 +81,7 @@ impl DecisionLeader {
             _ => self.admission.answered(shard, sequence, now),
         }
         if reply == Reply::Queued
-            && let Some(attempt) = self.attempts.get(&sequence)
+            && let Some(attempt) = self.attempts.get(sequence)
         {
             let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
             self.parked += usize::from(!std::mem::replace(&mut pending.is_parked, true));
@@ -124,11 +124,11 @@ impl DecisionLeader {
     }
 
     fn note_admitted(&mut self, plan: &CommitPlan, cx: &Context) {
-        self.admission.admitted(self.next_sequence, plan.bytes(), cx.now);
+        self.admission.admitted(self.attempts.next_number(), plan.bytes(), cx.now);
         for branch in plan.branches.iter() {
             if cx.shared.directory.leader_of(branch.shard).is_none() {
                 // Nothing can be sent there yet, but its window must fill all the same.
-                self.admission.sent(branch.shard, self.next_sequence, 0, cx.now);
+                self.admission.sent(branch.shard, self.attempts.next_number(), 0, cx.now);
             }
         }
     }

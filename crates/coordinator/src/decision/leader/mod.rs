@@ -18,7 +18,7 @@ mod load;
 mod proposals;
 mod stamping;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
@@ -41,6 +41,7 @@ use crate::decision::feeds::{self, FeedBudget};
 use crate::decision::outcomes::{self, ANY_APP, Decided, Record, State};
 use crate::shared::budget::cost;
 use crate::shared::dates;
+use crate::shared::numbered::Numbered;
 use crate::shared::timers::{Timers, Walk};
 use crate::shared::waves::TickNumber;
 use crate::{Caller, Shared};
@@ -61,8 +62,7 @@ pub struct DecisionLeader {
     /// How many of those have had to wait for a key.
     parked: usize,
     /// Every attempt that may still commit, by sequence number.
-    attempts: BTreeMap<u64, Box<Attempt>>,
-    next_sequence: u64,
+    attempts: Numbered<Box<Attempt>>,
     /// One for each attempt: when to resend its branches, or give up.
     timers: Timers,
     /// Over the attempts, after a shard has changed its leader.
@@ -142,8 +142,7 @@ impl DecisionLeader {
             cancelling: 0,
             apps: BTreeSet::new(),
             parked: 0,
-            attempts: BTreeMap::new(),
-            next_sequence: first_sequence(shared.clock.unix_ms),
+            attempts: Numbered::starting_at(first_sequence(shared.clock.unix_ms)),
             timers: Timers::default(),
             rerouting: Walk::default(),
             fences: feeds.clone().map(|(shard, feed)| (shard, feed.fence)).collect(),
@@ -349,8 +348,7 @@ impl DecisionLeader {
             return Vec::new();
         }
         let is_over = |attempt: &AttemptId| {
-            let is_live =
-                attempt.term == self.term && self.attempts.contains_key(&attempt.sequence);
+            let is_live = attempt.term == self.term && self.attempts.contains(attempt.sequence);
             attempt.group == self.group && attempt.term <= self.term && !is_live
         };
         let finish = |attempt: AttemptId| {
@@ -534,7 +532,7 @@ impl DecisionLeader {
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
         // Only an attempt that commits is still here.
         let Pending { sequence, is_outdated, .. } = *pending;
-        let branches = self.attempts.get(&sequence).into_iter().flat_map(|it| it.voted_branches());
+        let branches = self.attempts.get(sequence).into_iter().flat_map(|it| it.voted_branches());
         let branches = branches.map(|(it, writes)| (it.shard, it.body[..].into(), writes));
         let branches: SmallVec<_> = branches.collect();
         // To apply it, the leader also tells each shard and the client.
