@@ -31,7 +31,7 @@ pub struct Peer {
     /// Frames that no connection has taken yet.
     pub queue: Vec<u8>,
     pub bulk: BulkQueue,
-    /// Some of `bulk` was due to be written and was not, so it waits for no further wave.
+    /// Some of `bulk` was due to be written and was not, so it goes as soon as the socket has room.
     pub is_bulk_held_up: bool,
     pub receipts: Receipts,
     /// Its receipt is wanted at once, though there may be nothing to say to it.
