@@ -1,6 +1,6 @@
 # Waves
 
-[The last section](#one-kind-of-wave) has the present design.
+[One clock](one-clock.md) has the present design, which grew from [the last section](#one-kind-of-wave).
 
 **Problem.** A write to a sleeping shard costs its coordinator about 20 µs, most of it in waking the
 other core, so messages go in rounds. But the votes of one round came back just after it, and the later

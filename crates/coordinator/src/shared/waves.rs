@@ -8,7 +8,7 @@
 //!
 //! A tick is as long as its wave was large. So a quiet node hardly waits, and a busy one makes a
 //! bounded number of writes and syncs a second. The clock only delays things, by one tick at most
-//! for each step, so no outcome depends on it. `journal/waves.md` has the measurements.
+//! for each step, so no outcome depends on it. `journal/one-clock.md` has the measurements.
 
 use std::{mem, time::Duration};
 
