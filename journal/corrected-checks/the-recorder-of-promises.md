@@ -102,3 +102,5 @@ The third reviewer, who also only read, found that no limit of time had been loo
 
 No check, limit, fault or seed changed. Two blocks of `Client.call` became `willWrite` and `record`, word for word, so that the new clients share them.
 The clients of `ways.go` run beside the old ones in every run, and add about 270 transactions a second. They draw nothing from the faults' seed.
+
+**An independent check** read these changes and found them as strict. `surface.py` also counts `/v1/batch` among the routes for data, and stores are added only with `GROW`.
