@@ -7,6 +7,7 @@ pub mod coordinator {
 }
 
 pub mod participant {
+    pub mod checkouts;
     mod rig;
     pub mod scenes;
 }

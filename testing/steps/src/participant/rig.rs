@@ -1,4 +1,4 @@
-//! The three real nodes of one key-value shard, on disks in memory.
+//! The three real nodes of one shard, on disks in memory.
 //!
 //! There are no coordinators. The rig sends what one would, so that it can leave an exact number of
 //! branches undecided, and it measures every turn of the shard's leader.
@@ -70,7 +70,11 @@ pub struct Cost {
 
 impl Rig {
     pub fn new() -> Self {
-        let topology = topology();
+        Self::of(StoreKind::Kv)
+    }
+
+    pub fn of(kind: StoreKind) -> Self {
+        let topology = topology(kind);
         let host = |me: NodeId| {
             let (disk, due) = (|_: &_| Arc::new(MemoryDisk::default()) as _, Moment(0));
             let (tuning, seed) = (Tuning::default(), me.0.into());
@@ -110,8 +114,11 @@ impl Rig {
 
     /// Sends a branch of one operation, which may be based on a read at a snapshot.
     pub fn prepare(&mut self, op: kv::Op, basis: Option<(Timestamp, Query)>) -> Branch {
+        self.prepare_steps(vec![Step { op: 0, leg: 0, action: Action::Kv(op) }], basis)
+    }
+
+    pub fn prepare_steps(&mut self, steps: Vec<Step>, basis: Option<(Timestamp, Query)>) -> Branch {
         let (snapshot, read) = basis.unzip();
-        let steps = vec![Step { op: 0, leg: 0, action: Action::Kv(op) }];
         let body =
             BranchBody { snapshot, conditions_first: false, reads: Vec::from_iter(read), steps };
         let (branch, body) = (self.branches.len(), Bytes::from(codec::encode(&body)));
@@ -283,7 +290,7 @@ fn txn(branch: Branch) -> TxnId {
     TxnId::from_parts(0, branch as u128)
 }
 
-fn topology() -> Arc<Topology> {
+fn topology(kind: StoreKind) -> Arc<Topology> {
     let three = |prefix: &str| ["0", "1", "2"].map(|member| format!("{prefix}{member}"));
     let node = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
     let shards = vec![three("s").into()];
@@ -293,7 +300,7 @@ fn topology() -> Arc<Topology> {
         retention: Default::default(),
         catalog: three("c").into(),
         decision_groups: vec![three("c").into()],
-        stores: vec![StoreEntry { name: "seats".into(), kind: StoreKind::Kv, shards }],
+        stores: vec![StoreEntry { name: "seats".into(), kind, shards }],
         nodes: ["c", "s"].into_iter().flat_map(three).map(node).collect(),
     };
     Arc::new(Topology::new(file).expect("it is a valid cluster"))
