@@ -79,6 +79,7 @@ Read in this order, they explain the system.
 - [A shut window probes its group](probing-a-shut-window.md), and [clients that keep asking](forwarding.md)
 - Since replaced: ranking ids by date, in an [overload](overload.md) and [after an outage](after-an-outage.md)
 - [A shard leader's maps and index, and one busy payee](a-leaders-memory.md)
+- [A branch's memory at its shard](a-branchs-memory.md)
 - [A leader does not wait for the disk](cold-reads.md)
 - [Work that can be paused](resumable-work.md), and [a counter that everyone watches](hot-counters.md)
 - [Leaving by way of a hollow follower](leaving-by-a-hollow-follower.md)
