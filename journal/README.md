@@ -48,6 +48,7 @@ Read in this order, they explain the system.
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
 - [Telling an interactive buyer "taken" at once](conditions-first.md)
 - [How many decision groups](decision-groups.md), and [a fixed topology](a-fixed-topology.md)
+- [A layout in the catalog](a-layout-in-the-catalog.md)
 
 **Replicas and disks**
 

@@ -175,6 +175,12 @@ function draw(overview) {
   ], "None in the last second.");
   drawLocks(overview.locks, groups.every((group) => group.leader));
   drawGroups(groups, rate);
+  drawTable($("#hosts"), overview.layout.hosts, [
+    { name: "Host", show: ({ name, up }) => span(up ? "" : "bad", name) },
+    { name: "Zone", show: ({ zone }) => zone ?? "" },
+    { name: "Nodes up", number: ({ up, nodes }) => `${up} of ${nodes}` },
+    { name: "Spares up", number: ({ spares }) => count(spares) },
+  ]);
 }
 
 function drawHealth(className, text) {
@@ -182,7 +188,7 @@ function drawHealth(className, text) {
 }
 
 /** Says in words what an operator would otherwise have to find in the tables. */
-function drawFindings({ nodes, silent, groups, shed }) {
+function drawFindings({ nodes, silent, groups, shed, layout }) {
   const those = (test) => groups.filter(test).map((group) => group.name);
   const leaderless = those((group) => !group.leader);
   const losses = groups.flatMap(({ name, losses }) => losses.map((it) => `${name} ${it.detail}`));
@@ -190,6 +196,7 @@ function drawFindings({ nodes, silent, groups, shed }) {
     [losses, "Transactions may be partial (“ledgerline losses” lists every loss)"],
     [leaderless, "No leader (“ledgerline status” says why), so work is held up in"],
     [silent, "Not answering"],
+    [layout.forming, "Stores being added"],
     [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
     [those((group) => group.sync.p99_ms >= SLOW_SYNC_MS), `Disk syncs over ${SLOW_SYNC_MS} ms`],
     [shed ? [`${count(shed)} requests turned away`] : [], "Overloaded"],

@@ -82,7 +82,8 @@ pub async fn serve(
 /// What every handler has.
 #[derive(Clone)]
 struct Api {
-    topology: Arc<Topology>,
+    /// That with which the node started. Handlers use [`Self::topology`].
+    first_topology: Arc<Topology>,
     me: NodeId,
     node: NodeHandle,
     console: Arc<http::Console>,
@@ -103,7 +104,7 @@ impl Api {
         let (console, uploads, costly, readiness, metrics, trusts_loopback) = Default::default();
         Self {
             ids: Arc::new(Ids::new(topology.clone())),
-            topology,
+            first_topology: topology,
             me,
             node,
             console,
@@ -115,6 +116,11 @@ impl Api {
             readiness,
             metrics,
         }
+    }
+
+    /// The node's latest. Each call may give a later one.
+    fn topology(&self) -> Arc<Topology> {
+        self.node.later_topology().unwrap_or_else(|| self.first_topology.clone())
     }
 
     /// What the node is asked through this stops when the caller's token does.
@@ -156,15 +162,15 @@ impl Api {
     }
 
     fn is_coordinator(&self) -> bool {
-        self.topology.is_coordinator(self.me)
+        self.topology().is_coordinator(self.me)
     }
 
     /// `None` if the node is silent. Only a coordinator can ask about another node.
     async fn status_of(&self, node: NodeId) -> Option<NodeStatus> {
         match self.node.call(Request::Admin(node, Admin::Status), STATUS_TIMEOUT).await {
-            Response::Status(status) if self.topology.is_coordinator(node) => Some(*status),
+            Response::Status(status) if self.topology().is_coordinator(node) => Some(*status),
             Response::Status(status) => {
-                Some(*status).filter(|it| it.could_be_from(node, &self.topology))
+                Some(*status).filter(|it| it.could_be_from(node, &self.topology()))
             }
             _ => None,
         }

@@ -1,13 +1,16 @@
 //! The arguments that most commands share: which cluster, and as whom.
 
 use std::path::{Path, PathBuf};
-use std::{fs, fs::File, io, io::Write, sync::Arc};
+use std::{fs, fs::File, io, io::Write, sync::Arc, sync::OnceLock, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials};
 use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
 use ledgerline_security::{Keys, ROOT_APP};
 use ledgerline_text_file as text_file;
+
+/// Operators' commands must work while the coordinators are down.
+const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
@@ -16,6 +19,8 @@ pub struct ClusterArg {
     cluster: PathBuf,
     #[command(flatten)]
     identity: IdentityArg,
+    #[arg(skip)]
+    current: OnceLock<Arc<Topology>>,
 }
 
 #[derive(clap::Args, Default)]
@@ -47,21 +52,37 @@ pub fn group_size(text: &str) -> Result<usize> {
 
 impl ClusterArg {
     pub fn load(&self) -> Result<Arc<Topology>> {
-        load(&self.cluster)
+        self.current.get().cloned().map_or_else(|| load(&self.cluster), Ok)
+    }
+
+    /// The same, with the nodes and stores that have been added, if any coordinator answers in time.
+    /// Later clients have those too. Call it outside the runtime.
+    pub fn load_current(&self) -> Result<Arc<Topology>> {
+        let fetch = async { Ok(self.client()?.with_timeout(LAYOUT_PATIENCE).refreshed().await) };
+        let client = crate::block_on(fetch)?;
+        Ok(self.current.get_or_init(|| client.topology().clone()).clone())
     }
 
     /// Call it within the runtime.
     pub fn client(&self) -> Result<Client> {
         let topology = self.load()?;
-        let credentials = self.identity.credentials(&self.cluster, &topology)?;
+        let credentials = self.credentials(&topology)?;
         Ok(Client::new_as(topology, credentials))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.cluster
+    }
+
+    pub fn credentials(&self, topology: &Topology) -> Result<Credentials> {
+        self.identity.credentials(&self.cluster, topology)
     }
 
     /// For asking about an id. An operator who meant an application's, and was told of the root
     /// token's own, would take a committed sale for a cancelled one.
     pub fn client_of_an_app(&self) -> Result<Client> {
         let topology = self.load()?;
-        let Credentials { token, app, .. } = self.identity.credentials(&self.cluster, &topology)?;
+        let Credentials { token, app, .. } = self.credentials(&topology)?;
         let root = topology.file().security.as_ref().map(|security| &security.root_token);
         ensure!(
             app.is_some() || token.is_none_or(|token| Some(&token.hash()) != root),
@@ -101,10 +122,14 @@ pub fn load(file: &Path) -> Result<Arc<Topology>> {
 
 /// The file holds the cluster's id, so it must never be half written, even by a power cut.
 pub fn save(file: &ClusterFile, path: &Path) -> Result<()> {
+    replace(path, &file.to_toml())
+}
+
+pub fn replace(path: &Path, text: &str) -> Result<()> {
     let write = || -> io::Result<()> {
         let draft_path = path.with_extension("new");
         let mut draft = File::create(&draft_path)?;
-        draft.write_all(file.to_toml().as_bytes())?;
+        draft.write_all(text.as_bytes())?;
         draft.sync_all()?;
         fs::rename(draft_path, path)?;
         File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()

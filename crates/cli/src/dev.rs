@@ -23,13 +23,18 @@ pub struct Args {
     /// Use TLS and tokens, from now on. The keys go in DIR/keys
     #[arg(long)]
     secure: bool,
+    /// Idle store nodes for a new cluster, which `store add` may take
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    spares: usize,
 }
 
 pub fn run(args: Args) -> Result<()> {
     // A signal before this returns ends the process, and the nodes with it.
     let binary = std::env::current_exe()?;
     let shape = args.shape.with_coordinator_replicas(args.replicas.coordinator_replicas);
-    let cluster = prepare(&binary, &shape, Some(&args.dir), args.secure)?.launch()?;
+    let cluster =
+        LocalCluster::prepare(&binary, Some(&args.dir), &shape)?.with_spares(args.spares)?;
+    let cluster = if args.secure { cluster.secure()? } else { cluster }.launch()?;
     let (env, urls) = (args.dir.join("env"), urls(&cluster));
     fs::write(&env, environment(&cluster, &binary, &urls))?;
     crate::block_on(async {

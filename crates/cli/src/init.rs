@@ -36,6 +36,9 @@ pub struct Args {
     /// one, or the catalog. With over five replicas, one for every three coordinators]
     #[arg(long)]
     decision_groups: Option<usize>,
+    /// Idle store nodes on each of --hosts, which `store add` may take
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    spares: usize,
     /// Each node takes its host's next two ports from here
     #[arg(long, default_value_t = 7400)]
     base_port: u16,
@@ -61,6 +64,10 @@ pub fn run(args: Args) -> Result<()> {
         base_port: args.base_port,
     };
     let Plan { mut file, survival } = wishes.plan(&TxnId::generate().to_string())?;
+    for host in &wishes.hosts {
+        let spares = host.spares(args.spares, args.base_port, file.all_nodes(), |_| true)?;
+        file.spares.extend(spares);
+    }
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());
@@ -73,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
         "  ledgerline node --cluster {out} --name NAME --data-dir /var/lib/ledgerline/NAME{flag}\n"
     );
     for Host { name: host, .. } in wishes.coordinator_hosts.iter().chain(&wishes.hosts) {
-        let here = file.nodes.iter().filter(|node| node.host() == host);
+        let here = file.all_nodes().filter(|node| node.host() == host);
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         say!("  {host}: {}", if names.is_empty() { "(not used)".into() } else { names.join(" ") });
     }

@@ -7,6 +7,7 @@ mod bootstrap;
 mod cluster;
 mod demo;
 mod dev;
+mod host;
 mod init;
 mod locks;
 mod losses;
@@ -15,6 +16,7 @@ mod read;
 mod rekey;
 mod send;
 mod status;
+mod store;
 mod table;
 mod token;
 mod upkeep;
@@ -50,6 +52,8 @@ enum Command {
     Node(node::Args),
     Bootstrap(bootstrap::Args),
     Status(status::Args),
+    Host(host::Args),
+    Store(store::Args),
     Vouch(vouch::Args),
     Losses(losses::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
@@ -89,6 +93,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(args),
         Command::Bootstrap(args) => bootstrap::run(args),
+        Command::Host(args) => host::run(args),
+        Command::Store(args) => store::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Losses(args) => losses::run(args),
         Command::Drain(args) => upkeep::drain(args),

@@ -9,7 +9,7 @@ use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Dur
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_security::Keys;
-use ledgerline_server::{Config, Fault};
+use ledgerline_server::{Config, Fault, OtherLayout};
 
 use self::generation_id::GenerationIdArgs;
 use crate::cluster::{load, node_named};
@@ -73,7 +73,9 @@ fn serve(args: Args) -> Result<()> {
     let keys = keys.map_or_else(|| Keys::beside(&cluster), Keys);
     let topology = load(&cluster)?;
     let me = node_named(&topology, &name)?;
-    ensure!(topology.groups_of(me).next().is_some(), "the cluster file puts {name} in no group");
+    let has_a_place =
+        topology.groups_of(me).next().is_some() || topology.spares().any(|it| it == me);
+    ensure!(has_a_place, "the cluster file puts {name} in no group");
     let memory_bytes = args.memory_mib.map(|mib| (mib.get() as usize) << 20);
     abort_on_panic();
     if args.exit_with_stdin {
@@ -105,6 +107,10 @@ fn serve(args: Args) -> Result<()> {
         }
         Some(fault @ (Fault::GoneBack | Fault::Resumed)) => {
             tracing::error!(%fault, "restarting, to catch up with the others");
+            restart()
+        }
+        None if result.as_ref().is_err_and(|error| error.is::<OtherLayout>()) => {
+            tracing::warn!("restarting, to take up the cluster's layout");
             restart()
         }
         _ => result,

@@ -58,6 +58,10 @@ struct Target {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if args.file.is_none() {
+        // The store may be one that was added, and its type decides what is read.
+        args.cluster.load_current()?;
+    }
     let response = crate::block_on(async {
         let client = args.cluster.client()?;
         let (ReadRequest { snapshot, reads }, timeout) = match (args.file, args.target) {

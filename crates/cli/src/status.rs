@@ -1,6 +1,7 @@
 //! `ledgerline status`: who leads, who lags, and what each waiting group is waiting for.
 
 mod generation_ids;
+mod hosts;
 
 mod restart;
 
@@ -36,7 +37,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let topology = args.cluster.load()?;
+    let topology = args.cluster.load_current()?;
     let leaving = restart::nodes_named(&topology, &args.before_restart)?;
     let timeout = Duration::from_millis(args.timeout_ms);
     let Survey { status, refusing } = crate::block_on(async {
@@ -138,6 +139,7 @@ impl View<'_> {
 
         let ClusterStatus { nodes, in_doubt, .. } = self.status;
         let up = nodes.iter().filter(|node| node.status.is_some()).count();
+        lines.push(format!("\n{}", hosts::summary(&self.status.layout)));
         lines.push(format!("\n{}", generation_ids::summary(self.status)));
         lines.push(format!("{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
         for (group, status) in self.groups() {

@@ -19,14 +19,14 @@ pub struct Args {
 }
 
 pub fn drain(Args { cluster, name }: Args) -> Result<()> {
-    let id = node_named(&*cluster.load()?, &name)?;
+    let id = node_named(&*cluster.load_current()?, &name)?;
     crate::block_on(async { Ok(cluster.client()?.node(id).drain().await?) })?;
     say!("{name} is handing over, and will not ask to lead until it restarts.");
     Ok(())
 }
 
 pub fn digest(Args { cluster, name }: Args) -> Result<()> {
-    let topology = cluster.load()?;
+    let topology = cluster.load_current()?;
     let id = node_named(&topology, &name)?;
     let rows = crate::block_on(async {
         let (node, mut rows) = (cluster.client()?.node(id), Vec::new());

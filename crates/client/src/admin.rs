@@ -95,12 +95,12 @@ impl Client {
         dial::first_answer(vec![self.http(node, method, path, body)], self.timeout).await
     }
 
-    fn coordinators(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn coordinators(&self) -> impl Iterator<Item = NodeId> {
         let all = self.topology().coordinators().iter().copied();
         all.filter(|&node| self.via.is_none_or(|via| via == node))
     }
 
-    async fn http<T>(
+    pub(crate) async fn http<T>(
         &self,
         node: NodeId,
         method: Method,

@@ -69,8 +69,8 @@ impl Dialler {
     /// The certificate must be that very node's.
     pub fn node(topology: &Topology, node: NodeId, credentials: &Credentials) -> Self {
         let (file, entry) = (topology.file(), topology.node(node));
-        let tls = file.security.as_ref().map(|security| {
-            let config = trusting(credentials.authority.as_ref().unwrap_or(&security.authority));
+        let tls = topology.authority().map(|authority| {
+            let config = trusting(credentials.authority.as_ref().unwrap_or(&authority));
             let shown = |token: &Token| match topology.is_coordinator(node) {
                 true => token.clone(),
                 false => token.pass_for(&entry.name),

@@ -168,6 +168,7 @@ pub mod tests {
             zone: None,
         };
         let file = ClusterFile {
+            spares: Vec::new(),
             security: None,
             id: "test".into(),
             retention: Default::default(),

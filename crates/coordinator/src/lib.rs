@@ -23,8 +23,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, Every, Inquiry, Leader, Message, Moment, Nonce, Outbox, Request, RequestId, Response,
-    ShardRead, ToCoordinator, ToShard, Tuning, work,
+    Clock, EncodedLayout, Every, Inquiry, Leader, Message, Moment, Nonce, Outbox, Request,
+    RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -150,6 +150,11 @@ impl Coordinator {
         self.shared.topology = topology;
     }
 
+    /// The latest that this node's replica of the catalog has applied.
+    pub fn logged_layout(&self) -> Option<&EncodedLayout> {
+        self.catalog.as_ref().map(Catalog::layout)
+    }
+
     pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
         let catalog = self.catalog.iter_mut().map(|catalog| &mut catalog.replica);
         catalog.chain(
@@ -176,6 +181,12 @@ impl Coordinator {
         timeout: Duration,
     ) -> Result<(), Fault> {
         let (caller, shared) = (Caller(from, id), &mut self.shared);
+        // The gateway has a later layout. It sends the request again, and this node will have caught up.
+        if let Request::Commit(plan) = &request
+            && plan.branches.iter().any(|it| shared.topology.find_group(it.shard).is_none())
+        {
+            return Ok(());
+        }
         match (gateway::group_for(&request, &shared.topology), &mut self.catalog) {
             (Some(Topology::CATALOG), Some(catalog)) => catalog.handle(caller, request, shared),
             (Some(group), _) => {
@@ -247,9 +258,15 @@ impl Coordinator {
                     decision_replica.handle_surveyed_by_leader(shard, nonce, reached, memory);
                 }
             }
-            (ToCoordinator::SurveyedAlone { group, nonce, logged, term }, Some(shard)) => {
+            (ToCoordinator::SurveyedAlone { group, nonce, logged, term, layout }, Some(shard)) => {
                 if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
-                    decision_replica.handle_surveyed_alone((shard, from), nonce, logged, term);
+                    decision_replica.handle_surveyed_alone(
+                        (shard, from),
+                        nonce,
+                        logged,
+                        term,
+                        layout,
+                    );
                 }
             }
             (ToCoordinator::WhoServes { group, nonce }, None) => {
@@ -257,7 +274,10 @@ impl Coordinator {
                     decision_replica.handle_who_serves(from, nonce);
                 }
             }
-            (ToCoordinator::Serves { group, nonce, newest, fences }, None) => {
+            // A catalog that may be from a backup asks again, until it has had the sender's layout too.
+            (ToCoordinator::Serves { group, nonce, newest, fences, layout }, None)
+                if layout <= self.shared.topology.version() =>
+            {
                 if let Some(catalog) = &mut self.catalog {
                     catalog.handle_serves(group, nonce, newest, &fences);
                 }
@@ -437,6 +457,7 @@ impl Coordinator {
     fn reminder_for(&self, node: NodeId) -> ToCoordinator {
         let commits = self.decision_replicas.iter().map(DecisionReplica::newest_commit);
         let issued = commits.fold(self.shared.timestamp_client.issued(), Timestamp::max);
+        let issued = issued.max(self.shared.topology.version());
         let horizon_ms =
             self.decision_replicas.iter().filter_map(DecisionReplica::horizon_ms).max();
         let retention_ms = self.shared.topology.file().retention.outcomes_s.saturating_mul(1_000);

@@ -14,9 +14,10 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_model::cluster::ClusterFile;
+use ledgerline_model::cluster::{ClusterFile, NodeEntry};
+use ledgerline_model::layout::{NODES_PER_HOST, Pool};
 use ledgerline_model::overview::SOME_GROUP_WAITS;
-use ledgerline_model::{GroupKind, NodeId, Topology, TxnId};
+use ledgerline_model::{ByNode, GroupKind, NodeId, Topology, TxnId};
 use ledgerline_security::Keys;
 use ledgerline_text_file as text_file;
 use rustix::process::{Pid, Signal, kill_process};
@@ -24,7 +25,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::cores::{self, Cores, GeneratorShare};
-use crate::{Host, Shape, health::answers, ports::Ports};
+use crate::{Host, Shape, health::answers, ports::Ports, spares::spare_name};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a node gets to leave after SIGTERM.
@@ -37,8 +38,8 @@ pub struct LocalCluster {
     dir: PathBuf,
     topology: Arc<Topology>,
     cores: Cores,
-    /// By node. A child is forgotten when it is reaped, so no signal can reach a reused pid.
-    children: Mutex<Vec<Option<Child>>>,
+    /// A child is forgotten when it is reaped, so no signal can reach a reused pid.
+    children: Mutex<ByNode<Option<Child>>>,
     /// The nodes' standard input. It closes however this process ends, and then they exit.
     lifeline: (PipeReader, PipeWriter),
     ports: Mutex<Ports>,
@@ -79,6 +80,27 @@ impl LocalCluster {
             replace_file(&self.cluster_file(), &file.to_toml())?;
             self.topology = Arc::new(Topology::new(file)?);
         }
+        Ok(self)
+    }
+
+    /// Gives a prepared cluster that is new so many idle store nodes. It comes before [`Self::secure`].
+    pub fn with_spares(mut self, count: usize) -> Result<Self> {
+        let mut file = self.topology.file().clone();
+        if count <= file.spares.len() {
+            return Ok(self);
+        }
+        ensure!(
+            self.dir.join("unformed").exists() && file.security.is_none(),
+            "this cluster was made with {} spares. `ledgerline host add` adds more",
+            file.spares.len()
+        );
+        ensure!(count <= NODES_PER_HOST, "there can be at most {NODES_PER_HOST} spares");
+        let spare = |number| NodeEntry { name: spare_name(number), ..NodeEntry::default() };
+        file.spares = (0..count).map(spare).collect();
+        let first = file.nodes.len();
+        assign_ports(&mut file, &mut locked(&self.ports), |index| index >= first)?;
+        self.topology = Arc::new(Topology::new(file)?);
+        replace_file(&self.cluster_file(), &self.topology.file().to_toml())?;
         Ok(self)
     }
 
@@ -126,7 +148,7 @@ impl LocalCluster {
         Ok(Self {
             binary: path::absolute(binary)?,
             dir,
-            children: Mutex::new(topology.nodes().map(|_| None).collect()),
+            children: Mutex::default(),
             topology,
             cores: Cores::new(cores::count()?, GeneratorShare::Cores(0)),
             lifeline: io::pipe()?,
@@ -172,16 +194,16 @@ impl LocalCluster {
 
     /// `None` unless the node is running or paused.
     pub fn pid(&self, node: NodeId) -> Option<u32> {
-        self.reap()[usize::from(node.0)].as_ref().map(Child::id)
+        self.reap()[node].as_ref().map(Child::id)
     }
 
     pub fn running(&self) -> Vec<NodeId> {
         let children = self.reap();
-        self.topology.nodes().filter(|node| children[usize::from(node.0)].is_some()).collect()
+        self.topology.nodes().filter(|&node| children[node].is_some()).collect()
     }
 
     pub fn pids(&self) -> Vec<u32> {
-        self.reap().iter().flatten().map(Child::id).collect()
+        self.reap().values().flatten().map(Child::id).collect()
     }
 
     /// Runs a `ledgerline` command that takes `--cluster`, and returns what it printed.
@@ -302,7 +324,7 @@ impl LocalCluster {
     }
 
     fn spawn(&self, node: NodeId, file: &Path, arguments: &[&str]) -> Result<()> {
-        let slot = &mut self.reap()[usize::from(node.0)];
+        let slot = &mut self.reap()[node];
         if slot.is_none() {
             let log = File::options().create(true).append(true).open(self.log_file(node))?;
             let mut command = self.command(node, file);
@@ -318,7 +340,7 @@ impl LocalCluster {
 
     fn signal(&self, nodes: &[NodeId], signal: Signal) {
         let children = self.reap();
-        for child in nodes.iter().flat_map(|node| &children[usize::from(node.0)]) {
+        for child in nodes.iter().flat_map(|&node| &children[node]) {
             kill_process(Pid::from_child(child), signal).expect("an unreaped child exists");
         }
     }
@@ -336,9 +358,9 @@ impl LocalCluster {
     }
 
     /// Forgets the children that have exited.
-    fn reap(&self) -> MutexGuard<'_, Vec<Option<Child>>> {
+    fn reap(&self) -> MutexGuard<'_, ByNode<Option<Child>>> {
         let mut children = locked(&self.children);
-        for slot in children.iter_mut() {
+        for slot in children.values_mut() {
             slot.take_if(|child| !matches!(child.try_wait(), Ok(None)));
         }
         children
@@ -346,25 +368,30 @@ impl LocalCluster {
 
     fn write_nodes_json(&self) -> Result<()> {
         let children = self.reap();
-        let describe = |(node, child): (NodeId, &Option<Child>)| {
+        let describe = |node: NodeId| {
             let place = self.topology.groups_of(node).find_map(|group| match group.kind {
                 GroupKind::Shard { store, shard } => Some((&self.topology.stores()[store], shard)),
                 GroupKind::Catalog | GroupKind::Decision => None,
             });
             let command = self.command(node, &self.cluster_file());
             let argv = std::iter::once(command.get_program()).chain(command.get_args());
+            let role = match self.topology.pool_of(node) {
+                Pool::Coordinators => "coordinator",
+                Pool::Store(_) => "store",
+                Pool::Spare => "spare",
+            };
             json!({
                 "name": self.name(node),
-                "role": if place.is_some() { "store" } else { "coordinator" },
+                "role": role,
                 "store": place.map(|(store, _)| &store.name),
                 "shard": place.map(|(_, shard)| shard),
-                "pid": child.as_ref().map(Child::id),
+                "pid": children[node].as_ref().map(Child::id),
                 "data_dir": self.data_dir(node).to_string_lossy(),
                 "http": self.url(node),
                 "command": argv.map(|word| word.to_string_lossy()).collect::<Vec<_>>(),
             })
         };
-        let nodes: Vec<_> = self.topology.nodes().zip(children.iter()).map(describe).collect();
+        let nodes: Vec<_> = self.topology.nodes().map(describe).collect();
         replace_file(&self.dir.join("nodes.json"), &serde_json::to_string_pretty(&nodes)?)
     }
 }
@@ -388,7 +415,7 @@ impl Drop for LocalCluster {
 }
 
 fn reclaim_ports(file: &ClusterFile) -> Option<Ports> {
-    let addresses = file.nodes.iter().flat_map(|node| [&node.peer, &node.api]);
+    let addresses = file.all_nodes().flat_map(|node| [&node.peer, &node.api]);
     let ports = addresses.map(|address| Some(address.parse::<SocketAddr>().ok()?.port()));
     Ports::reclaim(ports.collect::<Option<Vec<_>>>()?.into_iter())
 }
@@ -398,7 +425,8 @@ fn assign_ports(
     ports: &mut Ports,
     to: impl Fn(usize) -> bool,
 ) -> Result<()> {
-    let nodes = file.nodes.iter_mut().enumerate().filter(|(index, _)| to(*index));
+    let nodes =
+        file.nodes.iter_mut().chain(&mut file.spares).enumerate().filter(|(index, _)| to(*index));
     let addresses: Vec<_> = nodes.flat_map(|(_, node)| [&mut node.peer, &mut node.api]).collect();
     let free = ports.reserve(addresses.len())?;
     for (address, port) in addresses.into_iter().zip(free) {

@@ -106,6 +106,7 @@ impl Layout {
             decision_groups: coordinator_groups.collect(),
             stores: stores.collect(),
             nodes,
+            spares: Vec::new(),
             security: None,
         };
         Topology::new(file.clone())?;

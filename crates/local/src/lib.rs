@@ -19,6 +19,7 @@ mod narration;
 mod plan;
 mod ports;
 mod shape;
+mod spares;
 mod survival;
 
 pub use cluster::LocalCluster;

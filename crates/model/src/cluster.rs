@@ -1,4 +1,4 @@
-//! The cluster file: which nodes exist, where they listen, and which groups they form.
+//! The cluster file: the first [layout](crate::layout), where nodes listen, and whom they trust.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
@@ -22,6 +22,9 @@ pub struct ClusterFile {
     pub stores: Vec<StoreEntry>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeEntry>,
+    /// The store nodes that began in no group. A file need list one only for that node's own sake.
+    #[serde(rename = "spare", default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<NodeEntry>,
     /// Without it there is no TLS and no token, and nodes keep to loopback.
     pub security: Option<Security>,
 }
@@ -120,22 +123,18 @@ impl ClusterFile {
 
     /// Apart from the other checks, since a simulated cluster has no addresses.
     pub fn check_addresses(&self) -> Result<(), Invalid> {
-        let mut taken = BTreeSet::new();
-        for (index, node) in self.nodes.iter().enumerate() {
-            for (field, address) in [("peer", &node.peer), ("api", &node.api)] {
-                let problem = if !is_host_and_port(address) {
-                    "must be HOST:PORT, with a port from 1 to 65535, and an IPv6 address in brackets"
-                } else if !taken.insert(address) {
-                    "is listed twice"
-                } else {
-                    continue;
-                };
-                return Err(
-                    Invalid::new(field, format!("`{address}` {problem}")).within("node", index)
-                );
-            }
-        }
-        Ok(())
+        check_addresses(self.all_nodes())
+    }
+
+    pub fn all_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.iter().chain(&self.spares)
+    }
+
+    /// What a node serves to clients. The first release's refuse any field that it lacked, so the rest
+    /// goes to them in the layout.
+    pub fn for_clients(&self) -> Self {
+        let nodes = self.nodes.iter().map(|node| NodeEntry { zone: None, ..node.clone() });
+        Self { nodes: nodes.collect(), spares: Vec::new(), ..self.clone() }
     }
 
     /// It begins with a comment that records the layout, so that an edit which changes that can be noticed.
@@ -155,6 +154,25 @@ impl ClusterFile {
 
 const LAYOUT_COMMENT: &str =
     "# Nodes refuse any later edit of the id, names, groups or stores. Layout ";
+
+pub(crate) fn check_addresses<'a>(
+    nodes: impl IntoIterator<Item = &'a NodeEntry>,
+) -> Result<(), Invalid> {
+    let mut taken = BTreeSet::new();
+    for (index, node) in nodes.into_iter().enumerate() {
+        for (field, address) in [("peer", &node.peer), ("api", &node.api)] {
+            let problem = if !is_host_and_port(address) {
+                "must be HOST:PORT, with a port from 1 to 65535, and an IPv6 address in brackets"
+            } else if !taken.insert(address) {
+                "is listed twice"
+            } else {
+                continue;
+            };
+            return Err(Invalid::new(field, format!("`{address}` {problem}")).within("node", index));
+        }
+    }
+    Ok(())
+}
 
 fn is_host_and_port(address: &str) -> bool {
     let Some((host, port)) = address.rsplit_once(':') else { return false };

@@ -47,7 +47,8 @@ pub enum Cause {
 impl Cause {
     /// What the group did, as a clause that follows its name.
     pub fn describe(self, topology: &Topology) -> String {
-        let name = |group| &topology.group(group).name;
+        // The node that reports it may have a later layout.
+        let name = |group| topology.find_group(group).map_or("a new shard", |it| &*it.name);
         match self {
             Self::EmptyOrOldDisk => {
                 "went on from an empty or old disk, and may lack commits".into()

@@ -1,10 +1,12 @@
 //! What operators are told about the whole cluster, put together from each node's own status.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::loss::Loss;
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
-use crate::{ByNode, Group, GroupKind, NodeId, Term, Topology};
+use crate::{ByNode, Group, GroupKind, NodeId, Term, Timestamp, Topology, layout::Pool};
 
 /// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
 pub const SOME_GROUP_WAITS: u8 = 3;
@@ -19,6 +21,27 @@ pub struct ClusterStatus {
     pub groups: Vec<GroupStatus>,
     /// In the order of [`Topology::nodes`].
     pub nodes: Vec<NodeReport>,
+    pub layout: LayoutStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutStatus {
+    /// Zero until the first change.
+    pub version: Timestamp,
+    /// By zone, and then by name.
+    pub hosts: Vec<HostStatus>,
+    /// The stores that are being added.
+    pub forming: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub name: String,
+    pub zone: Option<String>,
+    pub nodes: usize,
+    /// How many of them answered, and how many of those are idle.
+    pub up: usize,
+    pub spares: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +74,8 @@ pub struct LossReport {
 pub struct NodeReport {
     pub name: String,
     pub api: String,
+    pub host: String,
+    pub zone: Option<String>,
     /// `None` if the node did not answer in time.
     pub status: Option<NodeStatus>,
 }
@@ -83,15 +108,18 @@ impl ClusterStatus {
     /// `statuses` has one entry for each of [`Topology::nodes`].
     pub fn new(topology: &Topology, statuses: Vec<Option<NodeStatus>>) -> Self {
         let mut statuses = ByNode::from_iter(topology.nodes().zip(statuses));
+        let layout = LayoutStatus::new(topology, &statuses);
         let groups: Vec<_> =
             topology.groups().iter().map(|g| GroupStatus::new(topology, g, &statuses)).collect();
         let nodes = topology.layout().nodes.iter().map(|node| NodeReport {
             name: node.name.clone(),
             api: node.api.clone(),
+            host: topology.node(node.id).host().into(),
+            zone: node.zone.clone(),
             status: statuses[node.id].take(),
         });
         let in_doubt = groups.iter().map(|group| group.in_doubt).sum();
-        Self { in_doubt, groups, nodes: nodes.collect() }
+        Self { in_doubt, groups, nodes: nodes.collect(), layout }
     }
 
     /// By name, since whoever made the report may have had another layout.
@@ -102,6 +130,30 @@ impl ClusterStatus {
     /// `None` unless the node of that name answered.
     pub fn of_node(&self, name: &str) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.name == name)?.status.as_ref()
+    }
+}
+
+impl LayoutStatus {
+    fn new(topology: &Topology, statuses: &ByNode<Option<NodeStatus>>) -> Self {
+        let mut homes = BTreeMap::<_, Vec<_>>::new();
+        for node in topology.nodes() {
+            let entry = topology.node(node);
+            homes.entry((&entry.zone, entry.host())).or_default().push(node);
+        }
+        let hosts = homes.into_iter().map(|((zone, name), nodes)| {
+            let up = nodes.iter().filter(|&&node| statuses[node].is_some());
+            let spares = up.clone().filter(|&&node| topology.pool_of(node) == Pool::Spare).count();
+            HostStatus {
+                name: name.into(),
+                zone: zone.clone(),
+                nodes: nodes.len(),
+                up: up.count(),
+                spares,
+            }
+        });
+        let forming = topology.stores().iter().filter(|store| store.is_forming);
+        let forming = forming.map(|store| store.name.clone()).collect();
+        Self { version: topology.version(), hosts: hosts.collect(), forming }
     }
 }
 

@@ -66,7 +66,9 @@ impl NodeStatus {
 
     fn is_fit_for_a_store(&self) -> bool {
         let [ReplicaStatus { storage, work: Work::Shard(stats), .. }] = &self.replicas[..] else {
-            return false;
+            let TurnStats { wall, cpu, .. } = &self.turns;
+            let is_plausible = [&self.reads, wall, cpu].iter().all(|it| it.is_plausible());
+            return self.replicas.is_empty() && is_plausible;
         };
         let counts = [stats.holders, stats.in_doubt, stats.waiters, stats.staged];
         let TurnStats { wall, cpu, .. } = &self.turns;

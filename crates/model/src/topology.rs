@@ -3,14 +3,16 @@
 //!
 //! A topology never changes. A running node replaces its own with a later one.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 use crate::layout::{Layout, Pool, SLOTS};
-use crate::{ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, TxnId};
+use crate::{
+    ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp, TxnId,
+};
 
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -40,6 +42,8 @@ struct Origin {
 pub struct Store {
     pub name: String,
     pub kind: StoreKind,
+    /// It gets no requests yet.
+    pub is_forming: bool,
     /// In the order of their slots.
     pub shards: Vec<GroupId>,
     /// Where each one's slots end.
@@ -68,8 +72,16 @@ impl Topology {
         Self::of(Origin { file: file.into(), fingerprint, groups, limits: Limits::DEFAULT }, layout)
     }
 
-    /// The same cluster, with another of its layouts.
-    pub fn with_layout(&self, layout: Layout) -> Result<Self, Invalid> {
+    /// The same cluster, with another of its layouts. The cluster file has the say on where its own nodes are,
+    /// since an operator who moves one edits that.
+    pub fn with_layout(&self, mut layout: Layout) -> Result<Self, Invalid> {
+        let listed = BTreeMap::from_iter(self.file().all_nodes().map(|it| (&it.name, it)));
+        for node in &mut layout.nodes {
+            if let Some(&entry) = listed.get(&node.name) {
+                let NodeEntry { peer, api, zone, .. } = entry.clone();
+                (node.peer, node.api, node.zone) = (peer, api, zone.or(node.zone.take()));
+            }
+        }
         Self::of(self.origin.clone(), layout)
     }
 
@@ -85,7 +97,13 @@ impl Topology {
             let mut own = Vec::from_iter(own.map(|shard| (shard.slots.end, shard.id)));
             own.sort_unstable();
             let (ends, shards) = own.into_iter().unzip();
-            Store { name: record.name.clone(), kind: record.kind, shards, ends }
+            Store {
+                name: record.name.clone(),
+                kind: record.kind,
+                is_forming: record.is_forming,
+                shards,
+                ends,
+            }
         });
         Ok(Self {
             positions: layout.groups.iter().map(|it| it.id).zip((0..).map(Some)).collect(),
@@ -117,15 +135,39 @@ impl Topology {
         &self.layout
     }
 
-    /// A constant of the cluster. It covers the id and the first layout, without addresses.
+    pub fn version(&self) -> Timestamp {
+        self.layout.version
+    }
+
+    /// Whether it has all of the earlier one's nodes and groups, and only adds store nodes and shards.
+    pub fn extends(&self, earlier: &Self) -> bool {
+        earlier.layout.nodes.iter().all(|node| self.node(node.id).name == node.name)
+            && earlier.groups().iter().all(|group| self.find_group(group.id) == Some(group))
+            && earlier.coordinator_groups == self.coordinator_groups
+    }
+
+    /// In a secure cluster, the certificates of all who may have issued a node's, in PEM.
+    pub fn authority(&self) -> Option<String> {
+        let security = self.file().security.as_ref()?;
+        let added =
+            self.layout.authorities.iter().filter(|it| it.root_token == security.root_token);
+        Some(added.fold(security.authority.clone(), |all, it| all + "\n" + &it.certificate))
+    }
+
+    /// A constant of the cluster. It covers the id and the first layout, without addresses or spares.
     pub fn fingerprint(&self) -> u64 {
         self.origin.fingerprint
     }
 
     /// What a replica's directory records of whose it is.
     pub fn describe_replica(&self, group: &Group, node: NodeId) -> String {
+        self.describe_replica_of(&group.name, node)
+    }
+
+    /// The same, for a group that this layout may lack.
+    pub fn describe_replica_of(&self, group: &str, node: NodeId) -> String {
         let (node, layout) = (&self.node(node).name, self.fingerprint());
-        format!("{} of {node} in cluster layout {layout:016x}", group.name)
+        format!("{group} of {node} in cluster layout {layout:016x}")
     }
 
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
@@ -192,6 +234,15 @@ impl Topology {
 
     pub fn shards(&self) -> &[Group] {
         &self.shards
+    }
+
+    /// Whether the group is a shard whose store gets no requests yet.
+    pub fn is_forming(&self, group: &Group) -> bool {
+        group.store().is_some_and(|store| self.stores[store].is_forming)
+    }
+
+    pub fn spares(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|&node| self.pool_of(node) == Pool::Spare)
     }
 
     pub fn decision_group_of(&self, id: TxnId) -> GroupId {

@@ -1,4 +1,4 @@
-//! One node as a pure state machine: a coordinator, or one replica of one shard.
+//! One node as a pure state machine: a coordinator, one replica of one shard, or a spare.
 //!
 //! A driver (the server, or the simulator) repeats one *turn*: it passes in whatever has arrived
 //! through the `handle_*` methods, calls [`Node::turn`], and carries out the [`Output`]. The more
@@ -7,6 +7,7 @@
 mod admin;
 mod digests;
 mod hypervisor;
+mod layout_news;
 mod placement;
 mod resumption;
 mod role;
@@ -15,7 +16,9 @@ mod turns;
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
-use ledgerline_model::{ByNode, Group, GroupId, GroupKind, Invalid, NodeId, Topology};
+use ledgerline_model::{
+    ByNode, Group, GroupId, GroupKind, Invalid, NodeId, Topology, layout::Pool,
+};
 use ledgerline_participant::Shard;
 use ledgerline_protocol::{
     self as protocol, Clock, Leader, Moment, Outbox, Request, RequestId, Response, ToShard, Tuning,
@@ -27,6 +30,8 @@ use serde::{Deserialize, Serialize};
 
 use self::digests::{Asker, Digests};
 pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
+use self::layout_news::LayoutNews;
+pub use self::layout_news::NewTopology;
 use self::{placement::Placement, resumption::ClockWatch, role::Role, turns::TurnLog};
 
 /// Encoded with `ledgerline_protocol::codec`.
@@ -48,6 +53,8 @@ pub struct Output {
     pub jobs: Vec<(GroupId, Job<Done>)>,
     /// The driver is to close its connections, before it sends these messages.
     pub wants_new_connections: bool,
+    /// To be dealt with before these messages, which may be for new nodes.
+    pub topology: Option<NewTopology>,
 }
 
 pub struct Node {
@@ -58,6 +65,7 @@ pub struct Node {
     /// The shard that each node is a replica of.
     shards: ByNode<Option<GroupId>>,
     placement: Placement,
+    layout_news: LayoutNews,
     turns: TurnLog,
     digests: Digests,
     clock_watch: ClockWatch,
@@ -91,6 +99,7 @@ impl Node {
                 let shard = Shard::new(replica, topology.clone(), me, store, tuning, life);
                 Role::Store(Box::new(shard))
             }
+            None if topology.pool_of(me) != Pool::Coordinators => Role::Spare,
             _ => {
                 let first_number = rng.u64(..1 << 62);
                 let coordinator =
@@ -108,6 +117,7 @@ impl Node {
             role,
             shards,
             placement,
+            layout_news: LayoutNews::new(me),
             turns,
             digests,
             clock_watch: ClockWatch::new(clock),
@@ -127,18 +137,36 @@ impl Node {
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_clock(clock),
             Role::Store(shard) => shard.set_clock(clock),
+            Role::Spare => {}
         }
         self.watch_clock(clock);
     }
 
-    /// The later topology has all of the earlier one's nodes and groups, and the same coordinators. It
-    /// gives this node no other replicas.
-    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+    /// Takes up any later layout that a coordinator has sent, or that the catalog has applied here.
+    fn follow_layout(&mut self, output: &mut Output) {
+        if let Role::Coordinator(coordinator) = &self.role
+            && let Some(logged) = coordinator.logged_layout()
+        {
+            self.layout_news.offer(logged, &self.topology);
+        }
+        if let Some(topology) = self.layout_news.take_later() {
+            let needs_new_node = !topology.extends(&self.topology)
+                || !topology.groups_of(self.me).eq(self.topology.groups_of(self.me));
+            if !needs_new_node {
+                self.set_topology(topology.clone());
+            }
+            output.topology = Some(NewTopology { topology, needs_new_node });
+        }
+        self.layout_news.tell(&self.topology, self.now, &mut self.outbox);
+    }
+
+    fn set_topology(&mut self, topology: Arc<Topology>) {
         self.shards = shards_by_node(&topology);
         self.placement.set_topology(topology.clone());
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_topology(topology.clone()),
             Role::Store(shard) => shard.set_topology(topology.clone()),
+            Role::Spare => {}
         }
         self.topology = topology;
     }
@@ -180,7 +208,9 @@ impl Node {
                 coordinator.accept(id, request, timeout);
                 return Ok(());
             }
-            (_, Role::Store(_)) => rejected("this is a store node; ask a coordinator"),
+            (_, Role::Store(_) | Role::Spare) => {
+                rejected("this is a store node; ask a coordinator")
+            }
         };
         self.responses.push((id, response));
         Ok(())
@@ -217,6 +247,7 @@ impl Node {
     ///
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
+        self.follow_layout(output);
         self.placement.turn(&mut self.role, &mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
@@ -224,6 +255,7 @@ impl Node {
         let due = match &self.role {
             Role::Coordinator(coordinator) => coordinator.due(),
             Role::Store(shard) => shard.has_more().then_some(self.now),
+            Role::Spare => None,
         };
         let mut next_turn = due.unwrap_or(self.now + Duration::from_secs(1));
         for replica in self.role.replicas() {
@@ -243,6 +275,10 @@ impl Node {
     /// Whether a client's request may as well wait for the next turn, which is due within a tick.
     pub fn is_gathering(&self) -> bool {
         matches!(&self.role, Role::Coordinator(coordinator) if coordinator.is_gathering())
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
     }
 
     /// How many of the transactions that it coordinates have had to wait for a key.
@@ -269,6 +305,7 @@ impl Node {
             match &mut self.role {
                 Role::Coordinator(coordinator) => coordinator.turn()?,
                 Role::Store(shard) => shard.turn(&mut self.outbox)?,
+                Role::Spare => {}
             }
             if !self.dispatch(output)? {
                 return Ok(());
@@ -293,7 +330,7 @@ impl Node {
             } else {
                 let (to, message) = match &self.role {
                     Role::Coordinator(coordinator) => coordinator.route(to, message),
-                    Role::Store(_) => (to, message),
+                    Role::Store(_) | Role::Spare => (to, message),
                 };
                 output.messages.push((to, Message::Protocol(message)));
             }
@@ -312,6 +349,15 @@ impl Node {
         let sender_shard = self.shards[from];
         let sender_is_in = |group| is_member(&self.topology, from, group);
         match (message, &mut self.role) {
+            (Layout(message), _) => {
+                let answer = self.layout_news.handle(from, message, &self.topology, self.now);
+                self.outbox.extend(answer.map(|it| (from, Layout(it))));
+            }
+            // A spare only answers operators. From here on, a sender without a shard is trusted.
+            (message, _)
+                if sender_shard.is_none()
+                    && self.topology.pool_of(from) != Pool::Coordinators
+                    && !matches!(message, Response(..)) => {}
             (Shard(message), Role::Store(shard))
                 if may_tell_shard(&self.topology, from, shard.replica.group(), &message) =>
             {

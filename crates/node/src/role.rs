@@ -1,4 +1,4 @@
-//! The two kinds of node.
+//! The three kinds of node.
 
 use ledgerline_coordinator::Coordinator;
 use ledgerline_model::GroupId;
@@ -8,6 +8,8 @@ use ledgerline_replica::Replica;
 pub enum Role {
     Coordinator(Box<Coordinator>),
     Store(Box<Shard>),
+    /// A store node that waits to be given a shard.
+    Spare,
 }
 
 impl Role {
@@ -15,6 +17,7 @@ impl Role {
         let (coordinator, shard) = match self {
             Self::Coordinator(coordinator) => (Some(coordinator.replicas()), None),
             Self::Store(shard) => (None, Some(&mut shard.replica)),
+            Self::Spare => (None, None),
         };
         coordinator.into_iter().flatten().chain(shard)
     }

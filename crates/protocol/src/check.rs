@@ -55,6 +55,7 @@ pub fn size(limits: &Limits, field: &str, bytes: usize) -> Checked {
 
 fn store<'a>(topology: &'a Topology, name: &str, kind: StoreKind) -> Checked<&'a Store> {
     let problem = match topology.store_named(name) {
+        Some(store) if store.is_forming => format!("`{name}` is still being added"),
         Some(store) if store.kind == kind => return Ok(store),
         Some(store) => format!("`{name}` is a {} store, not a {kind} store", store.kind),
         None => format!("there is no store `{name:.64}`"),

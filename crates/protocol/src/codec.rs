@@ -53,6 +53,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes)
 }
 
+/// Also returns the bytes that follow the value.
+pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    postcard::take_from_bytes(bytes)
+}
+
 /// For bytes from someone who is not trusted. Two of them can stand for fifty in memory, so size is no
 /// measure. Each tag, each byte of a number and each string takes one of `steps`, or else it fails.
 pub fn decode_within<'a, T: Deserialize<'a>>(

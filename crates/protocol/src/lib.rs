@@ -10,6 +10,7 @@ mod feed;
 mod gathered;
 mod hash_map;
 mod lag;
+mod layout;
 mod message;
 mod plan;
 pub mod probe;
@@ -26,6 +27,7 @@ pub use feed::{Commit, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use lag::Lag;
+pub use layout::{AboutLayout, EncodedLayout, MissingStore};
 pub use message::{
     AttemptId, Decision, Detour, Finish, Inquiry, Leader, Links, Message, Nonce, Outbox, Prepare,
     ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
-use crate::{FeedOffset, Fence, Moment, Page, Request, RequestId, Response, TxnKey, WritesHash};
+use crate::{
+    AboutLayout, FeedOffset, Fence, Moment, Page, Request, RequestId, Response, TxnKey, WritesHash,
+};
 
 pub type Outbox = Vec<(NodeId, Message)>;
 
@@ -22,6 +24,7 @@ pub enum Message {
     Request(RequestId, Request, Duration),
     Response(RequestId, Response),
     Detour(Detour),
+    Layout(AboutLayout),
 }
 
 /// A message between two coordinators whose own link is cut or poor, by way of a third.
@@ -151,6 +154,8 @@ pub enum ToCoordinator {
         logged: FeedOffset,
         /// Of its last entry.
         term: Term,
+        /// As in [`ShardMemory`].
+        layout: Timestamp,
     },
     /// From the leader of a catalog that may be on old disks, to a decision group's replicas.
     WhoServes {
@@ -164,6 +169,8 @@ pub enum ToCoordinator {
         /// No commit that it has made, or could still make without the catalog, is above this.
         newest: Timestamp,
         fences: ByGroup<Term>,
+        /// The version that the sender has.
+        layout: Timestamp,
     },
     Readings {
         read: u64,
@@ -238,6 +245,8 @@ pub struct ShardMemory {
     pub group_term: Term,
     /// As in [`Vote::above`].
     pub issued: Timestamp,
+    /// The version that it has. A later one may have more shards to ask.
+    pub layout: Timestamp,
 }
 
 /// A batch's timestamps.
@@ -246,6 +255,8 @@ pub struct Stamps {
     pub first: Timestamp,
     /// No commit with a timestamp up to these was voted for in a later term.
     pub fences: Arc<ByGroup<Term>>,
+    /// No node had a later layout when these were asked for.
+    pub layout: Timestamp,
 }
 
 /// A shard leader's word on one branch. It counts only until that leader is fenced.

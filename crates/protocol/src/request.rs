@@ -5,10 +5,10 @@ use std::fmt;
 
 use bytes::Bytes;
 use ledgerline_model::status::{LockHolder, NodeStatus};
-use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection, partition_hash};
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection, layout, partition_hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitPlan, Gathered, ReadPlan, TxnKey, codec};
+use crate::{CommitPlan, Gathered, MissingStore, ReadPlan, TxnKey, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +42,10 @@ pub enum Request {
     Leaders,
     /// Carried out by the node named.
     Admin(NodeId, Admin),
+    /// Answered with [`Response::Done`] once a layout that has the change is replicated.
+    Reshape(Box<layout::Change>),
+    /// Answered with its rejection, or with [`Response::Unavailable`].
+    MissingStore(Box<MissingStore>),
 }
 
 impl Request {

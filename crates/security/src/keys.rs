@@ -23,6 +23,11 @@ impl Keys {
         self.0.join("ca.crt")
     }
 
+    /// The certificate of the authority that was made for a node which joined later.
+    pub fn authority_of(&self, node: &str) -> PathBuf {
+        self.0.join(format!("{node}.ca.crt"))
+    }
+
     /// The node's own certificate, then any intermediate ones.
     pub fn certificate(&self, node: &str) -> PathBuf {
         self.0.join(format!("{node}.crt"))

@@ -14,6 +14,8 @@ pub mod tls;
 mod token;
 
 #[cfg(feature = "issue")]
+pub use issue::added::{Signer, issue_for_added};
+#[cfg(feature = "issue")]
 pub use issue::issue;
 pub use keys::Keys;
 pub use lifetime::{Lifetime, Phase, Position};

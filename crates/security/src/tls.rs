@@ -35,6 +35,12 @@ pub(crate) fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
+/// Whether this text is fit to be given to every node as an authority.
+pub fn check_authority(authority: &str) -> Result<()> {
+    ensure!(!authority.contains("PRIVATE KEY"), "give the authority without its private key");
+    roots(authority).map(drop)
+}
+
 /// For calling a node's API. `authority` is one or more certificates, in PEM.
 pub fn caller(authority: &str) -> Result<ClientConfig> {
     Ok(client_builder(roots(authority)?)?.with_no_client_auth())
@@ -57,6 +63,7 @@ pub struct NodeTls {
     pub lifetimes: Vec<Lifetime>,
     /// Its own certificate, then any intermediate ones.
     pub chain: Vec<CertificateDer<'static>>,
+    pub key: Arc<PrivateKeyDer<'static>>,
 }
 
 impl NodeTls {
@@ -72,30 +79,50 @@ impl NodeTls {
 
         let lifetimes = check_chain(&chain, &identity(cluster_id, node), authority)
             .with_context(|| format!("checking {path:?} against the cluster file's authority"))?;
-        let roots = roots(authority)?;
-        let peers = client_verifier(roots.clone())?;
-
-        let server = |clients| -> Result<_> {
-            let mut config = ServerConfig::builder_with_provider(provider())
-                .with_protocol_versions(&[&TLS13])?
-                .with_client_cert_verifier(clients)
-                .with_single_cert(chain.clone(), key.clone_key())?;
-            // Connections last, so resumption would only be state that strangers can fill.
-            config.session_storage = Arc::new(NoServerSessionStorage {});
-            config.send_tls13_tickets = 0;
-            Ok(config)
-        };
-        let (accept, mut api) = (server(peers)?, server(WebPkiClientVerifier::no_client_auth())?);
+        let mut api = server(&chain, &key, WebPkiClientVerifier::no_client_auth())?;
         api.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        let mut dial = client_builder(roots)?.with_client_auth_cert(chain.clone(), key)?;
-        dial.resumption = Resumption::disabled();
-        Ok(Self { api: api.into(), accept: accept.into(), dial: dial.into(), lifetimes, chain })
+        let (accept, dial) = between_nodes(&chain, &key, authority)?;
+        Ok(Self { api: api.into(), accept, dial, lifetimes, chain, key: key.into() })
+    }
+
+    /// From now on, other nodes' certificates must be from one of these.
+    pub fn trust(&mut self, authority: &str) -> Result<()> {
+        (self.accept, self.dial) = between_nodes(&self.chain, &self.key, authority)?;
+        Ok(())
     }
 
     /// Whether a client that knows only this `host:port` would accept the certificate.
     pub fn names_host_of(&self, address: &str) -> bool {
         is_for(&self.chain, host_of(address))
     }
+}
+
+fn server(
+    chain: &[CertificateDer<'static>],
+    key: &PrivateKeyDer,
+    clients: Arc<dyn ClientCertVerifier>,
+) -> Result<ServerConfig> {
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(clients)
+        .with_single_cert(chain.into(), key.clone_key())?;
+    // Connections last, so resumption would only be state that strangers can fill.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+/// For accepting and for dialling.
+fn between_nodes(
+    chain: &[CertificateDer<'static>],
+    key: &PrivateKeyDer,
+    authority: &str,
+) -> Result<(Arc<ServerConfig>, Arc<ClientConfig>)> {
+    let roots = roots(authority)?;
+    let accept = server(chain, key, client_verifier(roots.clone())?)?;
+    let mut dial = client_builder(roots)?.with_client_auth_cert(chain.into(), key.clone_key())?;
+    dial.resumption = Resumption::disabled();
+    Ok((accept.into(), dial.into()))
 }
 
 fn client_builder(

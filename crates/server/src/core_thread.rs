@@ -11,13 +11,14 @@ use ledgerline_protocol::Moment;
 use ledgerline_storage::Fault;
 
 use crate::network::{Arrival, Network, is_bulk};
-use crate::{edge::Edge, lanes::Lanes, os, sleep::Sleeper, stopwatch::Stopwatch};
+use crate::{edge::Edge, lanes::Lanes, os, site::Site, sleep::Sleeper, stopwatch::Stopwatch};
 
 pub struct CoreThread {
     /// Dropped first, so that peers hear at once that this node is gone.
     network: Network<Message>,
     edge: Edge,
     node: Node,
+    site: Site,
     lanes: Lanes<Done>,
     sleeper: Sleeper,
     stopwatch: Stopwatch,
@@ -27,13 +28,14 @@ pub struct CoreThread {
 impl CoreThread {
     pub fn new(
         node: Node,
+        site: Site,
         network: Network<Message>,
         lanes: Lanes<Done>,
         edge: Edge,
         sleeper: Sleeper,
     ) -> Self {
         let stopwatch = Stopwatch::new(os::monotonic(), os::cpu_time());
-        Self { node, network, lanes, edge, sleeper, stopwatch, output: Output::default() }
+        Self { node, site, network, lanes, edge, sleeper, stopwatch, output: Output::default() }
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -54,7 +56,7 @@ impl CoreThread {
 
     /// Returns when the next turn is due.
     fn turn(&mut self, due: Moment) -> Result<Moment> {
-        let Self { node, network, lanes, edge, sleeper, stopwatch, output } = self;
+        let Self { node, site, network, lanes, edge, sleeper, stopwatch, output } = self;
         let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
         node.set_clock(clock);
 
@@ -78,7 +80,15 @@ impl CoreThread {
 
         // It ends by asking the hypervisor whether this machine was resumed from a snapshot. So all
         // input must come before this line, and all output after it.
-        let due = node.turn(output)?;
+        let mut due = node.turn(output)?;
+
+        if let Some(new) = output.topology.take() {
+            if let Some(successor) = site.follow(&new, clock)? {
+                (*node, due) = (successor, clock.now);
+            }
+            network.set_topology(new.topology.clone())?;
+            edge.inbox.set_topology(new.topology);
+        }
 
         // The disk is the slowest, so it starts first.
         for (group, job) in output.jobs.drain(..) {

@@ -18,9 +18,11 @@ mod expiry;
 mod files;
 mod generation_id;
 mod lanes;
+mod layout_file;
 mod memory;
 mod network;
 mod os;
+mod site;
 mod sleep;
 mod stopwatch;
 
@@ -31,7 +33,6 @@ use std::{io, path::PathBuf, sync::Arc, thread};
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::{Count, Process};
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
-use ledgerline_node::Node;
 use ledgerline_protocol::seed_hash_maps_at_random;
 use ledgerline_security::{Keys, tls::NodeTls};
 use tracing::info;
@@ -41,10 +42,12 @@ pub use generation_id::MappedId;
 pub use ledgerline_node::HypervisorWatch;
 pub use ledgerline_storage::Fault;
 pub use os::give_up_raw_access;
+pub use site::OtherLayout;
 
 use crate::network::listen::{listen, local_address};
+use crate::site::{Settings, Site};
 use crate::{
-    core_thread::CoreThread, disk::DataDir, files::Files, lanes::Lanes, network::Network,
+    core_thread::CoreThread, files::Files, lanes::Lanes, layout_file::LayoutFile, network::Network,
     sleep::Sleeper,
 };
 
@@ -71,10 +74,17 @@ pub struct Config {
 pub fn run(config: Config) -> Result<()> {
     let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure, .. } = config;
     os::ignore_hangups();
+    let kept = LayoutFile::load(&data_dir, &topology);
+    // A spare's number is the layout's, which need not be its place in this cluster file.
+    let (me, topology) = match kept.node_named(&topology.node(me).name) {
+        Some(me) => (me, kept),
+        None => (me, topology),
+    };
     let entry = topology.node(me);
     let ClusterFile { id, security, .. } = topology.file();
     let tls = security.as_ref().map(|it| NodeTls::load(&it.authority, id, &entry.name, &keys));
-    let tls = tls.transpose()?;
+    let mut tls = tls.transpose()?;
+    tls.iter_mut().zip(topology.authority()).try_for_each(|(tls, it)| tls.trust(&it))?;
     if tls.as_ref().is_some_and(|tls| !tls.names_host_of(&entry.api)) {
         tracing::warn!(
             address = entry.api,
@@ -100,24 +110,19 @@ pub fn run(config: Config) -> Result<()> {
     container::check_limits(replicas)?;
     let files = Files::share(os::raise_open_file_limit(), topology.nodes().len())?;
     seed_hash_maps_at_random();
-    let data = DataDir::open(&data_dir, &topology, me, files.stored, &config.hypervisor)
-        .with_context(|| format!("data directory {}", data_dir.display()))?;
+    let budget_bytes = config.memory_bytes.filter(memory::is_possible);
+    let watch = config.hypervisor.clone();
+    let was_resumed = Arc::new(move || watch.check().is_err());
+    let (most_files, hypervisor) = (files.stored, config.hypervisor);
+    let settings = Settings { me, data_dir, most_files, budget_bytes, hypervisor };
+    let site = Site::claim(settings, topology.clone())?;
     let peers = listen(&listen_peer)?;
     let clients = listen(&listen_api)?;
 
-    let (started, seed) = (Instant::now(), fastrand::u64(..));
-    let clock = os::clock(Default::default());
-    let budget_bytes = config.memory_bytes.filter(memory::is_possible);
+    let started = Instant::now();
     let tuning = memory::tuning(budget_bytes, replicas);
     let connections = files.clients.min(memory::connections(&tuning, replicas));
-    let is_default = budget_bytes.is_none();
-    let tuning = if is_default { memory::shared(tuning, &topology, me) } else { tuning };
-    let hypervisor = config.hypervisor.clone();
-    let was_resumed = Arc::new(move || hypervisor.check().is_err());
-    let node = Node::open(topology.clone(), me, tuning, seed, clock, config.hypervisor, |group| {
-        data.disk(group.id)
-    })?;
-    data.warm()?;
+    let node = site.open_node(os::clock(Default::default()))?;
     let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
     info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
 
@@ -132,7 +137,7 @@ pub fn run(config: Config) -> Result<()> {
     let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
         .with_strangers(files.strangers);
-    CoreThread::new(node, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
+    CoreThread::new(node, site, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())
 }

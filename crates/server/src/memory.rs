@@ -42,6 +42,8 @@ pub fn shared(alone: Tuning, topology: &Topology, me: NodeId) -> Tuning {
 
 fn share(machine_bytes: usize, topology: &Topology, me: NodeId) -> usize {
     let replicas = topology.groups().iter().flat_map(|group| group.members);
+    // A spare may be given a shard while the others run.
+    let replicas = replicas.chain(topology.spares());
     let is_here = |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(me));
     machine_bytes / 2 / replicas.filter(is_here).count().max(1)
 }

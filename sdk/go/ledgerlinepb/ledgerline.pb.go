@@ -2861,7 +2861,10 @@ type Cluster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster file, in TOML. An id is decided by decision group number
 	// XXH3-64(id) mod the number of groups.
-	File          string `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	File string `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// The nodes, stores and groups as they are now, in the JSON of GET /v1/layout. The file has
+	// those that the cluster began with.
+	Layout        string `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2899,6 +2902,13 @@ func (*Cluster) Descriptor() ([]byte, []int) {
 func (x *Cluster) GetFile() string {
 	if x != nil {
 		return x.File
+	}
+	return ""
+}
+
+func (x *Cluster) GetLayout() string {
+	if x != nil {
+		return x.Layout
 	}
 	return ""
 }
@@ -3099,9 +3109,10 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x0fKIND_ID_EXPIRED\x10\x03\x12\x19\n" +
 	"\x15KIND_SNAPSHOT_EXPIRED\x10\x04\x12\x18\n" +
 	"\x14KIND_UNAUTHENTICATED\x10\x05\x12\x12\n" +
-	"\x0eKIND_FORBIDDEN\x10\x06\"\x1d\n" +
+	"\x0eKIND_FORBIDDEN\x10\x06\"5\n" +
 	"\aCluster\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\tR\x04file*\xa9\x02\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
+	"\x06layout\x18\x02 \x01(\tR\x06layout*\xa9\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x1d\n" +

@@ -186,6 +186,7 @@ impl Shape {
         let entry = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
         let file = ClusterFile {
             id: "simulated".into(),
+            spares: Vec::new(),
             security: None,
             retention: self.retention,
             catalog,

@@ -9,7 +9,9 @@ use ledgerline_model::{
     AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Text, Transaction, TxnId,
     doc, kv, ledger, limits,
 };
-use ledgerline_protocol::{Admin, CommitPlan, ReadPlan, Request, RequestId, Response, TxnKey};
+use ledgerline_protocol::{
+    Admin, CommitPlan, MissingStore, ReadPlan, Request, RequestId, Response, TxnKey,
+};
 
 use crate::clients::ops;
 use crate::cluster::Cluster;
@@ -84,7 +86,7 @@ impl Sim {
         timeout: Duration,
         delay: Duration,
     ) -> RequestId {
-        let (topology, app) = (&self.setup.topology, AppId::default());
+        let (topology, app) = (&self.cluster.topology_of(node), AppId::default());
         let request = match &ask {
             Ask::Commit { id, content } => {
                 let transaction = &self.history.contents[id][*content];
@@ -92,10 +94,13 @@ impl Sim {
                 let plan = CommitPlan::new(topology, app, transaction);
                 self.unsettled.extend(plan.is_ok().then_some(*id));
                 plan.map(Request::Commit)
+                    .or_else(|bad| MissingStore::in_commit(topology, transaction, bad))
             }
             Ask::Lookup(id) => Ok(Request::Lookup(TxnKey { id: *id, app })),
             Ask::Resolve(id) => Ok(Request::Resolve(TxnKey { id: *id, app }, None)),
-            Ask::Read(read) => ReadPlan::new(topology, read).map(Request::Read),
+            Ask::Read(read) => ReadPlan::new(topology, read)
+                .map(Request::Read)
+                .or_else(|bad| MissingStore::in_reads(topology, &read.reads, bad)),
         };
         let id = self.history.sent(ask, Some(node), self.now());
         trace!(self.now(), "client -> {node} {id:?} {:?}", self.history.call(id).ask);
@@ -108,7 +113,9 @@ impl Sim {
 
     /// Runs until a call ends, with or without an answer, or else until the time given.
     pub fn run_until(&mut self, until: Time) -> Option<RequestId> {
-        let (call, response) = self.cluster.run_until(until)?;
+        let reply = self.cluster.run_until(until);
+        self.setup.topology.clone_from(&self.cluster.topology);
+        let (call, response) = reply?;
         trace!(self.now(), "client <- {call:?} {response:?}");
         let Some(response) = response else { return Some(call) };
         if let Some(id) = self.history.call(call).ask.id() {

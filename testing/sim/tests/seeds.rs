@@ -53,3 +53,8 @@ fn ordinary_seeds_pass_on_cold_caches() {
 fn ordinary_seeds_pass_under_faults_that_never_heal() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_100), &[Story::Chronic]);
 }
+
+#[test]
+fn ordinary_seeds_pass_while_hosts_and_stores_are_added() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Reshape]);
+}

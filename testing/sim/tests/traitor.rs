@@ -72,7 +72,11 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
             .into(),
         ],
         Coordinator(ToCoordinator::Stamp { batch, .. }) => {
-            let stamps = Some(protocol::Stamps { first: Timestamp(1), fences: Default::default() });
+            let stamps = Some(protocol::Stamps {
+                first: Timestamp(1),
+                fences: Default::default(),
+                layout: Timestamp(0),
+            });
             let seen = vec![protocol::Seen::default(); 5];
             vec![
                 ToCoordinator::Stamped { batch: *batch, term: Term(1), stamps, seen }.into(),

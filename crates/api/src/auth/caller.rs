@@ -9,7 +9,7 @@ use ledgerline_model::{
     kv, ledger, limits,
 };
 use ledgerline_protocol::{
-    CommitPlan, Credential, ReadPlan, Request, Response, TxnKey, Unavailable,
+    CommitPlan, Credential, MissingStore, ReadPlan, Request, Response, TxnKey, Unavailable,
 };
 use tokio::time::Instant;
 
@@ -45,6 +45,8 @@ pub enum Need {
     /// `monitor` or `admin`.
     Monitor,
     Admin,
+    /// No permission will do. It is for changes that would outlast the revoking of a token.
+    Root,
 }
 
 /// Why a request was not passed to the node.
@@ -58,7 +60,10 @@ pub enum Denial {
 impl Caller {
     pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Denial> {
         self.may(Need::Data)?;
-        let plan = CommitPlan::new(topology, self.app, txn)?;
+        let plan = match CommitPlan::new(topology, self.app, txn) {
+            Ok(plan) => plan,
+            Err(invalid) => return Ok(MissingStore::in_commit(topology, txn, invalid)?),
+        };
         for (index, op) in txn.ops.iter().enumerate() {
             self.may_apply(op).map_err(|lack| Rejection::Forbidden(lack.within("ops", index)))?;
         }
@@ -69,7 +74,10 @@ impl Caller {
 
     pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Denial> {
         self.may(Need::Data)?;
-        let plan = ReadPlan::new(topology, request)?;
+        let plan = match ReadPlan::new(topology, request) {
+            Ok(plan) => plan,
+            Err(invalid) => return Ok(MissingStore::in_reads(topology, &request.reads, invalid)?),
+        };
         self.may_read(&request.reads)?;
         self.is_verified().map(|()| Request::Read(plan))
     }
@@ -159,6 +167,7 @@ impl Need {
     fn is_met_by(self, permission: &Permission) -> bool {
         use Permission::{Admin, Metrics, Monitor};
         match self {
+            Self::Root => false,
             Self::Metrics => matches!(permission, Metrics | Monitor | Admin),
             Self::Member => *permission != Metrics,
             Self::Data => permission.store().is_some(),
@@ -170,6 +179,7 @@ impl Need {
 
     fn wanted(self) -> &'static str {
         match self {
+            Self::Root => "must be the root token",
             Self::Metrics => "needs the permission `metrics`",
             Self::Member => "needs a permission on a store, or `monitor`",
             Self::Data => "needs a permission on a store",

@@ -26,7 +26,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::{future::poll_fn, mem, ops::Deref, time::Duration};
 
-use ledgerline_model::TxnId;
+use ledgerline_model::{Topology, TxnId};
 use ledgerline_protocol::timing::PROMISE;
 use ledgerline_protocol::{ClientWindows, Moment, Request, RequestId, Response, Unavailable};
 use slab::Slab;
@@ -58,6 +58,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         queue: Mutex::default(),
         last_turn: Mutex::new(Instant::now()),
         date: Mutex::default(),
+        topology: Mutex::default(),
         windows: Mutex::default(),
         service: Mutex::default(),
         began: Instant::now(),
@@ -85,6 +86,8 @@ struct Shared {
     last_turn: Mutex<Instant>,
     /// The date as the node last knew it, and when that was.
     date: Mutex<Option<(u64, Instant)>>,
+    /// Once the node has had a later one than it started with.
+    topology: Mutex<Option<Arc<Topology>>>,
     windows: Mutex<ClientWindows>,
     service: Mutex<Service>,
     began: Instant,
@@ -291,6 +294,10 @@ impl NodeHandle {
         lock(&self.shared.date).map(|(unix_ms, then)| unix_ms + then.elapsed().as_millis() as u64)
     }
 
+    pub(crate) fn later_topology(&self) -> Option<Arc<Topology>> {
+        lock(&self.shared.topology).clone()
+    }
+
     pub(crate) fn answers(&self) -> &Account {
         &self.shared.answers
     }
@@ -415,6 +422,11 @@ impl Inbox {
     /// So many of the node's transactions wait for a key.
     pub fn set_parked(&mut self, parked: usize) {
         lock(&self.shared.windows).set_parked(parked);
+    }
+
+    /// The node must have it already, because requests are planned by it.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        *lock(&self.shared.topology) = Some(topology);
     }
 
     pub fn set_date(&mut self, unix_ms: Option<u64>) {

@@ -33,6 +33,7 @@ impl Warrant {
     pub fn of(request: &Request) -> Self {
         let (needs_verified_token, is_work) = match request {
             Request::Commit(_) | Request::Read(_) | Request::Register { .. } => (true, true),
+            Request::Reshape(_) | Request::MissingStore(_) => (true, true),
             Request::Lookup(_) | Request::Resolve(..) | Request::ResolveAsAdmin(..) => {
                 (false, true)
             }

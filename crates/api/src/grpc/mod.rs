@@ -82,7 +82,7 @@ impl Ledgerline for Api {
         }
         let id = request.id.clone();
         let bytes = request.encoded_len() + bytes_of(&request.ops) + bytes_of(&request.reads);
-        let topology = self.topology.clone();
+        let topology = self.topology();
         let decode = move || caller.commit(&topology, &request.try_into()?);
         let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
         outcome(id, api.call(plan, timeout).await)
@@ -92,7 +92,7 @@ impl Ledgerline for Api {
         let (api, caller, request) = self.admit(request)?;
         let timeout = timeout(request.timeout_ms).map_err(rejected)?;
         let bytes = request.encoded_len() + bytes_of(&request.reads);
-        let topology = self.topology.clone();
+        let topology = self.topology();
         let decode = move || caller.read(&topology, &request.try_into()?);
         let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
         let answer = api.answer_read(plan, timeout, pb::ReadResponse::from).await;
@@ -112,7 +112,9 @@ impl Ledgerline for Api {
     }
 
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Served<pb::Cluster> {
-        Ok(tonic::Response::new(pb::Cluster { file: self.topology.file().to_toml().into() }))
+        let topology = self.topology();
+        let (file, layout) = (topology.file().for_clients().to_toml(), topology.layout().to_json());
+        Ok(tonic::Response::new(pb::Cluster { file: file.into(), layout: layout.into() }))
     }
 }
 

@@ -74,7 +74,7 @@ pub async fn open(
         return status.into_http();
     }
     let Extension(excess) = excess.unwrap_or_default();
-    let intake = Intake::new(api.node.clone(), api.topology.clone(), excess);
+    let intake = Intake::new(api.node.clone(), api.topology(), excess);
     let (calls, aside) = (Some(calls), JoinSet::new());
     let session = Session { api, caller, calls, ending: None, intake, aside };
     ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
@@ -107,6 +107,7 @@ impl Session {
             };
             (call.tag, kind, call)
         });
+        let topology = self.api.topology();
         self.intake.take(calls, |mut call, counted, mailbox| match &mut call.request {
             Some(Encoded::Commit(work) | Encoded::Read(work)) if is_costly(work.len()) => {
                 // While it waits it is charged for its own size, so it must not keep much more.
@@ -118,7 +119,7 @@ impl Session {
                 self.aside.spawn(task);
                 Ok(None)
             }
-            _ => Ok(Some(Letter { counted, ..plan(&self.api.topology, &self.caller, call)? })),
+            _ => Ok(Some(Letter { counted, ..plan(&topology, &self.caller, call)? })),
         });
         Ok(true)
     }
@@ -154,7 +155,7 @@ async fn submit_costly(
     (call, counted): (Call, Counted),
     bytes: usize,
 ) -> SetAside {
-    let (tag, topology) = (call.tag, api.topology.clone());
+    let (tag, topology) = (call.tag, api.topology());
     let planned = api.costly.decode(bytes, move || plan(&topology, &caller, call)).await;
     match planned.unwrap_or_else(|no_room| Err(no_room.into())) {
         Ok(letter) => {

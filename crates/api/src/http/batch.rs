@@ -157,7 +157,8 @@ impl Underway {
     ) -> Result<Self, Invalid> {
         let ((texts, usual), date_ms) = (split(body)?, api.node.date_ms());
         let (mut ids, mut longest) = (vec![None; texts.len()], Duration::ZERO);
-        let mut intake = Intake::new(api.node.clone(), api.topology.clone(), excess);
+        let topology = api.topology();
+        let mut intake = Intake::new(api.node.clone(), topology.clone(), excess);
         let calls = (0..texts.len()).map(|index| (index as u64, Some(Kind::Work), index));
         intake.take(calls, |index, counted, _| {
             let draft = Draft::read(texts[index].get().as_bytes())?;
@@ -165,7 +166,7 @@ impl Underway {
             let timeout = draft.timeout.unwrap_or(usual).saturating_sub(waited);
             longest = longest.max(timeout);
             let transaction = draft.under(ids[index].ok_or(Denial::Overloaded)?);
-            let request = caller.commit(&api.topology, &transaction)?;
+            let request = caller.commit(&topology, &transaction)?;
             Ok(Some(Letter { tag: index as u64, request, timeout, counted }))
         });
         for (id, text) in ids.iter_mut().zip(texts) {

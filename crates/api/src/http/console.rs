@@ -11,7 +11,7 @@ use axum::http::header::{
 };
 use axum::{extract::State, response::IntoResponse, routing::get};
 use bytes::Bytes;
-use ledgerline_model::overview::{ClusterStatus, GroupStatus, ShardLock};
+use ledgerline_model::overview::{ClusterStatus, GroupStatus, LayoutStatus, ShardLock};
 use ledgerline_model::status::{
     DecisionStats, Histogram, LockState, NodeStatus, ReplicaStatus, ShardStats, Standing, Work,
 };
@@ -93,7 +93,7 @@ impl Survey {
         let mut overview = Overview {
             survey: number,
             seconds: earlier.map(|it| (began - it.began).as_secs_f64()),
-            ..Overview::new(&api.topology, &status, earlier.map(|it| &it.status))
+            ..Overview::new(&api.topology(), &status, earlier.map(|it| &it.status))
         };
         overview.locks = contended_locks(api, &overview.groups).await;
         let overview = serde_json::to_vec(&overview).expect("it is JSON").into();
@@ -105,7 +105,8 @@ impl Survey {
 /// drawn. Only the worst shards are asked, so the cost does not grow with the cluster.
 async fn contended_locks(api: &Api, rows: &[GroupRow]) -> Vec<ShardLock> {
     let trouble = |row: &GroupRow| (row.status.in_doubt, row.waiters);
-    let mut shards: Vec<_> = api.topology.groups().iter().zip(rows).collect();
+    let topology = api.topology();
+    let mut shards: Vec<_> = topology.groups().iter().zip(rows).collect();
     shards.retain(|(_, row)| trouble(row) > (0, 0));
     shards.sort_by_key(|(_, row)| Reverse(trouble(row)));
     let worst = shards.into_iter().take(SHARDS_ASKED).map(|(shard, row)| (shard, row.leader));
@@ -125,6 +126,7 @@ struct Overview {
     survey: u64,
     seconds: Option<f64>,
     nodes: usize,
+    layout: LayoutStatus,
     silent: Vec<String>,
     committed: u64,
     aborted: BTreeMap<Reason, u64>,
@@ -175,7 +177,8 @@ impl Serialize for Timing {
 
 impl Overview {
     fn new(topology: &Topology, now: &ClusterStatus, before: Option<&ClusterStatus>) -> Self {
-        let mut overview = Self { nodes: now.nodes.len(), ..Self::default() };
+        let mut overview =
+            Self { nodes: now.nodes.len(), layout: now.layout.clone(), ..Self::default() };
         // A node that was not heard last time is compared with itself: it has done nothing yet.
         let pair = |node: NodeId| -> Option<[&NodeStatus; 2]> {
             let name = &topology.node(node).name;

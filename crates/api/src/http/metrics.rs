@@ -38,7 +38,8 @@ pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], text))
 }
 
-fn render(Api { topology, node: channel, process, .. }: &Api, status: &NodeStatus) -> String {
+fn render(api: &Api, status: &NodeStatus) -> String {
+    let (Api { node: channel, process, .. }, topology) = (api, &api.topology());
     let mut families = Families::default();
     let mut node = Labelled { families: &mut families, labels: Vec::new() };
     node.gauge("ready", "Whether this node can do its work", status.ready.into());

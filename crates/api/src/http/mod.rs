@@ -4,6 +4,7 @@ mod batch;
 mod console;
 mod decode;
 mod integer;
+mod layout;
 mod metrics;
 mod openapi;
 mod operate;
@@ -70,6 +71,9 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Data, "/v1/reads", post(read)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),
+            Route::new(Member, "/v1/layout", get(layout::layout)),
+            Route::new(Admin, "/v1/layout/stores", post(layout::add_store)).with_body(),
+            Route::new(Need::Root, "/v1/layout/hosts", post(layout::add_host)).with_body(),
             Route::new(Monitor, "/v1/overview", get(console::overview)),
             Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),
             Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),
@@ -114,7 +118,7 @@ async fn commit(
 ) -> Result<impl IntoResponse, Problem> {
     let (bytes, body, mut patience) = (body.0.len(), Arc::new(body), Duration::MAX);
     let (id, response) = loop {
-        let (topology, ids, date_ms) = (api.topology.clone(), api.ids.clone(), api.node.date_ms());
+        let (topology, ids, date_ms) = (api.topology(), api.ids.clone(), api.node.date_ms());
         let (text, caller) = (body.clone(), caller.clone());
         let decode = move || {
             let draft = Draft::read(&text.0)?;
@@ -175,7 +179,7 @@ async fn read(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let (bytes, topology) = (body.0.len(), api.topology.clone());
+    let (bytes, topology) = (body.0.len(), api.topology());
     let decode = move || {
         requests::reads(&body.0).map(|(request, wait)| (caller.read(&topology, &request), wait))
     };

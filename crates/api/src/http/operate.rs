@@ -76,7 +76,8 @@ pub async fn locks(State(api): State<Api>, uri: Uri) -> Result<Json<Locks>, Prob
         Response::Leaders(leaders) => ByGroup::from(leaders),
         other => return Err(other.into()),
     };
-    let shards = api.topology.shards().iter().map(|it| (it, leaders[it.id]));
+    let topology = api.topology();
+    let shards = topology.shards().iter().map(|it| (it, leaders[it.id]));
     Ok(Json(api.locks_of(shards.collect(), limit).await))
 }
 
@@ -210,8 +211,9 @@ pub async fn digest(api: Api, group: Segment) -> Result<Json<Digest>, Problem> {
 
 impl Api {
     pub(super) async fn cluster_status(&self) -> ClusterStatus {
-        let statuses = join_all(self.topology.nodes().map(|node| self.status_of(node))).await;
-        ClusterStatus::new(&self.topology, statuses)
+        let topology = self.topology();
+        let statuses = join_all(topology.nodes().map(|node| self.status_of(node))).await;
+        ClusterStatus::new(&topology, statuses)
     }
 
     /// Each shard comes with its leader, if one is known.
@@ -243,7 +245,8 @@ impl Api {
     }
 
     fn my_group(&self, Segment(name): Segment) -> Result<GroupId, Invalid> {
-        let mine = || self.topology.groups_of(self.me);
+        let topology = self.topology();
+        let mine = || topology.groups_of(self.me);
         mine().find(|group| group.name == name).map(|group| group.id).ok_or_else(|| {
             let names: Vec<_> = mine().map(|group| group.name.as_str()).collect();
             Invalid::new("group", format!("must be one of this node's: {}", names.join(", ")))

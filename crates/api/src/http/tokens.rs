@@ -54,7 +54,7 @@ pub async fn create(
 ) -> Result<Json<Created>, Problem> {
     let grant: Grant = decode::object(&body.0)?;
     drop(body);
-    check(&grant, &api.topology)?;
+    check(&grant, &api.topology())?;
     let mut seen = registry(&api).await?;
     for _ in 0..TRIES {
         // The catalog refuses the new token if any has been revoked since `seen`. So its maker is

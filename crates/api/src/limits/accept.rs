@@ -234,7 +234,7 @@ impl Door {
     {
         let stream = TokioIo::new(Sipped::new(stream, standing.clone(), self.slots.clone()));
         let collection = Arc::new(Collection::default());
-        let multiplexed = Multiplexed::new(self.api.topology.clone(), standing.excess.clone());
+        let multiplexed = Multiplexed::new(self.api.topology(), standing.excess.clone());
         let multiplexed = Arc::new(multiplexed);
         let service = service_fn(|mut request: Request<Incoming>| {
             if request.version() == Version::HTTP_2 {

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 37] = [
+const RULES: [(&str, &str); 40] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -64,6 +64,9 @@ const RULES: [(&str, &str); 37] = [
     ("POST /v1/node/groups/{group}/vouch-torn", "aR"),
     ("POST /v1/node/groups/{group}/clear-loss", "aR"),
     ("GET /v1/node/groups/{group}/digest", "aR"),
+    ("GET /v1/layout", "rwmaR"),
+    ("POST /v1/layout/stores", "aR"),
+    ("POST /v1/layout/hosts", "R"),
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),
     ("DELETE /v1/tokens/{id}", "aR"),
@@ -132,7 +135,7 @@ async fn each_route_lets_in_exactly_the_tokens_of_its_rule_and_reads_no_other_bo
 async fn there_is_no_route_method_or_rpc_without_a_rule() {
     let (api, tokens) = coordinator().await;
     let (root, ruled) = (&tokens[KINDS.find('R').unwrap()].1, RULES.map(|(call, _)| call.into()));
-    let store_node = Api::new(api.topology.clone(), NodeId(3), api.node.clone());
+    let store_node = Api::new(api.topology(), NodeId(3), api.node.clone());
     let (mut served, router) = (BTreeSet::<String>::new(), router(api.clone()));
     for route in routes::all(&api).chain(routes::all(&store_node)) {
         for method in ["GET", "POST", "PUT", "PATCH", "DELETE"] {

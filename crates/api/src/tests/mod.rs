@@ -37,6 +37,7 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let names = ["c", "seats", "payments", "orders"].into_iter().flat_map(members);
     let file = ClusterFile {
         id: "test".into(),
+        spares: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: members("c"),
@@ -83,9 +84,30 @@ fn framed(message: &[u8]) -> Vec<u8> {
     [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
 }
 
-/// Asks a coordinator whose node never takes a turn.
+/// Asks a coordinator whose node only confirms that there is no later layout than the first.
 async fn post(path: &str, body: impl Into<Body>) -> (u16, String, Value) {
-    post_to(channel(|| ()).0, path, body).await
+    let bell = Arc::new(tokio::sync::Notify::new());
+    let (node, mut inbox) = channel({
+        let bell = bell.clone();
+        move || bell.notify_one()
+    });
+    let confirm = async {
+        loop {
+            for (id, request, _) in Vec::from_iter(inbox.drain()) {
+                if let ledgerline_protocol::Request::MissingStore(missing) = request {
+                    inbox.respond([(
+                        id,
+                        ledgerline_protocol::Response::Rejected(missing.invalid.into()),
+                    )]);
+                }
+            }
+            bell.notified().await;
+        }
+    };
+    tokio::select! {
+        answer = post_to(node, path, body) => answer,
+        never = confirm => never,
+    }
 }
 
 async fn post_to(node: NodeHandle, path: &str, body: impl Into<Body>) -> (u16, String, Value) {
@@ -123,7 +145,7 @@ async fn a_request_that_needs_an_id_waits_until_the_node_knows_the_date() {
     assert!((date_ms..date_ms + 1_000).contains(&id.unix_ms()));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bad_input_gets_a_problem_that_names_the_field() {
     let long = |bytes: usize| format!("\"{}\"", "x".repeat(bytes + 1));
     let deep = "[".repeat(100_000) + &"]".repeat(100_000);

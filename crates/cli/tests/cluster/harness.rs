@@ -51,7 +51,7 @@ impl Cluster {
         Self::launch(Shape::Small, LocalCluster::secure).await
     }
 
-    async fn launch(
+    pub async fn launch(
         shape: Shape,
         adjust: fn(LocalCluster) -> anyhow::Result<LocalCluster>,
     ) -> Self {

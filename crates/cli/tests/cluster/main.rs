@@ -12,6 +12,7 @@ mod directories;
 mod faults;
 mod full_disks;
 mod generation_id;
+mod growing;
 mod grpc;
 mod harness;
 mod hostile;

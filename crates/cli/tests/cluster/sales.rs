@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use ledgerline_client::{Client, Verdict};
+use ledgerline_client::{Client, Credentials, Verdict};
 use ledgerline_model::{Op, Outcome, Read, Transaction, TxnId};
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -67,8 +67,10 @@ impl Load {
     pub async fn start(cluster: &Cluster) -> Self {
         open_shop(cluster).await;
         let shared = Arc::<Shared>::default();
+        let token = cluster.keys().read_root_token().ok();
+        let credentials = Credentials { token, ..Default::default() };
         // With the client's default timeout, as an application would have it.
-        let client = Client::new(cluster.topology().clone());
+        let client = Client::new_as(cluster.topology().clone(), credentials);
         let buyers = (0..BUYERS).map(|_| buy(client.clone(), shared.clone())).collect();
         let load = Self { shared, buyers };
         load.sell(500).await;

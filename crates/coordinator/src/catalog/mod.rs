@@ -1,4 +1,4 @@
-//! One replica of the catalog, which issues timestamps and keeps a small registry.
+//! One replica of the catalog, which issues timestamps and keeps the layout and a small registry.
 //!
 //! Timestamps cost no log write: they begin with the leader's term, which Raft never gives out twice.
 //!
@@ -6,24 +6,27 @@
 //! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
 //! shard's followers.
 
+mod reshaping;
 pub mod roll_call;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::{mem, sync::Arc};
+use std::{cmp::Ordering, mem, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, Work};
 use ledgerline_model::{
-    ByGroup, GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, partition_hash,
+    ByGroup, GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, layout::Layout,
+    partition_hash,
 };
 use ledgerline_protocol::{
-    FeedOffset, Fence, Nonce, REMOVALS, Registry, Request, Response, Stamps, ToCoordinator,
-    Unavailable, codec, removals,
+    EncodedLayout, FeedOffset, Fence, Nonce, REMOVALS, Registry, Request, Response, Stamps,
+    ToCoordinator, Unavailable, codec, removals,
 };
 use ledgerline_replica::{Event, Replica, Round};
 use ledgerline_storage::table::{Retention, Verdict};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
 use crate::{Caller, Shared};
 
@@ -34,6 +37,8 @@ const PENDING_REQUESTS: usize = 256;
 pub struct Catalog {
     pub replica: Replica,
     state: State,
+    /// The latest in the log. Its version is zero if there is none.
+    layout: EncodedLayout,
     reign: Option<Reign>,
     timestamps: u64,
 }
@@ -50,6 +55,12 @@ struct Entry {
     fences: Vec<Fence>,
     /// The fences that the decision groups know of, if the log had forgotten any.
     recalled: ByGroup<Term>,
+}
+
+/// Any number of these follow an [`Entry`] or a [`State`]. Format 11 has none.
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    Layout(EncodedLayout),
 }
 
 /// As in [`Request::Register`].
@@ -74,6 +85,9 @@ struct Reign {
     readers: VecDeque<(Round, Caller)>,
     /// Until the catalog is in use.
     confirmation: Option<Confirmation>,
+    reshaping: Reshaping,
+    /// The version that it last proposed, which a follower may apply sooner.
+    layout: Timestamp,
     recalled: ByGroup<Term>,
 }
 
@@ -98,12 +112,19 @@ impl State {
     }
 }
 
+fn with_tail(head: &impl Serialize, layout: Option<EncodedLayout>) -> Vec<u8> {
+    let mut bytes = codec::encode(head);
+    layout.into_iter().for_each(|it| codec::encode_into(&Tail::Layout(it), &mut bytes));
+    bytes
+}
+
 impl Catalog {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
         let fences = topology.by_first_groups();
         Self {
             replica,
             state: State { registry: Registry::new(), fences },
+            layout: EncodedLayout::default(),
             reign: None,
             timestamps: 0,
         }
@@ -120,7 +141,8 @@ impl Catalog {
             let first = Timestamp::new(term, reign.issued);
             reign.issued += u64::from(count);
             self.timestamps += u64::from(count);
-            Some(Stamps { first, fences: reign.fences.clone() })
+            let layout = reign.layout.max(self.layout.version).max(shared.topology.version());
+            Some(Stamps { first, fences: reign.fences.clone(), layout })
         });
         let seen = self.replica.seen();
         shared.send(from, ToCoordinator::Stamped { batch, term, stamps, seen });
@@ -217,6 +239,7 @@ impl Catalog {
             Request::Register { name, value, removals, by } => {
                 reign.changes.push((caller, Change { name, value, removals, by }));
             }
+            Request::Reshape(change) => reign.reshaping.push(caller, *change, shared),
             _ => reign.readers.push_back((self.replica.confirm(), caller)),
         }
     }
@@ -224,12 +247,14 @@ impl Catalog {
     pub fn turn(&mut self, shared: &mut Shared) {
         self.follow_log(shared);
         self.open_if_confirmed(shared);
+        let layout = self.next_layout(shared);
         let Some(reign) = &mut self.reign else { return };
         let confirmed = self.replica.confirmed();
         while let Some((_, caller)) = reign.readers.pop_front_if(|next| next.0 <= confirmed) {
             shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
-        let has_news = !reign.changes.is_empty()
+        let has_news = layout.is_some()
+            || !reign.changes.is_empty()
             || !reign.new_fences.is_empty()
             || reign.recalled.values().len() > 0;
         if has_news && reign.proposed.is_none() && self.replica.can_propose() {
@@ -237,9 +262,47 @@ impl Catalog {
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
             let recalled = mem::take(&mut reign.recalled);
             reign.proposed = Some(callers);
-            self.replica.propose(codec::encode(&Entry { changes, fences, recalled }));
+            self.replica.propose(with_tail(&Entry { changes, fences, recalled }, layout));
             self.follow_log(shared);
         }
+    }
+
+    pub fn layout(&self) -> &EncodedLayout {
+        &self.layout
+    }
+
+    /// The layout to propose now, if any. A catalog that may be from a backup plans nothing.
+    fn next_layout(&mut self, shared: &mut Shared) -> Option<EncodedLayout> {
+        let reign = self.reign.as_mut().filter(|it| it.proposed.is_none())?;
+        if !self.replica.is_in_use() || !self.replica.can_propose() {
+            return None;
+        }
+        match shared.topology.version().cmp(&self.layout.version) {
+            Ordering::Less => None,
+            // The log has forgotten it.
+            Ordering::Greater => Some(shared.topology.layout().into()),
+            Ordering::Equal => {
+                reign.reshaping.bootstrap(&self.state.fences, shared);
+                let version = Timestamp::new(reign.term, reign.issued);
+                // A term that is spent, or that old disks have again, is about to end.
+                if version <= self.layout.version || reign.issued + 1 == Timestamp::PER_TERM {
+                    return None;
+                }
+                let layout = reign.reshaping.next(&self.state.fences, shared)?;
+                (reign.issued, reign.layout) = (reign.issued + 1, version);
+                Some((&Layout { version, ..layout }).into())
+            }
+        }
+    }
+
+    /// Takes in the tail of an entry or a state, and returns the rest.
+    fn decode<T: DeserializeOwned>(&mut self, bytes: &[u8]) -> T {
+        let (head, tail) = codec::decode_first(bytes).expect("checksummed");
+        for part in codec::decode_each(tail) {
+            let Tail::Layout(layout) = part.expect("checksummed");
+            self.layout = layout;
+        }
+        head
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -251,11 +314,11 @@ impl Catalog {
     }
 
     pub fn digest(&self) -> u64 {
-        partition_hash(&format!("{:?}", self.state))
+        partition_hash(&format!("{:?} {:?}", self.state, self.layout))
     }
 
     fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
-        let Entry { changes, fences, recalled } = codec::decode(entry).expect("checksummed");
+        let Entry { changes, fences, recalled } = self.decode(entry);
         let responses = Vec::from_iter(changes.into_iter().map(|it| self.state.change(it)));
         for fence in &fences {
             self.state.fences[fence.shard] = fence.leader.term;
@@ -277,7 +340,10 @@ impl Catalog {
     fn follow_log(&mut self, shared: &mut Shared) {
         while let Some(event) = self.replica.poll() {
             match event {
-                Event::Restore(state) => self.state = codec::decode(&state).expect("checksummed"),
+                Event::Restore(state) => {
+                    self.layout = EncodedLayout::default();
+                    self.state = self.decode(&state);
+                }
                 Event::Apply(_, entry) => self.apply(&entry, shared),
                 Event::Lead(term) => {
                     let fences = self.state.fences.clone().into();
@@ -292,7 +358,8 @@ impl Catalog {
                     // The table stays empty: the state is small enough to save whole.
                     let sieve = Arc::new(|_: &[u8], _: &[u8]| Verdict::Keep);
                     let retention = Retention { sieve, lowest_family: 0 };
-                    self.replica.checkpoint(codec::encode(&self.state), retention);
+                    let layout = Some(self.layout.clone()).filter(|it| !it.json.is_empty());
+                    self.replica.checkpoint(with_tail(&self.state, layout), retention);
                 }
             }
         }

@@ -154,6 +154,7 @@ impl DecisionReplica {
         if !roll_call.note(shard, reached, &self.state.feeds, &mut self.replica) {
             return;
         }
+        roll_call.await_layout(shard, memory.layout);
         self.recall_fence(shard, memory.term);
         let furthest = self.state.newest.0.saturating_add(BELIEVED_TERMS * Timestamp::PER_TERM);
         self.issued = self.issued.max(memory.issued.min(Timestamp(furthest)));
@@ -175,10 +176,12 @@ impl DecisionReplica {
         nonce: Nonce,
         logged: FeedOffset,
         term: Term,
+        layout: Timestamp,
     ) {
         if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce)
             && roll_call.note_replica(from, logged)
         {
+            roll_call.await_layout(shard, layout);
             self.recall_fence(shard, term);
         }
     }
@@ -204,17 +207,15 @@ impl DecisionReplica {
         {
             shared.timestamp_client.ask_afresh();
             let newest = self.state.newest.max(shared.timestamp_client.issued()).max(self.issued);
-            let groups = shared.topology.groups().iter();
-            let fences = groups.map(|it| (it.id, self.state.feeds.of(it.id).fence)).collect();
-            shared.send(
-                to,
-                ToCoordinator::Serves { group: self.replica.group(), nonce, newest, fences },
-            );
+            let fences = self.state.feeds.iter().map(|(shard, it)| (shard, it.fence)).collect();
+            let (group, layout) = (self.replica.group(), shared.topology.version());
+            shared.send(to, ToCoordinator::Serves { group, nonce, newest, fences, layout });
         }
     }
 
     pub fn handle_topology(&mut self, topology: &Topology) {
         self.decision_leader.iter_mut().for_each(|it| it.handle_topology(topology));
+        self.roll_call.iter_mut().for_each(|it| it.handle_topology(topology));
     }
 
     /// Some other group has a new leader.

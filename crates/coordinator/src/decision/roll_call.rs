@@ -19,13 +19,16 @@
 //! Old disks may lack a fence though they lack no commit. So the answers name the shard's term, which is
 //! logged as a fence before the group serves.
 //!
+//! Old disks may also have an old layout, which lacks the very shard that is ahead. So the answers name the
+//! shard's layout too, and the leader waits for that as it would for an answer. A store that is forming has no commits.
+//!
 //! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
 //! and cannot excuse a later loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, NodeId, Term, Topology, status::Halt};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
 use ledgerline_protocol::{Every, FeedOffset, Moment, Nonce, ToCoordinator, ToShard};
 use ledgerline_replica::{Replica, Round};
 
@@ -61,6 +64,9 @@ pub struct RollCall {
     unfenced: BTreeMap<GroupId, Term>,
     /// The shards whose leaders have answered, whatever they said.
     heard: BTreeSet<GroupId>,
+    /// The version that this node has, and the later ones that shards have named.
+    layout: Timestamp,
+    later_layouts: BTreeMap<GroupId, Timestamp>,
     is_vouched: bool,
 }
 
@@ -91,23 +97,45 @@ impl RollCall {
             Trust::InUse | Trust::Vouched => (Duration::ZERO, None),
             Trust::Broken(halt) => (Duration::ZERO, Some(Finding::Loss(halt))),
         };
-        Self {
+        let mut roll_call = Self {
             nonce: shared.nonce(term),
             waits_until: shared.clock.now + patience,
             is_in_use,
             asking: Every::new(ASK_AGAIN_AFTER),
-            silent: shared.topology.shards().iter().map(|it| (it.id, Tally::TooFew)).collect(),
+            silent: BTreeMap::new(),
+            layout: Timestamp::default(),
+            later_layouts: BTreeMap::new(),
             by_replica: BTreeMap::new(),
             finding,
             unfenced: BTreeMap::new(),
             heard: BTreeSet::new(),
             is_vouched: matches!(trust, Trust::Vouched),
+        };
+        roll_call.handle_topology(&shared.topology);
+        roll_call
+    }
+
+    pub fn handle_topology(&mut self, topology: &Topology) {
+        for shard in topology.shards() {
+            if !topology.is_forming(shard) && !self.heard.contains(&shard.id) {
+                self.silent.entry(shard.id).or_insert(Tally::TooFew);
+            }
+        }
+        self.layout = topology.version();
+        self.later_layouts.retain(|_, named| *named > self.layout);
+    }
+
+    pub fn await_layout(&mut self, shard: GroupId, version: Timestamp) {
+        if version > self.layout {
+            let named = self.later_layouts.entry(shard).or_default();
+            *named = version.max(*named);
         }
     }
 
     pub fn holds_up_service(&self, now: Moment) -> bool {
         self.finding.is_some()
             || self.silent.values().any(|&tally| self.waits_on(tally, now))
+            || !self.later_layouts.is_empty() && self.waits_on(Tally::TooFew, now)
             || !self.unfenced.is_empty() && self.waits_on(Tally::TooFew, now)
     }
 
@@ -129,9 +157,11 @@ impl RollCall {
 
     /// The shards that it waits to hear from.
     pub fn awaited(&self, now: Moment) -> Vec<GroupId> {
+        let ahead = self.later_layouts.keys().filter(|it| !self.silent.contains_key(it));
         let awaited = self
             .silent
             .iter()
+            .chain(ahead.map(|shard| (shard, &Tally::TooFew)))
             .filter(|(_, tally)| self.finding.is_none() && self.waits_on(**tally, now));
         awaited.map(|(&shard, _)| shard).collect()
     }
@@ -154,7 +184,8 @@ impl RollCall {
     pub fn excuse_the_silent(&mut self) -> bool {
         self.has_found_nothing()
             && !self.is_vouched
-            && self.silent.values().any(|&tally| tally == Tally::TooFew)
+            && (self.silent.values().any(|&tally| tally == Tally::TooFew)
+                || !self.later_layouts.is_empty())
             && !std::mem::replace(&mut self.is_in_use, true)
     }
 

@@ -18,9 +18,9 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
-    CommitPlan, Every, Gathered, Message, Moment, ReadFailure, ReadPart, ReadPlan, Readings,
-    Request, RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable, probe,
-    work,
+    CommitPlan, Every, Gathered, Message, MissingStore, Moment, ReadFailure, ReadPart, ReadPlan,
+    Readings, Request, RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, Unavailable,
+    probe, work,
 };
 
 use crate::Shared;
@@ -84,6 +84,8 @@ enum Work {
     /// Waiting for a timestamp to read at, or to hold the client's snapshot against, and to tell
     /// whether that is stale.
     Stamp(ReadPlan),
+    /// Waiting for a timestamp, which will say whether there is a later layout.
+    Confirm(Box<MissingStore>),
     Read {
         plan: ReadPlan,
         /// Those of the plan's parts that have not been answered.
@@ -100,8 +102,10 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         Request::Lookup(txn) | Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _) => {
             Some(topology.decision_group_of(txn.id))
         }
-        Request::Registry | Request::Register { .. } => Some(Topology::CATALOG),
-        Request::Read(_) | Request::Leaders | Request::Admin(..) => None,
+        Request::Registry | Request::Register { .. } | Request::Reshape(_) => {
+            Some(Topology::CATALOG)
+        }
+        Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,
     }
 }
 
@@ -144,6 +148,7 @@ impl Gateway {
                 return self.responses.push((client, Response::Leaders(leaders)));
             }
             Request::Read(plan) => Work::Stamp(plan),
+            Request::MissingStore(missing) => Work::Confirm(missing),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
@@ -184,7 +189,8 @@ impl Gateway {
         let Some(call) = self.calls.get(id.0) else { return };
         let response = match (&call.work, response) {
             (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
-            (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _) => return,
+            (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _)
+            | (Work::Confirm(_), _) => return,
             _ if !shared.topology.is_coordinator(from) => return,
             (Work::Vet(plan), Response::Undecided)
                 if shared.dates.is_from_the_future(plan.key.id) =>
@@ -211,6 +217,13 @@ impl Gateway {
 
     pub fn handle_stamp(&mut self, number: u64, fresh: Timestamp, shared: &mut Shared) {
         let Some(call) = self.calls.get_mut(number) else { return };
+        if let Work::Confirm(missing) = &call.work {
+            let response = match missing.layout >= shared.timestamp_client.layout() {
+                true => Response::Rejected(missing.invalid.clone().into()),
+                false => Response::Unavailable(Unavailable::Stalled),
+            };
+            return self.end(number, response, shared);
+        }
         let Work::Stamp(plan) = &mut call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);
         if call.deadline <= shared.clock.now {
@@ -424,7 +437,7 @@ impl Work {
         let (group, parts) = match self {
             Self::Forward(request) => (group_for(request, topology), &[][..]),
             Self::Vet(plan) => (Some(topology.decision_group_of(plan.key.id)), &[][..]),
-            Self::Stamp(_) => (Some(Topology::CATALOG), &[][..]),
+            Self::Stamp(_) | Self::Confirm(_) => (Some(Topology::CATALOG), &[][..]),
             Self::Read { awaited, .. } => (None, &awaited[..]),
         };
         group.into_iter().chain(parts.iter().map(|part| part.shard))
@@ -438,7 +451,9 @@ impl Work {
             Self::Forward(Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _)) => {
                 (*txn, Kind::Resolve)
             }
-            Self::Forward(_) | Self::Stamp(_) | Self::Read { .. } => return None,
+            Self::Forward(_) | Self::Stamp(_) | Self::Confirm(_) | Self::Read { .. } => {
+                return None;
+            }
         };
         Some((topology.decision_group_of(txn.id), kind))
     }
@@ -454,7 +469,7 @@ impl Work {
             Self::Stamp(plan) | Self::Read { plan, .. } => {
                 plan.parts.iter().map(|part| part.queries.len()).sum()
             }
-            Self::Forward(_) => 0,
+            Self::Forward(_) | Self::Confirm(_) => 0,
         }
     }
 }
@@ -522,7 +537,9 @@ impl Call {
                 let (lookup, timeout) = (Request::Lookup(plan.key), self.deadline - now);
                 shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
-            Work::Stamp(_) => shared.timestamp_client.request(Purpose::Read(number), now),
+            Work::Stamp(_) | Work::Confirm(_) => {
+                shared.timestamp_client.request(Purpose::Read(number), now)
+            }
             &Work::Read { ref awaited, fresh, ref gathered, .. } => {
                 let (snapshot, patience) = (gathered.snapshot(), self.deadline - now);
                 for part in awaited {

@@ -180,6 +180,7 @@ mod tests {
             StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
         let file = ClusterFile {
             id: "test".into(),
+            spares: Vec::new(),
             security: None,
             retention: Default::default(),
             catalog: members("c"),

@@ -65,6 +65,8 @@ pub struct TimestampClient {
     /// The highest valid timestamp seen, and the fences that came with it.
     issued: Timestamp,
     fences: Arc<ByGroup<Term>>,
+    /// As in the [`Stamps`] that it came with.
+    layout: Timestamp,
     /// The replicas that the last batch did without. The next tries without them too.
     unasked: [bool; Membership::MOST],
 }
@@ -124,6 +126,7 @@ impl TimestampClient {
             last_batch: first_batch,
             issued,
             fences,
+            layout: Timestamp::default(),
             unasked,
         }
     }
@@ -174,6 +177,11 @@ impl TimestampClient {
 
     pub fn issued(&self) -> Timestamp {
         self.issued
+    }
+
+    /// No node had a later layout when [`issued`](Self::issued) was asked for.
+    pub fn layout(&self) -> Timestamp {
+        self.layout
     }
 
     /// No later leader of the shard has voted for a commit up to [`issued`](Self::issued).
@@ -238,7 +246,7 @@ impl TimestampClient {
         let agreeing = || credible().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
         let is_confirmed = agreeing().count() >= members.majority();
-        let Some(Stamps { first, fences }) = stamps.filter(|_| is_confirmed) else {
+        let Some(Stamps { first, fences, layout }) = stamps.filter(|_| is_confirmed) else {
             return Vec::new();
         };
         for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
@@ -251,7 +259,7 @@ impl TimestampClient {
             self.spares = first.0 + purposes.len() as u64..last.0 + 1;
         }
         if last >= self.issued {
-            (self.issued, self.fences) = (last, fences);
+            (self.issued, self.fences, self.layout) = (last, fences, layout);
         }
         purposes.into_iter().zip((first.0..).map(Timestamp)).collect()
     }

@@ -11,7 +11,9 @@ impl Layout {
     pub(crate) fn check(&self) -> Result<(), Invalid> {
         self.check_nodes()?;
         let is_numbered = self.nodes.is_sorted_by(|one, next| one.id < next.id)
-            && self.groups.is_sorted_by(|one, next| one.id < next.id);
+            && self.groups.is_sorted_by(|one, next| one.id < next.id)
+            && self.nodes.iter().all(|node| node.id < self.next_node)
+            && self.groups.iter().all(|group| group.id < self.next_group);
         let catalogs = self.groups.iter().filter(|group| group.kind == GroupKind::Catalog);
         if !is_numbered || !catalogs.map(|group| group.id).eq([Topology::CATALOG]) {
             return Err(Invalid::new("layout", "must have rising numbers, and the catalog first"));
@@ -71,6 +73,6 @@ impl Layout {
 }
 
 /// Names end up in paths and certificates.
-fn is_plain(name: &str) -> bool {
+pub(super) fn is_plain(name: &str) -> bool {
     !name.is_empty() && name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-' || b == b'_')
 }

@@ -1,17 +1,20 @@
 //! The layout: which nodes there are, who holds each group's replicas, and which shard has each slot.
 //!
-//! The cluster file gives the first layout. Nodes and groups keep their numbers for good, and no number is
-//! used twice. So the groups of one kind need not be neighbours, and there may be gaps.
+//! The cluster file gives the first layout, and the catalog logs the later ones. Nodes and groups keep their numbers
+//! for good, and no number is used twice. So the groups of one kind need not be neighbours, and there may be gaps.
 //!
 //! A layout is stored and sent as JSON, whose readers skip the fields that they do not know.
 
+mod change;
 mod check;
+mod spares;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore};
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};
 
@@ -27,6 +30,19 @@ pub struct Layout {
     pub stores: Vec<StoreRecord>,
     /// In the order of their numbers.
     pub groups: Vec<Group>,
+    /// The lowest numbers that have never been used.
+    pub next_node: NodeId,
+    pub next_group: GroupId,
+    pub authorities: Vec<Authority>,
+}
+
+/// Whoever issued the certificates of a host that was added.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authority {
+    /// In PEM.
+    pub certificate: String,
+    /// The hash of the root token that added it. New keys for the cluster end the trust in both.
+    pub root_token: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +73,8 @@ pub struct StoreRecord {
     pub name: String,
     #[serde(rename = "type")]
     pub kind: StoreKind,
+    /// Its replicas are being told that their empty disks are new, and it gets no requests yet.
+    pub is_forming: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,12 +115,23 @@ impl NodeRecord {
 }
 
 impl Layout {
-    /// Nodes are numbered in the file's order. The catalog is the first group, then come the decision
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("plain data")
+    }
+
+    pub fn from_json(json: &[u8]) -> Result<Self, Invalid> {
+        serde_json::from_slice(json).map_err(|error| Invalid::new("layout", error.to_string()))
+    }
+
+    /// Nodes are numbered in the file's order, spares last. The catalog is the first group, then come the decision
     /// groups, and then each store's shards.
     pub(crate) fn first(file: &ClusterFile) -> Result<Self, Invalid> {
         let (mut layout, mut numbers) = (Self::default(), BTreeMap::new());
         for entry in &file.nodes {
             numbers.insert(&entry.name, layout.push_node(entry.clone(), Pool::Coordinators)?);
+        }
+        for entry in &file.spares {
+            layout.push_node(entry.clone(), Pool::Spare)?;
         }
         layout.check_nodes()?;
         let holders = |group: &str, names: &Members| {
@@ -120,15 +149,17 @@ impl Layout {
         for entry in &file.stores {
             let shards = entry.shards.iter().enumerate();
             let shards = shards.map(|(shard, it)| holders(&shard_name(&entry.name, shard), it));
-            let record = StoreRecord { name: entry.name.clone(), kind: entry.kind };
+            let record =
+                StoreRecord { name: entry.name.clone(), kind: entry.kind, is_forming: false };
             layout.push_store(record, &shards.collect::<Result<Vec<_>, _>>()?)?;
         }
         Ok(layout)
     }
 
     fn push_node(&mut self, entry: NodeEntry, pool: Pool) -> Result<NodeId, Invalid> {
-        let id = self.nodes.last().map_or(Some(0), |last| last.id.0.checked_add(1));
-        let id = NodeId(id.ok_or_else(|| Invalid::new("node", "lists too many"))?);
+        let id = self.next_node;
+        self.next_node.0 =
+            id.0.checked_add(1).ok_or_else(|| Invalid::new("node", "lists too many"))?;
         let NodeEntry { name, peer, api, zone } = entry;
         self.nodes.push(NodeRecord { id, name, peer, api, zone, pool });
         Ok(id)
@@ -160,10 +191,11 @@ impl Layout {
         let Some(members) = Membership::new(holders).filter(|it| !is_shard || it.len() == 3) else {
             return Err(invalid_group(&name, format!("must have {sizes} members")));
         };
-        let id = GroupId(self.groups.last().map_or(0, |last| last.id.0.saturating_add(1)));
+        let id = self.next_group;
         if id == GroupId::NONE {
             return Err(invalid_group(&name, "is one too many".into()));
         }
+        self.next_group.0 += 1;
         self.groups.push(Group { id, name, kind, members, slots });
         Ok(())
     }

@@ -67,7 +67,10 @@ pub fn needed_by<'a>(
 ) -> impl Iterator<Item = &'a Group> + use<'a> {
     let is_decision = |group: &Group| matches!(group.kind, GroupKind::Decision);
     let is_deciding = is_decision(own);
-    topology.groups().iter().filter(move |other| is_decision(other) != is_deciding)
+    topology
+        .groups()
+        .iter()
+        .filter(move |other| is_decision(other) != is_deciding && !topology.is_forming(other))
 }
 
 fn has_detours(own: &Group, other: &Group) -> bool {
@@ -221,6 +224,7 @@ mod tests {
             decision_groups: vec![names("bca"), names("cab")],
             stores: vec![StoreEntry { name, kind, shards: vec![names("def")] }],
             nodes: names("abcdef").into_iter().map(node).collect(),
+            spares: Vec::new(),
             security: None,
             retention: Default::default(),
         };

@@ -173,9 +173,9 @@ impl Leader {
         waiting.fold(self.batches.progress.place(group), FeedOffset::max)
     }
 
-    pub fn memory_of(&self, group: GroupId) -> ShardMemory {
+    pub fn memory_of(&self, group: GroupId, layout: Timestamp) -> ShardMemory {
         let issued = self.issued.max(self.batches.progress.newest);
-        ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued }
+        ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued, layout }
     }
 
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.

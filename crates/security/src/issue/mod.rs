@@ -1,5 +1,7 @@
 //! Makes a cluster's keys.
 
+pub mod added;
+
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::{collections::BTreeSet, io, io::Write, path, path::Path};
@@ -37,37 +39,27 @@ fn issue_with(
 ) -> Result<Security> {
     let sync = |path: &Path| sync(path).with_context(|| format!("syncing {}", path.display()));
     let write = |path: &Path, text: &str| create(path, text).and_then(|()| sync(path));
-    let (id, nodes) = (&topology.file().id, &topology.file().nodes);
+    let (id, nodes) =
+        (&topology.file().id, Vec::from_iter(topology.nodes().map(|it| topology.node(it))));
     let names: BTreeSet<_> = nodes.iter().map(|node| node.name.to_lowercase()).collect();
     ensure!(names.len() == nodes.len(), "certificates cannot tell names apart by case alone");
     let wanted = topology.nodes().map(|node| params_with_role(topology, node));
     let wanted = wanted.collect::<Result<Vec<_>>>()?;
     let (authority, issuer) = match authority {
         Some(theirs) => {
-            ensure!(!theirs.contains("PRIVATE KEY"), "give the authority without its private key");
-            tls::roots(&theirs)?;
+            tls::check_authority(&theirs)?;
             (theirs, None)
         }
         None => {
-            let mut params = params(&format!("Ledgerline {id}"), Vec::new())?;
-            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-            params.key_usages = vec![KeyCertSign];
-            let issuer = CertifiedIssuer::self_signed(params, new_key()?)?;
+            let issuer = new_authority(&format!("Ledgerline {id}"))?;
             (issuer.pem(), Some(issuer))
         }
     };
 
     DirBuilder::new().mode(0o700).create(&keys.0).with_context(|| format!("{:?}", keys.0))?;
     write(&keys.authority(), &authority)?;
-    for (NodeEntry { name, .. }, mut params) in nodes.iter().zip(wanted) {
-        let (key, path) = (new_key()?, keys.certificate(name));
-        write(&keys.private_key(name), &key.serialize_pem())?;
-        if let Some(issuer) = &issuer {
-            params.use_authority_key_identifier_extension = true;
-            write(&path, &params.signed_by(&key, issuer)?.pem())?;
-        } else {
-            write(&path.with_extension("csr"), &params.serialize_request(&key)?.pem()?)?;
-        }
+    for (NodeEntry { name, .. }, params) in nodes.into_iter().zip(wanted) {
+        write_key(keys, name, params, issuer.as_ref(), write)?;
     }
 
     let (root, metrics) = (Token::generate(), Token::generate());
@@ -84,6 +76,31 @@ fn issue_with(
         metrics_token: metrics.hash(),
         passes: names.map(|name| (name.clone(), root.pass_for(name).hash())).collect(),
     })
+}
+
+fn new_authority(subject: &str) -> Result<CertifiedIssuer<'static, KeyPair>> {
+    let mut params = params(subject, Vec::new())?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyCertSign];
+    Ok(CertifiedIssuer::self_signed(params, new_key()?)?)
+}
+
+/// A new key for the node, and its certificate, or a signing request if there is no issuer.
+fn write_key(
+    keys: &Keys,
+    name: &str,
+    mut params: CertificateParams,
+    issuer: Option<&CertifiedIssuer<KeyPair>>,
+    write: impl Fn(&Path, &str) -> Result<()>,
+) -> Result<()> {
+    let (key, path) = (new_key()?, keys.certificate(name));
+    write(&keys.private_key(name), &key.serialize_pem())?;
+    if let Some(issuer) = issuer {
+        params.use_authority_key_identifier_extension = true;
+        write(&path, &params.signed_by(&key, issuer)?.pem())
+    } else {
+        write(&path.with_extension("csr"), &params.serialize_request(&key)?.pem()?)
+    }
 }
 
 /// Clients that have no cluster file know a coordinator by its name. All coordinators also share a second,

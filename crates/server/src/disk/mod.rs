@@ -36,6 +36,7 @@ pub struct DataDir {
     /// The replicas' directories that have not been used since the machine booted.
     cold: Vec<PathBuf>,
     _keeper: WitnessKeeper,
+    _lock: Option<fs::File>,
 }
 
 impl DataDir {
@@ -52,8 +53,12 @@ impl DataDir {
         let lock = fs::File::open(&path)?;
         outwait_predecessor(io::ErrorKind::WouldBlock, || Ok(lock.try_lock()?))
             .context("another process is using it")?;
-        // Held until the process ends, because a disk thread may be writing until then.
-        std::mem::forget(lock);
+        // Held until the process ends, because a disk thread may be writing until then. A spare has none.
+        let is_spare = topology.groups_of(me).next().is_none();
+        let _lock = is_spare.then(|| lock.try_clone()).transpose()?;
+        if !is_spare {
+            std::mem::forget(lock);
+        }
 
         let is_a_replicas = path.join(directory::IDENTITY).is_file();
         ensure!(!is_a_replicas, "it is the directory of one replica. Give the one above it");
@@ -72,6 +77,8 @@ impl DataDir {
             let Some(owner) = owners.first() else { continue };
             let is_usable = match topology.groups_of(me).find(|group| group.name == name) {
                 Some(own) => is_identified || owners.contains(&topology.describe_replica(own, me)),
+                // It has lost the layout that gave it this shard, and will fetch that again.
+                None if is_spare && *owner == topology.describe_replica_of(&name, me) => true,
                 None => owner.split(' ').next() != Some(&name),
             };
             ensure!(is_usable, "it holds {owner}, so it is another node's");
@@ -102,7 +109,7 @@ impl DataDir {
         let cold = cold.map(|replica| replica.path.clone()).collect();
         let files = OpenFiles::new(most_files);
         let shared = replicas.into_iter().map(|(group, disk)| Ok((group, files.share(disk)?)));
-        Ok(Self { replicas: shared.collect::<Result<_>>()?, cold, _keeper })
+        Ok(Self { replicas: shared.collect::<Result<_>>()?, cold, _keeper, _lock })
     }
 
     /// For when the logs have been read, which would otherwise share the disk with this.

@@ -12,6 +12,7 @@ mod bulk;
 mod connection;
 mod dial;
 mod frame;
+mod growth;
 mod hello;
 mod intake;
 pub mod listen;

@@ -64,6 +64,11 @@ impl Peer {
         }
     }
 
+    /// Its place in the layout, or this node's, has changed.
+    pub fn take_standing_of(&mut self, other: &Self) {
+        (self.neighbour, self.is_outsider) = (other.neighbour, other.is_outsider);
+    }
+
     /// Whether one more line about its comings and goings may be logged, since it could cause any number.
     pub fn may_log(&mut self, now: Moment) -> bool {
         let may = self.logged_until - now < LINES_AT_ONCE * WARNING_INTERVAL;

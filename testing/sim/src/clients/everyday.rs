@@ -16,6 +16,8 @@ pub struct Everyday {
     kinds: Vec<(Kind, u32)>,
     has_payments: bool,
     has_orders: bool,
+    /// Payments were added after the opening, and the bank has yet to be heard of.
+    must_open_again: bool,
     /// How many blocks, keys in each, and accounts there are to fight over.
     blocks: u32,
     keys: u32,
@@ -46,6 +48,7 @@ impl Everyday {
             kinds: dice.swarm(&[Sale, Sale, Counters, Transfers, Guarded, Medley, Medley]),
             has_payments: topology.store_named(PAYMENTS).is_some(),
             has_orders: topology.store_named(ORDERS).is_some(),
+            must_open_again: false,
             blocks: dice.u32(1..=5),
             keys: dice.scale(1, 64) as u32,
             accounts: dice.u32(2..=8),
@@ -58,6 +61,12 @@ impl Everyday {
 }
 
 impl Workload for Everyday {
+    fn follow(&mut self, topology: &Topology) {
+        let is_open = |name| topology.store_named(name).is_some_and(|store| !store.is_forming);
+        self.must_open_again |= is_open(PAYMENTS) && !self.has_payments;
+        (self.has_payments, self.has_orders) = (is_open(PAYMENTS), is_open(ORDERS));
+    }
+
     /// Opens and funds most accounts. The rest are opened later, or never.
     fn opening(&mut self) -> Vec<Vec<Op>> {
         let mut opening = vec![ops::add("block-0", COUNTER, 5, None, None)];
@@ -76,6 +85,9 @@ impl Workload for Everyday {
     }
 
     fn transaction(&mut self) -> Vec<Op> {
+        if self.must_open_again && self.dice.percent(10) {
+            return self.opening().concat();
+        }
         let count = self.dice.scale(1, 4);
         match self.dice.pick_weighted(&self.kinds) {
             Kind::Sale if !self.refunds.is_empty() && self.dice.percent(40) => {
@@ -105,6 +117,7 @@ impl Workload for Everyday {
     }
 
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
+        self.must_open_again = self.must_open_again && !committed.contains(&ops::open(BANK, true));
         self.versions.push(timestamp);
         let refund = Vec::from_iter(committed.iter().filter_map(reverse));
         if refund.iter().any(|op| op.store == SEATS) {

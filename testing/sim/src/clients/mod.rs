@@ -30,6 +30,8 @@ pub trait Workload {
     fn transaction(&mut self) -> Vec<Op>;
     fn reads(&mut self) -> Vec<Read>;
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]);
+    /// It may use the stores that have been opened since it began.
+    fn follow(&mut self, _: &Topology) {}
 }
 
 pub struct Clients {
@@ -141,6 +143,7 @@ impl Clients {
     }
 
     fn arrive(&mut self, sim: &mut Sim) {
+        self.workload.follow(&sim.setup.topology);
         match self.dice.pick_weighted(&self.habits) {
             Habit::Commit => self.commit(sim, None),
             Habit::Interactive => self.read_in_session(sim, None, Vec::new()),

@@ -27,7 +27,8 @@ impl Cluster {
         host.life += 1;
         let uptime_us = self.dice.pick(&[0, 1 << 40]);
         host.clocks.offset_us = uptime_us - self.now.as_micros() as i64;
-        let (topology, tuning) = (self.topology.clone(), self.tuning.clone());
+        let topology = host.layout.clone().unwrap_or_else(|| self.layouts.first_of(node));
+        let tuning = self.tuning.clone();
         let (seed, clock) = (self.dice.u64(..), host.clocks.read(self.now));
         let id = host.id_page.generation_id();
         let watch = HypervisorWatch::start(host.id_page.clone());
@@ -77,6 +78,7 @@ impl Cluster {
     pub fn cut_power(&mut self, node: NodeId) {
         self.crash(node);
         trace!(self.now, "{node} has lost power");
+        self.perhaps_lose_layouts(node);
         let host = &mut self.hosts[usize::from(node.0)];
         for group in self.topology.groups_of(node) {
             host.drive.state().directory(group.id).lose_power(&mut self.dice);
@@ -107,6 +109,7 @@ impl Cluster {
     /// Puts other files in the place of a replica's own, and returns those. The node must be down.
     pub fn swap_files(&mut self, node: NodeId, group: GroupId, files: Directory) -> Directory {
         trace!(self.now, "{node} gets other files for group {group}");
+        self.perhaps_lose_layouts(node);
         self.harmed_groups.insert(group);
         let host = self.host(node);
         assert!(!host.is_up());

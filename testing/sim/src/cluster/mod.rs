@@ -11,6 +11,7 @@ mod hypervisor;
 mod idleness;
 mod inbox;
 mod inspect;
+mod layouts;
 pub mod network;
 pub mod page_cache;
 pub mod platter;
@@ -34,6 +35,7 @@ use self::network::{Link, Network};
 use crate::{Agenda, Dice, Pace, Setup, Story, Time, growth, trace, us};
 
 pub struct Cluster {
+    /// The latest that any node has had.
     pub topology: Arc<Topology>,
     pub tuning: Tuning,
     pub network: Network,
@@ -65,6 +67,7 @@ pub struct Cluster {
     inspector: inspect::Inspector,
     idleness: idleness::Idleness,
     resumptions: resumption::Resumptions,
+    layouts: layouts::Layouts,
     output: Output,
     fingerprint: u64,
 }
@@ -120,6 +123,7 @@ impl Cluster {
             inspector: inspect::Inspector::default(),
             idleness: idleness::Idleness::default(),
             resumptions: resumption::Resumptions::default(),
+            layouts: layouts::Layouts::new(&topology),
             output: Output::default(),
             fingerprint: 0,
             topology,
@@ -296,6 +300,7 @@ impl Cluster {
     }
 
     fn carry_out(&mut self, node: NodeId, output: &mut Output, done_at: Time) {
+        output.topology.iter().for_each(|new| self.follow_layout(node, new.topology.clone()));
         if output.wants_new_connections {
             self.ask_for_receipts(node);
         }
@@ -318,6 +323,9 @@ impl Cluster {
             let process = self.process(node).expect("it has just turned");
             process.lanes.entry((group, lane)).or_default().jobs.push_back(job);
             self.move_lane(node, group, lane);
+        }
+        if output.topology.take().is_some_and(|new| new.needs_new_node) {
+            self.open_again(node);
         }
     }
 

@@ -95,6 +95,15 @@ impl Network {
         }
     }
 
+    pub(super) fn add_node(&mut self) {
+        let longer = |row: &[LinkState]| [row, &[LinkState::default()]].concat();
+        self.links = self.links.chunks(self.nodes).flat_map(longer).collect();
+        self.nodes += 1;
+        self.links.resize(self.nodes * self.nodes, LinkState::default());
+        self.distances.push(self.latency);
+        self.limps.push(Limp::default());
+    }
+
     /// From now on, messages between this node and any other take that long on average, or longer.
     pub fn move_away(&mut self, node: NodeId, distance: Duration) {
         self.distances[usize::from(node.0)] = distance.max(self.latency);

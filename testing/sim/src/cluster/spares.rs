@@ -64,7 +64,7 @@ impl Cluster {
 
     /// Starts another machine in the node's place: on empty disks, or on copies of the original's.
     pub fn replace(&mut self, node: NodeId, is_empty: bool) -> Option<Original> {
-        let replicas = self.status(node)?.replicas;
+        let replicas = self.all_replicas(node)?;
         if !replicas.iter().all(|replica| self.can_lose(node, replica.group))
             || !self.host(node).is_up()
         {

@@ -175,7 +175,7 @@ fn awaiting_a_vouch(cluster: &mut Cluster, group: &Group) -> Vec<NodeId> {
     if cluster.harmed_groups.contains(&group.id) { rebooted } else { Vec::new() }
 }
 
-fn vouch_if_in_doubt(cluster: &mut Cluster, group: &Group) {
+pub(crate) fn vouch_if_in_doubt(cluster: &mut Cluster, group: &Group) {
     let nodes = awaiting_a_vouch(cluster, group);
     // A group that serves needs no operator.
     if nodes.is_empty() || cluster.leader(group.id).is_some() {

@@ -248,6 +248,7 @@ fn topology() -> Arc<Topology> {
     let node = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
     let file = ClusterFile {
         id: "steps".into(),
+        spares: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: three("c"),

@@ -296,6 +296,7 @@ fn topology(kind: StoreKind) -> Arc<Topology> {
     let shards = vec![three("s").into()];
     let file = ClusterFile {
         id: "steps".into(),
+        spares: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: three("c").into(),

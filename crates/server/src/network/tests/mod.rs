@@ -34,6 +34,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
     };
     let file = ClusterFile {
         id: "test".into(),
+        spares: Vec::new(),
         security: None,
         retention: Retention::default(),
         catalog: names.clone().into(),

@@ -1,0 +1,67 @@
+//! The layout, and the changes that operators make to it.
+
+use axum::Json;
+use futures_util::future::join_all;
+use ledgerline_model::layout::{Change, Layout, NewHost};
+use ledgerline_model::{Invalid, limits};
+use ledgerline_protocol::Request;
+use ledgerline_security::tls;
+
+use super::Problem;
+use super::decode::{self, Body};
+use super::operate::{Done, done};
+use crate::Api;
+
+/// Every node keeps each authority, and one certificate takes a tenth of this.
+const AUTHORITY_BYTES: usize = 8 << 10;
+
+/// The layout
+///
+/// The nodes, stores and groups, as this coordinator last heard of them. It needs no leader to answer.
+#[utoipa::path(get, path = "/v1/layout", responses(
+    (status = 200, description = "`version`, `nodes`, `stores` and `groups`.", body = Object),
+))]
+pub async fn layout(api: Api) -> Json<Layout> {
+    Json(api.topology().layout().clone())
+}
+
+/// Add a store
+///
+/// It is placed on the spares that answer, and takes requests once the layout no longer says `is_forming`.
+/// To repeat the request changes nothing.
+#[utoipa::path(post, path = "/v1/layout/stores",
+    request_body(content = Object, example = json!({"name": "gifts", "type": "kv", "shards": 2})),
+    responses((status = 200, description = "The layout has it.", body = Done)),
+)]
+pub async fn add_store(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+    let store = decode::object(&body.0)?;
+    drop(body);
+    let statuses = join_all(api.topology().spares().map(|spare| api.status_of(spare))).await;
+    let answering = statuses.into_iter().flatten().map(|status| status.node);
+    reshape(&api, Change::AddStore(store, answering.collect())).await
+}
+
+/// Add a host's spares
+///
+/// `ledgerline host add` makes their keys, and calls this with the root token. To repeat the request changes nothing.
+#[utoipa::path(post, path = "/v1/layout/hosts",
+    request_body(content = Object,
+        example = json!({"spares": [{"name": "spare-0", "peer": "d:7400", "api": "d:7401"}]})),
+    responses((status = 200, description = "The layout has them.", body = Done)),
+)]
+pub async fn add_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+    let host: NewHost = decode::object(&body.0)?;
+    drop(body);
+    if let Some(authority) = &host.authority
+        && (authority.len() > AUTHORITY_BYTES || tls::check_authority(authority).is_err())
+    {
+        return Err(
+            Invalid::new("authority", "must be a certificate in PEM, without its key").into()
+        );
+    }
+    reshape(&api, Change::AddHost(host)).await
+}
+
+async fn reshape(api: &Api, change: Change) -> Result<Json<Done>, Problem> {
+    done(api.node.call(Request::Reshape(change.into()), limits::TIMEOUT_DEFAULT).await)
+}

@@ -1,0 +1,162 @@
+//! Hosts and stores are added to a cluster that is selling.
+
+use std::process::{Child, Command, Stdio};
+use std::{fs, path::PathBuf};
+
+use ledgerline_client::{Client, Error, Kv};
+use ledgerline_local::{LocalCluster, Shape};
+use ledgerline_model::cluster::ClusterFile;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::sales::Load;
+
+/// The nodes of an added host. They end when their standard input does.
+struct Added(Vec<Child>);
+
+impl Added {
+    fn start(cluster: &Cluster, names: &[&str]) -> Self {
+        let start = |name: &&str| {
+            let mut node = Command::new(BINARY);
+            node.args(["node", "--exit-with-stdin", "--name", name, "--cluster"]);
+            node.arg(cluster.cluster_file()).arg("--data-dir").arg(data_dir(cluster, name));
+            node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+        };
+        Self(names.iter().map(start).collect())
+    }
+}
+
+impl Drop for Added {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|node| drop(node.wait()));
+    }
+}
+
+fn data_dir(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.dir().join("data").join(name)
+}
+
+fn status(cluster: &Cluster) -> Value {
+    serde_json::from_str(&cluster.run(&["status", "--json"]).unwrap()).unwrap()
+}
+
+/// A loopback address that no other test has.
+fn new_host() -> String {
+    format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255))
+}
+
+async fn until_all_answer(cluster: &Cluster) {
+    let is_up = |node: &Value| node["status"]["ready"] == true;
+    until("every node", async || status(cluster)["nodes"].as_array().unwrap().iter().all(is_up))
+        .await;
+}
+
+/// In every shard of `gifts`, together with a seat.
+async fn give_gifts(cluster: &Cluster, value: &str) {
+    let gifts = (0..20).map(|it| Kv::new("gifts").put(it.to_string(), "gift", value).into());
+    cluster.commit(gifts.chain([seats().put("gifts", "seat", value).into()]).collect()).await;
+}
+
+async fn assert_gifts(cluster: &Cluster, value: &str) {
+    let reads = (0..20).map(|it| Kv::new("gifts").get(it.to_string(), "gift"));
+    let gifts = cluster.client.read(reads.collect()).await.unwrap().results;
+    assert_eq!(Vec::from_iter(gifts.iter().map(text)), [Some(value); 20]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secure_cluster_gets_a_host_and_a_store_while_it_sells() {
+    let cluster = Cluster::launch(Shape::Small, |it| it.with_spares(3)?.secure()).await;
+    let old_file = cluster.dir().join("old.toml");
+    fs::copy(cluster.cluster_file(), &old_file).unwrap();
+    let (load, host) = (Load::start(&cluster).await, new_host());
+    load.sell(50).await;
+
+    let told = cluster.run(&["host", "add", &host]).unwrap();
+    assert!(told.contains("spare-3 spare-4 spare-5\n"), "{told}");
+    assert_eq!(cluster.run(&["host", "add", &host]).unwrap(), told);
+    let added = Added::start(&cluster, &["spare-3", "spare-4", "spare-5"]);
+    until("the spares to join", async || cluster.run(&["store", "add", "gifts:kv:2"]).is_ok())
+        .await;
+    let layout = status(&cluster)["layout"].clone();
+    let has_host = |it: &Value| it["name"] == *host && it["nodes"] == 3 && it["spares"] == 0;
+    assert!(layout["hosts"].as_array().unwrap().iter().any(has_host), "{layout}");
+    assert!(cluster.run(&["store", "add", "gifts:kv:2"]).unwrap().ends_with("serves.\n"));
+    assert_eq!(status(&cluster)["layout"]["version"], layout["version"]);
+    give_gifts(&cluster, "first").await;
+    load.sell(50).await;
+    load.finish(&cluster).await;
+
+    // The first hosts have never been given the new file, and some nodes lose the layout that they kept.
+    drop(added);
+    cluster.kill_all();
+    fs::remove_file(data_dir(&cluster, "spare-0").join("layout")).unwrap();
+    fs::write(data_dir(&cluster, "spare-3").join("layout"), "damaged\n{}").unwrap();
+    cluster.topology().nodes().for_each(|it| cluster.start_node_with(it, &old_file, &[]).unwrap());
+    let _added = Added::start(&cluster, &["spare-3", "spare-4", "spare-5"]);
+    assert_gifts(&cluster, "first").await;
+    until_all_answer(&cluster).await;
+    give_gifts(&cluster, "second").await;
+    assert!(cluster.run(&["read", "gifts", "7", "gift"]).unwrap().contains("second"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_cannot_be_made_changes_nothing() {
+    let cluster = Cluster::launch(Shape::Small, |it| it.with_spares(3)).await;
+    let file = fs::read(cluster.cluster_file()).unwrap();
+    let spare = cluster.topology().node_named("spare-2").unwrap();
+    let nodes: Vec<Value> =
+        serde_json::from_slice(&fs::read(cluster.dir().join("nodes.json")).unwrap()).unwrap();
+    assert_eq!(nodes.iter().filter(|node| node["role"] == "spare").count(), 3);
+    cluster.kill(spare);
+    for (words, why) in [
+        ("store add gifts:kv:1", "answer do not allow that"),
+        ("store add seats:ledger:1", "there is a store seats:kv:1 already"),
+        ("store add a/b:kv:1", "letters, digits"),
+        ("host add 127.0.0.2 --spares 0", "must be from 1 to 256"),
+        ("host add 127.0.0.2 --base-port 65534", "too few ports"),
+    ] {
+        let complaint = cluster.run(&Vec::from_iter(words.split(' '))).unwrap_err().to_string();
+        assert!(complaint.contains(why), "{words}: {complaint}");
+    }
+    assert_eq!(status(&cluster)["layout"]["version"], json!("0000000000000000"));
+    assert_eq!(fs::read(cluster.cluster_file()).unwrap(), file);
+    let gift = cluster.client.read(vec![Kv::new("gifts").get("a", "b")]).await;
+    assert!(matches!(gift, Err(Error::Rejected(_))), "{gift:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_are_still_moved_by_editing_the_cluster_file() {
+    let cluster = Cluster::launch(Shape::Small, |it| it.with_spares(3)).await;
+    until("the spares to join", async || cluster.run(&["store", "add", "gifts:kv:1"]).is_ok())
+        .await;
+    give_gifts(&cluster, "first").await;
+    let spare = cluster.topology().node_named("spare-0").unwrap();
+    cluster.kill_all();
+    fs::write(cluster.cluster_file(), cluster.file_with_moved(spare).unwrap().to_toml()).unwrap();
+    cluster.start_all().unwrap();
+    assert_gifts(&cluster, "first").await;
+    until_all_answer(&cluster).await;
+    assert!(!cluster.is_ready(spare), "it listens where the layout says");
+}
+
+/// The first release's Rust client refuses a file with any field that it lacked.
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_get_zones_and_spares_only_through_the_layout() {
+    let with_zones = |cluster: LocalCluster| {
+        let cluster = cluster.with_spares(1)?;
+        let mut file: ClusterFile = cluster.topology().file().clone();
+        file.nodes.iter_mut().for_each(|node| node.zone = Some("east".into()));
+        fs::write(cluster.cluster_file(), file.to_toml())?;
+        Ok(cluster)
+    };
+    let cluster = Cluster::launch(Shape::Small, with_zones).await;
+    let first = cluster.topology().coordinators()[0];
+    let channel =
+        tonic::transport::Endpoint::from_shared(cluster.url(first)).unwrap().connect_lazy();
+    let mut grpc = ledgerline_proto::pb::ledgerline_client::LedgerlineClient::new(channel);
+    let served = grpc.describe(ledgerline_proto::pb::Empty {}).await.unwrap().into_inner().file;
+    assert!(!served.contains("zone") && !served.contains("spare"), "{served}");
+    let client = Client::connect(&[cluster.url(first)]).await.unwrap();
+    assert_eq!(client.topology().node(first).zone.as_deref(), Some("east"));
+    assert_eq!(client.topology().spares().count(), 1);
+}

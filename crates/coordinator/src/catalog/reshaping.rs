@@ -1,0 +1,88 @@
+//! How the catalog's leader gets from one layout to the next.
+//!
+//! Each entry holds a whole layout, and the next is made only once this node has taken up the last. A change
+//! stays in the queue until it would change nothing more, and is answered then.
+//!
+//! A new store is *forming* until each of its shards has logged a fence here, which only an elected leader
+//! does. Meanwhile this leader bootstraps them. So the store opens whatever becomes of the operator who asked for it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_model::layout::{Change, Layout};
+use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp, Topology};
+use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response, Unavailable};
+
+use crate::{Caller, Shared};
+
+const QUEUED_CHANGES: usize = 16;
+const BOOTSTRAP_PERIOD: Duration = Duration::from_millis(100);
+
+pub struct Reshaping {
+    changes: VecDeque<(Caller, Change)>,
+    forming: Every,
+}
+
+impl Default for Reshaping {
+    fn default() -> Self {
+        Self { changes: VecDeque::new(), forming: Every::new(BOOTSTRAP_PERIOD) }
+    }
+}
+
+impl Reshaping {
+    /// A replica does not go by its own layout, which may be an old one: it would take a lost disk for a new one.
+    pub fn bootstrap(&mut self, fences: &ByGroup<Term>, shared: &mut Shared) {
+        if !self.forming.is_due(shared.clock.now) {
+            return;
+        }
+        let Shared { topology, out, .. } = shared;
+        let is_unformed = |it: &&Group| topology.is_forming(it) && fences[it.id] == Term::default();
+        for shard in topology.shards().iter().filter(is_unformed) {
+            // No call of the gateway has this number, so the answers are dropped.
+            let order = |node| Request::Admin(node, Admin::Bootstrap(shard.id));
+            out.extend(
+                shard
+                    .members
+                    .map(|it| (it, Message::Request(RequestId(0), order(it), BOOTSTRAP_PERIOD))),
+            );
+        }
+    }
+
+    pub fn push(&mut self, caller: Caller, change: Change, shared: &mut Shared) {
+        if self.changes.iter().any(|(queued, _)| *queued == caller) {
+            return;
+        }
+        if self.changes.len() < QUEUED_CHANGES {
+            self.changes.push_back((caller, change));
+        } else {
+            shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
+        }
+    }
+
+    /// The layout to follow this node's, which must be the log's. It has yet to be given its version.
+    pub fn next(&mut self, fences: &ByGroup<Term>, shared: &mut Shared) -> Option<Layout> {
+        let Some(&(caller, ref change)) = self.changes.front() else {
+            return with_a_store_opened(&shared.topology, fences);
+        };
+        // A fence outlives the layout of its shard if all coordinators lose that.
+        let unused = GroupId(fences.values().len() as u16);
+        // Cluster files may differ in their spares, so the first layout is not known to be everybody's.
+        let is_logged = shared.topology.version() > Timestamp::default();
+        let response = match change.apply(&shared.topology, unused) {
+            Ok(layout) if is_logged && layout == *shared.topology.layout() => Response::Done,
+            Ok(layout) => return Some(layout),
+            Err(invalid) => Response::Rejected(invalid.into()),
+        };
+        self.changes.pop_front();
+        shared.respond(caller, response);
+        None
+    }
+}
+
+fn with_a_store_opened(topology: &Topology, fences: &ByGroup<Term>) -> Option<Layout> {
+    let has_formed = |&shard: &GroupId| fences[shard] > Term::default();
+    let mut stores = topology.stores().iter();
+    let store = stores.position(|it| it.is_forming && it.shards.iter().all(has_formed))?;
+    let mut layout = topology.layout().clone();
+    layout.stores[store].is_forming = false;
+    Some(layout)
+}

@@ -1,0 +1,132 @@
+//! What a change does to a layout, and which changes are refused.
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::cluster::{ClusterFile, NodeEntry};
+use ledgerline_model::layout::{Change, Layout, NewHost, NewStore};
+use ledgerline_model::{GroupId, Invalid, StoreKind, Topology};
+
+/// `home` is `HOST` or `HOST@ZONE`.
+fn node(number: usize, home: &str) -> NodeEntry {
+    let (host, zone) =
+        home.split_once('@').map_or((home, None), |(host, zone)| (host, Some(zone.into())));
+    let [peer, api] = [1, 2].map(|port| format!("{host}:{}", 2 * number + port));
+    NodeEntry { name: format!("n{number}"), peer, api, zone }
+}
+
+/// The first three homes are the coordinators', and the rest have a spare each.
+fn cluster(homes: &str) -> Topology {
+    let mut nodes =
+        Vec::from_iter(homes.split(' ').enumerate().map(|(number, it)| node(number, it)));
+    let (spares, catalog) = (nodes.split_off(3), Vec::from(["n0", "n1", "n2"].map(String::from)));
+    let (decision_groups, (id, retention, stores, security)) =
+        (vec![catalog.clone()], Default::default());
+    Topology::new(ClusterFile {
+        id,
+        retention,
+        catalog,
+        decision_groups,
+        stores,
+        nodes,
+        spares,
+        security,
+    })
+    .unwrap()
+}
+
+fn change(topology: &Topology, change: Change, unused: u16) -> Result<Topology, Invalid> {
+    let layout = change.apply(topology, GroupId(unused))?;
+    let later = topology.with_layout(Layout::from_json(layout.to_json().as_bytes())?)?;
+    assert_eq!(change.apply(&later, GroupId(unused)), Ok(layout), "a repeat changes something");
+    assert!(later.extends(topology) && later.fingerprint() == topology.fingerprint());
+    Ok(later)
+}
+
+fn add_store(
+    topology: &Topology,
+    name: &str,
+    shards: usize,
+    unused: u16,
+) -> Result<Topology, Invalid> {
+    let store = NewStore { name: name.into(), kind: StoreKind::Kv, shards };
+    change(topology, Change::AddStore(store, topology.nodes().collect()), unused)
+}
+
+#[test]
+fn a_store_is_placed_exactly_when_its_replicas_can_be_kept_apart() {
+    let mut dice = fastrand::Rng::with_seed(1);
+    for _ in 0..500 {
+        let (zones, shards) = (dice.usize(..5), dice.usize(1..5));
+        let home = |host: usize| {
+            if zones == 0 { format!("h{host}") } else { format!("h{host}@z{}", host % zones) }
+        };
+        let hosts = Vec::from_iter((0..dice.usize(3..16)).map(|_| dice.usize(..6)));
+        let topology = cluster(&Vec::from_iter((0..3).chain(hosts.clone()).map(home)).join(" "));
+        let domains = if zones >= 3 { zones } else { 6 };
+        let usable =
+            |domain| hosts.iter().filter(|&host| host % domains == domain).count().min(shards);
+        let later = add_store(&topology, "gifts", shards, 0);
+        assert_eq!(
+            later.is_ok(),
+            (0..domains).map(usable).sum::<usize>() >= 3 * shards,
+            "{hosts:?}"
+        );
+        let Ok(later) = later else { continue };
+        for shard in later.shards() {
+            let entries = shard.members.map(|it| later.node(it));
+            assert_eq!(BTreeSet::from_iter(entries.iter().map(|it| it.host())).len(), 3);
+            assert!(zones < 3 || BTreeSet::from_iter(entries.iter().map(|it| &it.zone)).len() == 3);
+        }
+    }
+}
+
+#[test]
+fn of_two_zones_the_catalogs_gets_the_majority() {
+    let later = add_store(&cluster("a@w b@w c@e a@w b@w c@e d@e e@e"), "gifts", 1, 0).unwrap();
+    let zones = later.shards()[0].members.map(|it| later.node(it).zone.clone().unwrap());
+    assert_eq!(zones, ["e", "w", "w"]);
+}
+
+#[test]
+fn numbers_that_were_once_in_use_are_skipped() {
+    let later = add_store(&cluster("a b c a b c"), "gifts", 1, 9).unwrap();
+    assert_eq!(later.store_named("gifts").unwrap().shard_of("any"), GroupId(9));
+    assert_eq!((later.find_group(GroupId(2)), &*later.group(GroupId(9)).name), (None, "gifts-0"));
+}
+
+#[test]
+fn a_change_that_would_clash_is_refused() {
+    let topology = cluster("a@x b@y c@z a@x b@y c@z");
+    assert!(add_store(&topology, "decision", 1, 0).is_err());
+    let add = |spare| {
+        change(&topology, Change::AddHost(NewHost { spares: vec![spare], authority: None }), 0)
+    };
+    for (spare, field) in [
+        (node(0, "d@x"), "spares[0].name"),
+        (node(6, "d"), "spares[0].zone"),
+        (node(6, "a@y"), "spares[0].zone"),
+        (node(6, "d d@x"), "node[6].peer"),
+        (NodeEntry { name: "new".into(), ..node(0, "a@x") }, "node[6].peer"),
+    ] {
+        assert_eq!(add(spare).unwrap_err().field, field);
+    }
+    assert_eq!(add(node(6, "d@x")).unwrap().spares().count(), 4);
+}
+
+#[test]
+fn new_keys_end_the_trust_in_an_added_authority() {
+    let secured = |root: &str| {
+        let keys = format!(
+            "[security]\nauthority = '{root}'\nroot_token = '{root}'\nmetrics_token = ''\npasses = {{}}"
+        );
+        Topology::new(ClusterFile::parse(&(cluster("a b c").file().to_toml() + &keys)).unwrap())
+            .unwrap()
+    };
+    let host = NewHost { spares: vec![node(3, "d")], authority: Some("added".into()) };
+    let later = change(&secured("first"), Change::AddHost(host), 0).unwrap();
+    assert_eq!(later.authority().unwrap(), "first\nadded");
+    assert_eq!(
+        secured("second").with_layout(later.layout().clone()).unwrap().authority().unwrap(),
+        "second"
+    );
+}

@@ -1,0 +1,104 @@
+//! How a layout gets from the catalog's log to every node.
+//!
+//! The catalog's replicas take it from their logs. Coordinators take turns at telling each node which version
+//! they have, and a node that is behind fetches it from the one that told it. That needs no leader and no
+//! majority. Nobody takes a layout from a store node. A cluster that has never changed sends nothing.
+
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_model::layout::Layout;
+use ledgerline_model::{NodeId, Timestamp, Topology};
+use ledgerline_protocol::{AboutLayout, EncodedLayout, Every, Message, Moment, Outbox};
+
+/// Each node is told this often, by one coordinator.
+const ROUND: Duration = Duration::from_millis(250);
+/// All coordinators announce a new version at once, and one copy is enough.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// A later layout, for the driver to keep on the node's disk, and to pass to the network and the API.
+pub struct NewTopology {
+    pub topology: Arc<Topology>,
+    /// The node cannot take it up while it runs. The driver is to open another [`Node`](crate::Node) with it.
+    pub needs_new_node: bool,
+}
+
+pub struct LayoutNews {
+    me: NodeId,
+    rounds: Every,
+    round: usize,
+    /// The latest version that this node has told everybody of.
+    announced: Timestamp,
+    /// The version that it last asked for, and when.
+    asked: Option<(Timestamp, Moment)>,
+    /// Its own, so that nobody can keep it busy encoding that.
+    encoded: EncodedLayout,
+    later: Option<Arc<Topology>>,
+}
+
+impl LayoutNews {
+    pub fn new(me: NodeId) -> Self {
+        let (round, announced, asked, encoded, later) = Default::default();
+        Self { me, rounds: Every::new(ROUND), round, announced, asked, encoded, later }
+    }
+
+    /// Returns the answer.
+    pub fn handle(
+        &mut self,
+        from: NodeId,
+        message: AboutLayout,
+        topology: &Topology,
+        now: Moment,
+    ) -> Option<AboutLayout> {
+        let own = topology.version();
+        match message {
+            AboutLayout::WantAfter(theirs) if theirs < own && topology.is_coordinator(self.me) => {
+                if self.encoded.version != own {
+                    self.encoded = topology.layout().into();
+                }
+                return Some(AboutLayout::Here(self.encoded.clone()));
+            }
+            _ if !topology.is_coordinator(from) => {}
+            AboutLayout::Have(theirs)
+                if theirs > own
+                    && self
+                        .asked
+                        .is_none_or(|(it, at)| it < theirs || now - at >= ASK_AGAIN_AFTER) =>
+            {
+                self.asked = Some((theirs, now));
+                return Some(AboutLayout::WantAfter(own));
+            }
+            AboutLayout::Here(layout) => self.offer(&layout, topology),
+            AboutLayout::Have(_) | AboutLayout::WantAfter(_) => {}
+        }
+        None
+    }
+
+    /// The layout must be one that the catalog has replicated.
+    pub fn offer(&mut self, layout: &EncodedLayout, topology: &Topology) {
+        if layout.version > self.later.as_deref().unwrap_or(topology).version() {
+            match Layout::from_json(&layout.json).and_then(|it| topology.with_layout(it)) {
+                Ok(later) => self.later = Some(later.into()),
+                Err(error) => tracing::error!(%error, "ignoring a layout that is not valid"),
+            }
+        }
+    }
+
+    pub fn take_later(&mut self) -> Option<Arc<Topology>> {
+        self.later.take()
+    }
+
+    pub fn tell(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+        let version = topology.version();
+        let is_news = std::mem::replace(&mut self.announced, version) < version;
+        if version == Timestamp::default() || !(is_news || self.rounds.is_due(now)) {
+            return;
+        }
+        let Ok(own_turn) = topology.coordinators().binary_search(&self.me) else { return };
+        self.round += 1;
+        let turn_for =
+            |node: NodeId| (usize::from(node.0) + self.round) % topology.coordinators().len();
+        let told =
+            topology.nodes().filter(|&it| it != self.me && (is_news || turn_for(it) == own_turn));
+        out.extend(told.map(|node| (node, Message::Layout(AboutLayout::Have(version)))));
+    }
+}

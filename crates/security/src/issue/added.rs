@@ -1,0 +1,48 @@
+//! Makes keys for nodes that join a cluster later.
+//!
+//! The cluster's authority can sign no more, because its key was never written down. So they get an authority
+//! of their own, which the layout then has every node trust.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use ledgerline_model::cluster::NodeEntry;
+
+use super::{create, new_authority, node_params, write_key};
+use crate::Keys;
+
+/// Who signs the new nodes' certificates.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Signer {
+    NewAuthority,
+    /// The operator's own authority, which gets a signing request for each.
+    Operator,
+}
+
+/// Adds their files to `keys`, durably. A new authority's certificate goes beside each node's.
+pub fn issue_for_added(
+    cluster_id: &str,
+    nodes: &[NodeEntry],
+    keys: &Keys,
+    signer: Signer,
+) -> Result<()> {
+    let sync = |path: &Path| {
+        File::open(path)
+            .and_then(|it| it.sync_all())
+            .with_context(|| format!("syncing {}", path.display()))
+    };
+    let write = |path: &Path, text: &str| create(path, text).and_then(|()| sync(path));
+    // Some clients try only the first authority of each name.
+    let subject = format!("Ledgerline {cluster_id} {}", nodes.first().context("no nodes")?.name);
+    let issuer = (signer == Signer::NewAuthority).then(|| new_authority(&subject)).transpose()?;
+    DirBuilder::new().mode(0o700).recursive(true).create(&keys.0)?;
+    for node in nodes {
+        write_key(keys, &node.name, node_params(cluster_id, node)?, issuer.as_ref(), write)?;
+        if let Some(issuer) = &issuer {
+            write(&keys.authority_of(&node.name), &issuer.pem())?;
+        }
+    }
+    sync(&keys.0)
+}

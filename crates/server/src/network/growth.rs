@@ -1,0 +1,27 @@
+//! Following the layout: new peers, spares that have become colleagues, and new authorities.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use ledgerline_model::Topology;
+
+use super::{Network, new_peer};
+
+impl<M> Network<M> {
+    /// The later topology must [extend](Topology::extends) the present one. Connections stay open.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) -> Result<()> {
+        for node in topology.nodes() {
+            let peer = new_peer(&topology, self.me, node);
+            if self.topology.has_node(node) {
+                self.peers[node].take_standing_of(&peer);
+            } else {
+                self.peers[node] = peer;
+            }
+        }
+        if let Some((tls, authority)) = self.tls.as_mut().zip(topology.authority()) {
+            tls.trust(&authority)?;
+        }
+        (self.topology, self.timers_due) = (topology, self.now);
+        Ok(())
+    }
+}

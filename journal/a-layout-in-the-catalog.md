@@ -1,0 +1,70 @@
+# A layout in the catalog
+
+## The problem
+
+The topology was [the cluster file, and fixed](a-fixed-topology.md). No host or store could be added, so a cluster had to be sized for its largest sale for ever.
+Moving replicas off a dead machine and splitting shards both need a topology that can change, so this comes first.
+
+A search of the code showed how deep the assumption went. A group's number was its position in a list in which each kind was contiguous. Some twenty vectors
+were sized at the start by the number of groups or nodes, and three of them are on disk. A partition's shard was computed from the number of shards.
+Every directory's identity has a fingerprint of the whole file.
+
+## Permanent numbers
+
+| option | verdict |
+|---|---|
+| Maps by number | A search on every vote, and another encoding on disk. Not built. |
+| Resize every vector when the topology changes | A follower can apply a commit for a shard that its node has yet to hear of, so this would panic. Not built. |
+| A vector in which every number has a value, and which grows when it is written | Chosen: `ByGroup` and `ByNode`. The bounds check that used to panic now gives the default. The encoding is a vector's. |
+
+The replicated vectors begin at the size of the *first* layout. Sized by the node's present one, they would differ between replicas, and so would the digests.
+The fingerprint covers only the first layout, so old directories stay valid. 120 runs of the simulator (30 seeds, four stories) had the same message fingerprints
+before and after this step. Its speed was not measured by itself.
+
+## Getting a layout to every node
+
+The catalog logs whole layouts, as JSON in a tagged tail of its entries and checkpoints. They change seldom, and later mechanisms can add fields.
+
+The design had pongs carry the version. But only leaders ping, so idle followers and spares would never hear of one, and those are the nodes that must.
+Having every node poll would add messages to clusters that never change. So coordinators take turns: each node is told the version four times a second, and at once
+after a change, and only if there has ever been one. With that, pongs need not carry it.
+
+The cluster file overrides the layout's addresses for the nodes that it lists, because the release's documents move a node by editing the file.
+
+## Where a stale layout would have cost more than time
+
+Each has a scripted test and a planted bug.
+
+- **"There is no such store" is a final answer.** A coordinator that missed a change would give it to the repeat of a commit that had succeeded. Now it first takes a timestamp,
+  which comes with the latest version. Asking the catalog's leader would have been less code, but its queue of 256 also renews the tokens, and a flood of typos could have stopped that.
+  The price is that this one rejection needs the catalog.
+- **A roll call asks the shards of its own layout.** Coordinators restored from before a store would not ask it, and would cancel its commits. The other shards' answers now name their
+  version. This still fails if every old shard that answers has missed the change too, and the group has made no commit in any of them since the backup.
+- **A restored catalog** waits for the layout of each decision group that confirms it, logs that again, and only then plans. New groups also skip every number that has a fence.
+- **Bootstrapping.** The first version had a replica take its empty disk for new if its own layout said *forming*. Three wiped replicas with an old layout would then have formed an empty shard. (We guessed that two would do. The planted bug showed that a survivor's marks expose those.)
+  Now the catalog's leader gives the order, and only until the shard has logged a fence. That fence also opens the store, so no operator's process has to survive.
+- **A node without a shard was trusted as a coordinator.** A spare, or any node that the receiver's layout lacks, would have been too.
+
+Nodes take layouts only from coordinators. So if all of those have lost one, an operator must copy it from a store node.
+
+## Keys for a new host
+
+The authority's key is never written down, so nothing can sign for a new host.
+
+| option | verdict |
+|---|---|
+| Keep the key | It could then be stolen, and existing clusters do not have it. |
+| `rekey` for each host | Every node restarts, and every client needs the new authority. |
+| An authority for each host, named in the layout | Chosen. Its key is thrown away too. Only the root token can add one, and it lapses with that token, so `rekey` still ends all old trust. |
+
+## A spare takes its shard without a restart
+
+The design had it restart. But a node that has given up its capabilities cannot execute itself again without losing its hypervisor's id, so it would need a supervisor.
+A spare has no disk jobs, so the server simply opens a second `Node` in its place.
+
+## The release's Rust client
+
+It parses the served cluster file strictly, so `zone` had broken it. Nodes now serve the file without zones and spares, and the layout in a second field.
+
+## Evidence
+

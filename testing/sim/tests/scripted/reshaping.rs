@@ -1,0 +1,186 @@
+//! A store is added, and some nodes miss that or forget it. A stale layout must cost only time.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::layout::{Change, NewStore};
+use ledgerline_model::status::{Halt, Standing};
+use ledgerline_model::{GroupId, NodeId, StoreKind, Timestamp, Topology, TxnId};
+use ledgerline_node::Message;
+use ledgerline_protocol::{
+    self as protocol, AboutLayout, Admin, Request, RequestId, Response, codec,
+};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Setup, Shape, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
+
+const DECISION: GroupId = GroupId(1);
+const ADDED: GroupId = GroupId(3);
+const SPARES: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
+
+impl Script {
+    fn with_spares(shape: Shape) -> Self {
+        Self::with(Setup::steady(shape).with_room_to_grow(6))
+    }
+
+    fn request_for(&self, name: &str, kind: StoreKind) -> Request {
+        let store = NewStore { name: name.into(), kind, shards: 1 };
+        Request::Reshape(Change::AddStore(store, self.cluster.topology.spares().collect()).into())
+    }
+
+    fn add_store(&mut self, name: &str, kind: StoreKind) -> Result<()> {
+        let request = self.request_for(name, kind);
+        self.cluster.ask(C0, request);
+        self.until(self.now() + ms(3_000), "the store is open", |script| {
+            script.cluster.topology_of(C0).store_named(name).is_some_and(|it| !it.is_forming)
+        })
+    }
+
+    /// Returns the id of a commit that no other store knows of.
+    fn add_payments(&mut self) -> Result<TxnId> {
+        self.add_store("payments", StoreKind::Ledger)?;
+        self.commit(C0, vec![ops::open("ann", false)])?;
+        self.history.contents.keys().next_back().copied().context(LOST_TRACK)
+    }
+
+    /// The group's machines come back on a backup from before the first change.
+    fn restore_with_layout(&mut self, group: GroupId, backup: [Directory; 3]) {
+        let members = self.setup.topology.group(group).members;
+        self.cluster.has_lost_data = true;
+        for (node, files) in members.into_iter().zip(backup) {
+            self.cluster.cut_power(node);
+            self.cluster.swap_files(node, group, files);
+            self.cluster.host(node).layout = None;
+        }
+    }
+
+    fn start_all_for(&mut self, millis: u64) {
+        self.cluster.topology.nodes().for_each(|node| self.cluster.start(node));
+        self.run_for(ms(millis));
+    }
+
+    fn say(&mut self, from: NodeId, to: NodeId, message: protocol::Message) {
+        self.cluster.release((from, to), codec::encode(&Message::Protocol(message)));
+        self.run_for(ms(500));
+    }
+}
+
+fn is_about_layout(message: &Message) -> bool {
+    matches!(message, Message::Protocol(protocol::Message::Layout(_)))
+}
+
+/// The fourth coordinator is not in the catalog, so it has layouts only from the others.
+#[test]
+fn a_coordinator_that_has_missed_a_store_does_not_reject_a_repeat_of_its_commit() -> Result<()> {
+    let (mut script, stale) =
+        (Script::with_spares(Shape { coordinators: 4, ..Shape::default() }), NodeId(3));
+    script.cluster.hold = Some(Box::new(move |(_, to), it| to == stale && is_about_layout(it)));
+    let again = Ask::Commit { id: script.add_payments()?, content: 0 };
+    let response = script.call(stale, again.clone(), ms(1_000));
+    ensure!(matches!(response, Some(Response::Unavailable(_))), "it was told {response:?}");
+    script.lose_held();
+    script.run_for(ms(1_500));
+    script.decide(stale, again)?;
+    script.finish()
+}
+
+#[test]
+fn coordinators_from_before_a_store_do_not_cancel_its_commits() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    let backups = [Topology::CATALOG, DECISION].map(|group| (group, script.back_up(group)));
+    let id = script.add_payments()?;
+    backups.into_iter().for_each(|(group, backup)| script.restore_with_layout(group, backup));
+    script.start_all_for(3_000);
+    script.denies_no_sale(id)?;
+
+    // An operator copies a store node's layout to one coordinator.
+    script.cluster.host(C1).layout = script.cluster.host(SEATS[0]).layout.clone();
+    script.restart(&[C1]);
+    script.until(script.now() + ms(5_000), "the loss is found", |script| {
+        let mut halts =
+            [C0, C1, C2].into_iter().filter_map(|it| script.cluster.replica(it, DECISION)?.halt());
+        halts.any(|halt| halt == Halt::Forgotten { shard: ADDED, commits: 1 })
+    })
+}
+
+#[test]
+fn a_restored_catalog_recalls_the_layout_before_it_changes_it() -> Result<()> {
+    let mut script = Script::with_spares(Shape { coordinators: 5, ..Shape::default() });
+    let backup = script.back_up(Topology::CATALOG);
+    script.add_payments()?;
+    let before = script.cluster.topology.clone();
+    script.restore_with_layout(Topology::CATALOG, backup);
+    script.cluster.hold = Some(Box::new(|_, message| is_about_layout(message)));
+    // So that the decision group's leader is one that has the layout.
+    script.run_for(ms(1_000));
+    script.start_all_for(0);
+    script.cluster.drain(C2);
+    script.run_for(ms(2_000));
+    ensure!(
+        script.add_store("orders", StoreKind::Documents).is_err(),
+        "it planned on an old layout"
+    );
+    script.release();
+    script.run_for(ms(1_000));
+    script.add_store("orders", StoreKind::Documents)?;
+    ensure!(script.cluster.topology_of(C0).extends(&before), "it has forgotten payments");
+    script.commit(C0, vec![ops::open("bob", false)])?;
+    script.finish()
+}
+
+#[test]
+fn the_layout_outlasts_the_catalogs_checkpoints_when_no_node_has_kept_it() -> Result<()> {
+    let mut script = Script::with(forgetful(60).with_room_to_grow(3));
+    script.add_payments()?;
+    // Each new leader logs a fence, which moves the catalog's log past the layout.
+    for _ in 0..4 {
+        script.restart(&SEATS);
+        script.run_for(ms(2_000));
+    }
+    for node in script.cluster.topology.nodes() {
+        script.cluster.crash(node);
+        script.cluster.host(node).layout = None;
+    }
+    script.start_all_for(3_000);
+    script.commit(C0, vec![ops::open("bob", false)])?;
+    script.finish()
+}
+
+#[test]
+fn lost_disks_are_not_taken_for_new_on_the_word_of_an_old_layout() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    let request = script.request_for("payments", StoreKind::Ledger);
+    script.cluster.ask(C0, request);
+    script.until(script.now() + ms(1_000), "it is forming", |it| {
+        it.cluster.topology.stores().len() > 1
+    })?;
+    let forming = script.cluster.topology.clone();
+    script.add_payments()?;
+    for node in SPARES {
+        script.cluster.cut_power(node);
+        script.cluster.swap_files(node, ADDED, Directory::default());
+        script.cluster.host(node).layout = Some(forming.clone());
+    }
+    script.start_all_for(3_000);
+    let standing = script.standing(SPARES[1]);
+    ensure!(matches!(standing, Some(Standing::Suspect { lost: true, .. })), "it is {standing:?}");
+    Ok(())
+}
+
+#[test]
+fn a_spare_gives_no_orders_and_no_store_node_gives_a_layout() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    let order = |request| protocol::Message::Request(RequestId(1), request, ms(1_000));
+    let request = script.request_for("payments", StoreKind::Ledger);
+    script.say(SPARES[0], C0, order(request));
+    script.say(SPARES[0], C0, order(Request::Admin(C0, Admin::Drain)));
+    ensure!(script.cluster.leader(Topology::CATALOG) == Some(C0), "it has drained a coordinator");
+    let mut layout = script.cluster.topology.layout().clone();
+    layout.version = Timestamp(1);
+    for sender in [SPARES[0], SEATS[0]] {
+        script.say(sender, C1, protocol::Message::Layout(AboutLayout::Here((&layout).into())));
+    }
+    ensure!(script.cluster.topology.version() == Timestamp(0), "the layout has changed");
+    Ok(())
+}
