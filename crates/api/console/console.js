@@ -50,6 +50,8 @@ async function get(path, app) {
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   const body = await response.json();
+  // Someone has signed in meanwhile, and a refusal of the old token must not sign them out.
+  if (token !== sessionStorage.getItem("token")) return get(path, app);
   if (response.status === 401 || response.status === 403) throw new SignInNeeded(body.detail);
   if (!response.ok) throw new Error(body.detail);
   return body;
