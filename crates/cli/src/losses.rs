@@ -25,6 +25,7 @@ pub struct Args {
 }
 
 pub fn run(Args { cluster, clear: ids }: Args) -> Result<()> {
+    cluster.load_current()?;
     crate::block_on(async {
         let client = cluster.client()?;
         let Survey { status, .. } = Survey::take(&client).await?;

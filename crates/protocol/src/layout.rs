@@ -1,7 +1,7 @@
 //! The layout as it is logged and sent, and what a node says whose layout may be out of date.
 
 use bytes::Bytes;
-use ledgerline_model::{Invalid, Read, Timestamp, Topology, Transaction, layout::Layout};
+use ledgerline_model::{GroupId, Invalid, Read, Timestamp, Topology, Transaction, layout::Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
@@ -26,6 +26,21 @@ pub enum AboutLayout {
     /// To that coordinator, from a node that has only this one.
     WantAfter(Timestamp),
     Here(EncodedLayout),
+}
+
+/// What a roll call needs to know of a shard's layout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LayoutMark {
+    pub version: Timestamp,
+    /// No shard of a higher number has had a commit.
+    pub last_open: GroupId,
+}
+
+impl LayoutMark {
+    pub fn of(topology: &Topology) -> Self {
+        let open = topology.shards().iter().rfind(|shard| !topology.is_forming(shard));
+        Self { version: topology.version(), last_open: open.map_or(Topology::CATALOG, |it| it.id) }
+    }
 }
 
 /// A request names a store that this version of the layout has not opened. A later one may have, and the

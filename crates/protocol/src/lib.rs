@@ -27,7 +27,7 @@ pub use feed::{Commit, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use lag::Lag;
-pub use layout::{AboutLayout, EncodedLayout, MissingStore};
+pub use layout::{AboutLayout, EncodedLayout, LayoutMark, MissingStore};
 pub use message::{
     AttemptId, Decision, Detour, Finish, Inquiry, Leader, Links, Message, Nonce, Outbox, Prepare,
     ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,

@@ -7,7 +7,8 @@ use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Timestamp, status
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AboutLayout, FeedOffset, Fence, Moment, Page, Request, RequestId, Response, TxnKey, WritesHash,
+    AboutLayout, FeedOffset, Fence, LayoutMark, Moment, Page, Request, RequestId, Response, TxnKey,
+    WritesHash,
 };
 
 pub type Outbox = Vec<(NodeId, Message)>;
@@ -155,7 +156,7 @@ pub enum ToCoordinator {
         /// Of its last entry.
         term: Term,
         /// As in [`ShardMemory`].
-        layout: Timestamp,
+        layout: LayoutMark,
     },
     /// From the leader of a catalog that may be on old disks, to a decision group's replicas.
     WhoServes {
@@ -245,8 +246,8 @@ pub struct ShardMemory {
     pub group_term: Term,
     /// As in [`Vote::above`].
     pub issued: Timestamp,
-    /// The version that it has. A later one may have more shards to ask.
-    pub layout: Timestamp,
+    /// A later one may have more shards to ask.
+    pub layout: LayoutMark,
 }
 
 /// A batch's timestamps.

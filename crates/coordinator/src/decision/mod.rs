@@ -15,8 +15,8 @@ use ledgerline_model::loss::Cause;
 use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Every, FeedOffset, Fence, Finish, Inquiry, Leader, Message, Moment, Nonce, ShardMemory,
-    ToCoordinator, ToShard, codec, probe,
+    Every, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
+    ShardMemory, ToCoordinator, ToShard, codec, probe,
 };
 use ledgerline_replica::{Callers, Event, Replica};
 use ledgerline_storage::{Fault, Job};
@@ -157,7 +157,8 @@ impl DecisionReplica {
         roll_call.await_layout(shard, memory.layout);
         self.recall_fence(shard, memory.term);
         let furthest = self.state.newest.0.saturating_add(BELIEVED_TERMS * Timestamp::PER_TERM);
-        self.issued = self.issued.max(memory.issued.min(Timestamp(furthest)));
+        self.issued =
+            self.issued.max(memory.issued.max(memory.layout.version).min(Timestamp(furthest)));
         let term = memory.group_term.min(Term(nonce.term.0 + BELIEVED_TERMS));
         // Until then a shard could hold the group up anyway, by its silence.
         if !self.replica.is_in_use() && term > nonce.term {
@@ -176,7 +177,7 @@ impl DecisionReplica {
         nonce: Nonce,
         logged: FeedOffset,
         term: Term,
-        layout: Timestamp,
+        layout: LayoutMark,
     ) {
         if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce)
             && roll_call.note_replica(from, logged)

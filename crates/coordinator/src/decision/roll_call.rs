@@ -20,7 +20,7 @@
 //! logged as a fence before the group serves.
 //!
 //! Old disks may also have an old layout, which lacks the very shard that is ahead. So the answers name the
-//! shard's layout too, and the leader waits for that as it would for an answer. A store that is forming has no commits.
+//! shard's layout too, and the leader waits for one with more shards as it would for an answer. A store that is forming has no commits.
 //!
 //! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
 //! and cannot excuse a later loss.
@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
-use ledgerline_protocol::{Every, FeedOffset, Moment, Nonce, ToCoordinator, ToShard};
+use ledgerline_protocol::{Every, FeedOffset, LayoutMark, Moment, Nonce, ToCoordinator, ToShard};
 use ledgerline_replica::{Replica, Round};
 
 use crate::Shared;
@@ -66,7 +66,7 @@ pub struct RollCall {
     heard: BTreeSet<GroupId>,
     /// The version that this node has, and the later ones that shards have named.
     layout: Timestamp,
-    later_layouts: BTreeMap<GroupId, Timestamp>,
+    later_layouts: BTreeMap<GroupId, LayoutMark>,
     is_vouched: bool,
 }
 
@@ -116,19 +116,23 @@ impl RollCall {
     }
 
     pub fn handle_topology(&mut self, topology: &Topology) {
+        self.layout = topology.version();
+        self.later_layouts.retain(|_, named| named.version > self.layout);
+        let last_open = self.later_layouts.values().map(|named| named.last_open).max();
         for shard in topology.shards() {
-            if !topology.is_forming(shard) && !self.heard.contains(&shard.id) {
+            let may_be_open = !topology.is_forming(shard) || Some(shard.id) <= last_open;
+            if may_be_open && !self.heard.contains(&shard.id) {
                 self.silent.entry(shard.id).or_insert(Tally::TooFew);
             }
         }
-        self.layout = topology.version();
-        self.later_layouts.retain(|_, named| *named > self.layout);
+        // It need not wait for a layout whose shards it can all ask.
+        self.later_layouts.retain(|_, named| topology.find_group(named.last_open).is_none());
     }
 
-    pub fn await_layout(&mut self, shard: GroupId, version: Timestamp) {
-        if version > self.layout {
+    pub fn await_layout(&mut self, shard: GroupId, layout: LayoutMark) {
+        if layout.version > self.layout {
             let named = self.later_layouts.entry(shard).or_default();
-            *named = version.max(*named);
+            *named = layout.max(*named);
         }
     }
 
@@ -231,6 +235,9 @@ impl RollCall {
         }
         // Even when it has halted, so that it has every fence by the time of a vouch.
         let is_due = self.asking.is_due(shared.clock.now);
+        if is_due && !self.later_layouts.is_empty() {
+            self.handle_topology(&shared.topology);
+        }
         for &shard in self.silent.keys().filter(|_| is_due) {
             for member in shared.topology.group(shard).members {
                 shared.send(member, ToShard::RollCall(replica.group(), self.nonce));

@@ -26,8 +26,8 @@ use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
-    AttemptId, BranchBody, Every, FeedOffset, Inquiry, Moment, Nonce, Outbox, Page, Reply,
-    ShardMemory, ToCoordinator, ToShard,
+    AttemptId, BranchBody, Every, FeedOffset, Inquiry, LayoutMark, Moment, Nonce, Outbox, Page,
+    Reply, ShardMemory, ToCoordinator, ToShard,
 };
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
@@ -173,7 +173,7 @@ impl Leader {
         waiting.fold(self.batches.progress.place(group), FeedOffset::max)
     }
 
-    pub fn memory_of(&self, group: GroupId, layout: Timestamp) -> ShardMemory {
+    pub fn memory_of(&self, group: GroupId, layout: LayoutMark) -> ShardMemory {
         let issued = self.issued.max(self.batches.progress.newest);
         ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued, layout }
     }
