@@ -1,8 +1,8 @@
 #!/bin/bash
-# repeat.sh LEDGERLINE quick|full|peak: the repeat check of promises.md. It goes on after a failure, and ends with each run's verdict.
+# repeat.sh LEDGERLINE quick|grow|full|peak: the repeat check of promises.md. It goes on after a failure, and ends with each run's verdict.
 # It exits with 1 if any run did, or else 2, or else 3, or else 0. README.md says what those mean.
 here=$(dirname "$(realpath "$0")")
-binary=$(realpath "${1:?usage: repeat.sh LEDGERLINE quick|full|peak}")
+binary=$(realpath "${1:?usage: repeat.sh LEDGERLINE quick|grow|full|peak}")
 verdicts=$(mktemp) worst=0
 trap 'rm -f "$verdicts" "$verdicts.out"' EXIT
 
@@ -25,6 +25,9 @@ quick) # 16 cores
     load 21 DISK=16G REPLICAS=3 FAULTS='^(kill:every|term|race|pause:every-leader|churn:shard.dec|limbo|storm|freeze|isolate:(every|coord)|from-one-follower:shard|old-rebooted|damaged|trap-(old|empty):shard|(thin|starve):decision|nearly-full|power(:|-vouch)|outage:seats|archive-killed|cold:payments|clock:|literal:(two|one|power)|whole-old|one-link-member|flood-everywhere)'
     load 22 DISK=16G REPLICAS=5 LAYOUT=init FAULTS='^(two-(killed:leaders|isolated:catalog|emptied)|blackout-but-one|outage:decision|one-link:decision|copy-killed|(thin|starve):seats|trap-(old|two-empty|two-old):decision|literal:three|clock-far:decision)'
     ;;
+grow) # 16 cores
+    load 23 DISK=16G REPLICAS=3 GROW=10 FAULTS='^((kill|pause|isolate|churn):catalog|kill:(coordinators|stores)|storm|freeze|power:|old-rebooted|whole-old)'
+    ;;
 full) # 16 cores
     step "$here/surface.py" "$binary"
     load 11 REPLICAS=3
@@ -41,7 +44,7 @@ peak) # 32 cores
     # Overloaded on purpose: `resumes` cannot hold, and every answer must still be right.
     load 34 RATE=1.0 REPLICAS=3 FAULTS='^(kill:every-leader|race|pause:every-leader|isolate:every-leader|old-rebooted|empty:decision|power:)'
     ;;
-*) echo "usage: repeat.sh LEDGERLINE quick|full|peak" && exit 2 ;;
+*) echo "usage: repeat.sh LEDGERLINE quick|grow|full|peak" && exit 2 ;;
 esac
 printf '\n%s\n' "$(cat "$verdicts")"
 exit $worst

@@ -728,6 +728,31 @@ def zones(c):
         expect("it says so", all(f"Everything survives the loss of zone {zone}" in done.stdout + done.stderr for zone in letters), True)
 
 
+def growing(_):
+    with cluster("--secure", "--spares", "4") as c:
+        def add(store):
+            return c.command("store", "add", store).returncode == 0
+
+        def layout():
+            return c.call("GET", "/v1/layout")[1]
+
+        gift, look = {**kv("add", "28", "n", delta=1), "store": "gifts"}, {**kv("get", "28", "n"), "store": "gifts"}
+        older, before = c.token("older", "read:seats", "write:seats"), layout()
+        expect("a store that does not exist", c.commit(gift), 400)
+        expect("too few spares, and a name that is taken", [add("gifts:kv:2"), add("seats:ledger:1"), layout()], [False, False, before])
+        expect("adding it", add("gifts:kv:1"), True)
+        expect("using it at once", c.commit(gift, kv("add", "28", "n", delta=1)), "committed")
+        after = layout()
+        expect("adding it again, and as another type", [add("gifts:kv:1"), add("gifts:ledger:1"), layout()], [True, False, after])
+        expect("a token for another store", [c.commit(gift, token=older), c.read(look, token=older)], [403, 403])
+        c.stop()
+        for n, node in enumerate(c.nodes.values()):
+            file = Path(node["data_dir"], "layout")
+            file.write_bytes(b"damaged") if n % 2 else file.unlink(missing_ok=True)
+        c.start()
+        expect("its data, after every `layout` file was damaged or lost", eventually(lambda: only(c.read(look), "value"), {"value": 1}), {"value": 1})
+
+
 @contextlib.contextmanager
 def cluster(*options):
     with tempfile.TemporaryDirectory(prefix="surface-") as folder:
@@ -740,7 +765,7 @@ def cluster(*options):
 
 CASES = [order_and_conditions, spellings, bounds, ids, expiry, rejections, limits, sending, directories, placing,
          strangers, permissions, applications, revocation, secrets, browsers, draining, rekeying, leaving]
-CASES += [batches, keys_in_headers, nothing_ignored, large_numbers, restarting, losses, generations, zones]
+CASES += [batches, keys_in_headers, nothing_ignored, large_numbers, restarting, losses, generations, zones, growing]
 
 broken, failed = [], []
 with cluster("--secure") as shared:
