@@ -104,3 +104,10 @@ No check, limit, fault or seed changed. Two blocks of `Client.call` became `will
 The clients of `ways.go` run beside the old ones in every run, and add about 270 transactions a second. They draw nothing from the faults' seed.
 
 **An independent check** read these changes and found them as strict. `surface.py` also counts `/v1/batch` among the routes for data, and stores are added only with `GROW`.
+
+## A writer may fetch the layout
+
+Surface case 12 wanted 403 for an application's token on `GET /v1/layout`, as on every route that is not for data. `security.md` gives the layout, like the cluster file, to any permission but `metrics`.
+For that one method and path the case now wants 200, with no token, private key or name of data in the answer. Strangers and the metrics token must still be refused, as must a writer who changes the layout.
+
+Nobody but its author has reviewed this change yet.

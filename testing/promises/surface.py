@@ -392,7 +392,10 @@ def permissions(c):
     expect("a reader of another store", [c.read(kv("get", "12", "n"), other, token=reader) for other in (doc("scan", "12"), ledger("entries", "12a"))], [403, 403])
     expect("none changed anything", c.read(kv("get", "12", "n"), token=reader)["value"], 1)
     for method, path in routes(c):
-        if not path.startswith(("/v1/transactions", "/v1/batch", "/v1/reads")):
+        if (method, path) == ("GET", "/v1/layout"):
+            status, text, _ = c.raw(method, path, token=writer)
+            expect("a writer gets the layout, with no secret in it", (status, [s for s in (c.root, metrics, admin, "secret-", "PRIVATE KEY") if s.encode() in text]), (200, []))
+        elif not path.startswith(("/v1/transactions", "/v1/batch", "/v1/reads")):
             expect(f"{method} {path} by a writer", c.raw(method, path, b"{}" if method == "POST" else None, writer)[0], 403)
         if path != "/metrics":
             expect(f"{method} {path} with the metrics token", c.raw(method, path, b"{}" if method == "POST" else None, metrics)[0], 403, *[400] * (path in ("/v1/transactions", "/v1/reads")))
