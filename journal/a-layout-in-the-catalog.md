@@ -39,7 +39,7 @@ Each has a scripted test and a planted bug.
   which comes with the latest version. Asking the catalog's leader would have been less code, but its queue of 256 also renews the tokens, and a flood of typos could have stopped that.
   The price is that this one rejection needs the catalog.
 - **A roll call asks the shards of its own layout.** Coordinators restored from before a store would not ask it, and would cancel its commits. The other shards' answers now name their
-  version. This still fails if every old shard that answers has missed the change too, and the group has made no commit in any of them since the backup.
+  version. That failed if every old shard had missed the change too, so [the spares are asked as well](runs/reading-the-commit-path.md). It still fails if none of those that answer knows better.
 - **A restored catalog** waits for the layout of each decision group that confirms it, logs that again, and only then plans. New groups also skip every number that has a fence.
 - **Bootstrapping.** The first version had a replica take its empty disk for new if its own layout said *forming*. Three wiped replicas with an old layout would then have formed an empty shard. (We guessed that two would do. The planted bug showed that a survivor's marks expose those.)
   Now the catalog's leader gives the order, and only until the shard has logged a fence. That fence also opens the store, so no operator's process has to survive.

@@ -211,6 +211,11 @@ impl View<'_> {
             return Some(format!("its new leader needs {name}, to fence the leaders before it."));
         }
         if let Some((leader, silent)) = self.members(group).roll_call() {
+            if silent.contains(&Topology::CATALOG) {
+                let why = "a node that it takes for a spare has a later layout, so its disks may be \
+                           old. Copy that node's `layout` file to a coordinator, and restart that one.";
+                return Some(why.into());
+            }
             let silent = Vec::from_iter(silent.iter().map(|&it| &*self.topology.group(it).name));
             let (silent, leader) = (silent.join(" and "), self.name(leader));
             let serves =

@@ -23,8 +23,8 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, EncodedLayout, Every, Inquiry, Leader, Message, Moment, Nonce, Outbox, Request,
-    RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, work,
+    Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message, Moment, Nonce, Outbox,
+    Request, RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -203,6 +203,19 @@ impl Coordinator {
 
     pub fn handle_response(&mut self, from: NodeId, id: RequestId, response: Response) {
         self.gateway.handle_response(from, id, response, &mut self.shared);
+    }
+
+    /// A spare's answer to a roll call.
+    pub fn handle_present(
+        &mut self,
+        from: NodeId,
+        group: GroupId,
+        nonce: Nonce,
+        layout: LayoutMark,
+    ) {
+        if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+            decision_replica.handle_present(from, nonce, layout);
+        }
     }
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::layout::Layout;
 use ledgerline_model::{NodeId, Timestamp, Topology};
-use ledgerline_protocol::{AboutLayout, EncodedLayout, Every, Message, Moment, Outbox};
+use ledgerline_protocol::{AboutLayout, EncodedLayout, Every, LayoutMark, Message, Moment, Outbox};
 
 /// Each node is told this often, by one coordinator.
 const ROUND: Duration = Duration::from_millis(250);
@@ -68,7 +68,10 @@ impl LayoutNews {
                 return Some(AboutLayout::WantAfter(own));
             }
             AboutLayout::Here(layout) => self.offer(&layout, topology),
-            AboutLayout::Have(_) | AboutLayout::WantAfter(_) => {}
+            AboutLayout::RollCall(group, nonce) => {
+                return Some(AboutLayout::Present(group, nonce, LayoutMark::of(topology)));
+            }
+            AboutLayout::Have(_) | AboutLayout::WantAfter(_) | AboutLayout::Present(..) => {}
         }
         None
     }

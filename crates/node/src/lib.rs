@@ -21,7 +21,8 @@ use ledgerline_model::{
 };
 use ledgerline_participant::Shard;
 use ledgerline_protocol::{
-    self as protocol, Clock, Leader, Moment, Outbox, Request, RequestId, Response, ToShard, Tuning,
+    self as protocol, AboutLayout, Clock, Leader, Moment, Outbox, Request, RequestId, Response,
+    ToShard, Tuning,
 };
 pub use ledgerline_replica::Done;
 use ledgerline_replica::{Envelope, Replica};
@@ -349,6 +350,9 @@ impl Node {
         let sender_shard = self.shards[from];
         let sender_is_in = |group| is_member(&self.topology, from, group);
         match (message, &mut self.role) {
+            (Layout(AboutLayout::Present(group, nonce, layout)), Role::Coordinator(it)) => {
+                it.handle_present(from, group, nonce, layout);
+            }
             (Layout(message), _) => {
                 let answer = self.layout_news.handle(from, message, &self.topology, self.now);
                 self.outbox.extend(answer.map(|it| (from, Layout(it))));

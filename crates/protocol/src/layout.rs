@@ -4,7 +4,7 @@ use bytes::Bytes;
 use ledgerline_model::{GroupId, Invalid, Read, Timestamp, Topology, Transaction, layout::Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::Request;
+use crate::{Nonce, Request};
 
 /// The catalog's directories hold it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +26,10 @@ pub enum AboutLayout {
     /// To that coordinator, from a node that has only this one.
     WantAfter(Timestamp),
     Here(EncodedLayout),
+    /// From a decision leader that may be on old disks, to a node that it takes for a spare.
+    RollCall(GroupId, Nonce),
+    /// The answer: the layout that the node has.
+    Present(GroupId, Nonce, LayoutMark),
 }
 
 /// What a roll call needs to know of a shard's layout.

@@ -187,6 +187,12 @@ impl DecisionReplica {
         }
     }
 
+    pub fn handle_present(&mut self, spare: NodeId, nonce: Nonce, layout: LayoutMark) {
+        if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) {
+            roll_call.note_spare(spare, layout);
+        }
+    }
+
     fn recall_fence(&mut self, shard: GroupId, term: Term) {
         if let (Some(decision_leader), Some(roll_call)) =
             (&mut self.decision_leader, &mut self.roll_call)

@@ -21,6 +21,7 @@
 //!
 //! Old disks may also have an old layout, which lacks the very shard that is ahead. So the answers name the
 //! shard's layout too, and the leader waits for one with more shards as it would for an answer. A store that is forming has no commits.
+//! The other shards may be as old, so after a reboot it asks the spares too. A silent one is waited for only a moment.
 //!
 //! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
 //! and cannot excuse a later loss.
@@ -29,7 +30,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
-use ledgerline_protocol::{Every, FeedOffset, LayoutMark, Moment, Nonce, ToCoordinator, ToShard};
+use ledgerline_protocol::{
+    AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, ToCoordinator, ToShard,
+};
 use ledgerline_replica::{Replica, Round};
 
 use crate::Shared;
@@ -67,6 +70,8 @@ pub struct RollCall {
     /// The version that this node has, and the later ones that shards have named.
     layout: Timestamp,
     later_layouts: BTreeMap<GroupId, LayoutMark>,
+    /// The nodes of no open store that it asks, and whether each has answered.
+    spares: BTreeMap<NodeId, bool>,
     is_vouched: bool,
 }
 
@@ -105,6 +110,7 @@ impl RollCall {
             silent: BTreeMap::new(),
             layout: Timestamp::default(),
             later_layouts: BTreeMap::new(),
+            spares: BTreeMap::new(),
             by_replica: BTreeMap::new(),
             finding,
             unfenced: BTreeMap::new(),
@@ -125,6 +131,10 @@ impl RollCall {
                 self.silent.entry(shard.id).or_insert(Tally::TooFew);
             }
         }
+        let forming = topology.shards().iter().filter(|shard| topology.is_forming(shard));
+        for spare in topology.spares().chain(forming.flat_map(|shard| shard.members)) {
+            self.spares.entry(spare).or_insert(false);
+        }
         // It need not wait for a layout whose shards it can all ask.
         self.later_layouts.retain(|_, named| topology.find_group(named.last_open).is_none());
     }
@@ -136,8 +146,22 @@ impl RollCall {
         }
     }
 
+    /// A spare has no shard to be named by, so the wait for its layout is put down to the catalog.
+    pub fn note_spare(&mut self, node: NodeId, layout: LayoutMark) {
+        if let Some(has_answered @ false) = self.spares.get_mut(&node) {
+            *has_answered = true;
+            self.await_layout(Topology::CATALOG, layout);
+        }
+    }
+
+    fn silent_spares(&self) -> impl Iterator<Item = NodeId> {
+        let asked = self.spares.iter().take_while(|_| !self.is_in_use && !self.is_vouched);
+        asked.filter_map(|(&node, has_answered)| (!has_answered).then_some(node))
+    }
+
     pub fn holds_up_service(&self, now: Moment) -> bool {
         self.finding.is_some()
+            || now < self.waits_until && self.silent_spares().next().is_some()
             || self.silent.values().any(|&tally| self.waits_on(tally, now))
             || !self.later_layouts.is_empty() && self.waits_on(Tally::TooFew, now)
             || !self.unfenced.is_empty() && self.waits_on(Tally::TooFew, now)
@@ -242,6 +266,9 @@ impl RollCall {
             for member in shared.topology.group(shard).members {
                 shared.send(member, ToShard::RollCall(replica.group(), self.nonce));
             }
+        }
+        for spare in self.silent_spares().filter(|_| is_due) {
+            shared.send(spare, Message::Layout(AboutLayout::RollCall(replica.group(), self.nonce)));
         }
         match self.finding {
             Some(Finding::Suspicion { shard, logged, round, index })

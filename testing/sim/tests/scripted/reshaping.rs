@@ -16,6 +16,7 @@ use ledgerline_sim::{Setup, Shape, ms};
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
 const DECISION: GroupId = GroupId(1);
+const FIRST_SHARD: GroupId = GroupId(2);
 const ADDED: GroupId = GroupId(3);
 const SPARES: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
 
@@ -102,6 +103,33 @@ fn coordinators_from_before_a_store_do_not_cancel_its_commits() -> Result<()> {
             [C0, C1, C2].into_iter().filter_map(|it| script.cluster.replica(it, DECISION)?.halt());
         halts.any(|halt| halt == Halt::Forgotten { shard: ADDED, commits: 1 })
     })
+}
+
+#[test]
+fn an_added_store_exposes_old_disks_though_all_the_other_groups_are_as_old() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    let backups = [Topology::CATALOG, DECISION, FIRST_SHARD].map(|it| (it, script.back_up(it)));
+    let id = script.add_payments()?;
+    backups.into_iter().for_each(|(group, backup)| script.restore_with_layout(group, backup));
+    script.start_all_for(3_000);
+    script.denies_no_sale(id)?;
+
+    script.cluster.host(C1).layout = script.cluster.host(SPARES[0]).layout.clone();
+    script.restart(&[C1]);
+    script.until(script.now() + ms(5_000), "the loss is found", |script| {
+        let mut halts =
+            [C0, C1, C2].into_iter().filter_map(|it| script.cluster.replica(it, DECISION)?.halt());
+        halts.any(|halt| halt == Halt::Forgotten { shard: ADDED, commits: 1 })
+    })
+}
+
+#[test]
+fn spares_that_stay_down_after_a_power_cut_do_not_stop_sales() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    script.cluster.topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    [C0, C1, C2].into_iter().chain(SEATS).for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    script.commit(C0, vec![ops::take("block", "1", "ann")]).map(drop)
 }
 
 #[test]
