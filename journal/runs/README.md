@@ -11,3 +11,4 @@ Each page records runs as they went, failures included, with the commit and the 
 - [An attempt to break the fixes made since f7c2f21](breaking-the-fixes.md)
 - [Every test and every script, on `2ffd258`](everything-together.md)
 - [The check of the promises, after `f7c2f21`](promises-after-the-release.md)
+- [Reading the changes to the commit path and the layout](reading-the-commit-path.md)
