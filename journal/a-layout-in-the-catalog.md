@@ -68,3 +68,21 @@ It parses the served cluster file strictly, so `zone` had broken it. Nodes now s
 
 ## Evidence
 
+**The `reshape` story.** One of its first 1,890 runs failed: seed 2107. Every coordinator had rebooted and lost the layout that opened a store, and the catalog needed a vouch.
+The decision groups waited for that layout, though they already knew the store's shards. Answers now also name their last open shard, and a leader that knows it asks it instead of waiting.
+After that, 2,430 runs passed, on a build from before the commit path was paced by a tick. A longer run was stopped unfinished, and counts for nothing.
+
+The wait remains if every coordinator has lost the store altogether, and only a catalog that needs a vouch has it. That is the safe choice.
+The story has no excuse for it, so a fresh seed may fail in that way.
+
+**Planted bugs.** All seven were caught, each switched on alone in one scratch build. One got through at first, as told above.
+
+**Real processes.** A secure cluster that f7c2f21 made was started on this build. It got three hosts and a store of two shards while f7c2f21's own `bench`, with its Rust client,
+offered 1,000 checkouts a second. `host add` took under 0.1 s and `store add` under 0.5 s. Nobody gave up, no old group had an election, and the audit passed.
+That was a debug build on three busy cores, so it says nothing about the peak.
+
+## Not built
+
+- The replica's arrays by member are still plain arrays, and there is no `ByMember`.
+- A Rust client takes a later layout only when it connects or is `refreshed`. That is enough while the coordinators never change.
+- A running node follows only layouts that add store nodes and shards. For any other it restarts, which no test with real processes reaches.
