@@ -2,7 +2,8 @@
 //!
 //! An id's hash chooses its decision group, and one whose group is down waits for as long as that
 //! lasts. Nothing depends on an id that nobody has seen yet, so it is drawn again until its group has
-//! a leader. HTTP clients that make their own are told in a header which groups those are.
+//! a leader and is one of the few that the load needs. HTTP clients that make their own are told in a
+//! header which groups have leaders.
 
 use std::{iter, sync::Arc, time::Duration};
 
@@ -42,20 +43,22 @@ pub struct Ids {
     topology: Arc<Topology>,
     /// Never every decision group.
     avoided: watch::Sender<Vec<GroupId>>,
+    /// Those, and the ones that the load does not need. Never every decision group either.
+    closed: watch::Sender<Vec<GroupId>>,
 }
 
 impl Ids {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, avoided: watch::Sender::default() }
+        Self { topology, avoided: watch::Sender::default(), closed: watch::Sender::default() }
     }
 
     /// `date_ms` is the node's, since an id that was dated by a wrong clock would be refused, or soon
     /// be forgotten.
     pub fn draw(&self, date_ms: u64) -> TxnId {
         let generate = || TxnId::generate_at(date_ms);
-        let avoided = self.avoided.borrow();
-        let is_decidable = |&id: &TxnId| !avoided.contains(&self.topology.decision_group_of(id));
-        iter::repeat_with(generate).find(is_decidable).expect("ids never end")
+        let closed = self.closed.borrow();
+        let is_open = |&id: &TxnId| !closed.contains(&self.topology.decision_group_of(id));
+        iter::repeat_with(generate).find(is_open).expect("ids never end")
     }
 
     pub fn header(&self) -> Option<[(&'static str, String); 1]> {
@@ -68,21 +71,23 @@ impl Ids {
     /// Keeps up with the node's knowledge of the leaders, for as long as there is a choice to make.
     pub async fn follow(&self, me: NodeId, node: &NodeHandle) {
         while self.topology.is_coordinator(me) && self.topology.decision_groups().len() > 1 {
-            if let Response::Leaders(leaders) = node.call(Request::Leaders, STATUS_TIMEOUT).await {
-                self.learn(&leaders);
+            if let Response::Leaders(leaders, open) =
+                node.call(Request::Leaders, STATUS_TIMEOUT).await
+            {
+                self.learn(&leaders, open.into());
             }
             tokio::time::sleep(ASK_INTERVAL).await;
         }
     }
 
-    fn learn(&self, leaders: &[Option<NodeId>]) {
+    fn learn(&self, leaders: &[Option<NodeId>], open: usize) {
         let groups = self.topology.decision_groups();
         let ids = groups.iter().map(|group| group.id);
-        let leaderless = Vec::from_iter(ids.filter(|id| leaders[usize::from(id.0)].is_none()));
-        self.avoided.send_replace(if leaderless.len() < groups.len() {
-            leaderless
-        } else {
-            Vec::new()
-        });
+        let leaderless =
+            Vec::from_iter(ids.clone().filter(|id| leaders[usize::from(id.0)].is_none()));
+        let avoided = if leaderless.len() < groups.len() { leaderless } else { Vec::new() };
+        let spare = ids.filter(|id| !avoided.contains(id)).skip(open.max(1));
+        self.closed.send_replace(spare.chain(avoided.iter().copied()).collect());
+        self.avoided.send_replace(avoided);
     }
 }

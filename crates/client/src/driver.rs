@@ -253,6 +253,7 @@ impl Driver {
         for link in 0..self.links.len() {
             while let Poll::Ready(replies) = self.links[link].poll_replies(context, self.now) {
                 self.routes.set_trusted(link, self.links[link].is_trusted());
+                self.routes.set_window(link, self.links[link].window());
                 if let Some(why) = self.links[link].take_failure() {
                     self.connection_error.send_replace(Some(why));
                 }
@@ -264,6 +265,7 @@ impl Driver {
     fn take_reply(&mut self, from: usize, pb::Reply { tag, response }: pb::Reply) {
         if let Some(Response::Leaders(leaders)) = response {
             self.connection_error.send_replace(None);
+            self.routes.set_needed(from, leaders.open_groups as usize);
             return self.routes.set_view(from, leaders.into());
         }
         let place = (tag % (1 << PLACE_BITS)) as usize;

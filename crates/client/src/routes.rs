@@ -5,7 +5,8 @@
 //!
 //! An id that has been sent is tied to its decision group. A new one is not, and neither is a read.
 //! Those keep away from a group that has no leader, or whose leader is silent or slow for this client.
-//! Of the other groups, they go to the one with the fewest calls outstanding. So a leader on a slower
+//! Of the other groups, only the first few are *open*: as many as the coordinators say that the load
+//! needs. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
 //! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
 
 use std::sync::Arc;
@@ -47,10 +48,13 @@ pub struct Routes {
     views: Vec<Vec<Option<NodeId>>>,
     trusted: Vec<bool>,
     lags: Vec<u32>,
+    /// How many groups the load needs, by each coordinator's word. Zero if it has not said.
+    needed: Vec<usize>,
+    windows: Vec<usize>,
     /// For the catalog and each decision group.
     targets: ByGroup<usize>,
     /// The decision groups that are fit for new work. There is at least one.
-    open: Vec<GroupId>,
+    fit: Vec<GroupId>,
     guide: watch::Sender<Guide>,
 }
 
@@ -58,8 +62,10 @@ impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
         let count = topology.coordinators().len();
         let (views, trusted) = (vec![Vec::new(); count], vec![true; count]);
-        let (lags, targets, open) = (vec![0; count], ByGroup::default(), Vec::new());
-        let mut routes = Self { topology, views, trusted, lags, targets, open, guide };
+        let (lags, targets, fit) = (vec![0; count], ByGroup::default(), Vec::new());
+        let (needed, windows) = (vec![0; count], vec![usize::MAX; count]);
+        let mut routes =
+            Self { topology, views, trusted, lags, needed, windows, targets, fit, guide };
         routes.choose();
         routes
     }
@@ -82,6 +88,7 @@ impl Routes {
         if self.trusted[coordinator] != trusted {
             self.trusted[coordinator] = trusted;
             self.views[coordinator].clear();
+            self.needed[coordinator] = 0;
             self.choose();
         }
     }
@@ -92,12 +99,33 @@ impl Routes {
         }
     }
 
+    pub fn set_needed(&mut self, coordinator: usize, groups: usize) {
+        self.needed[coordinator] = groups;
+    }
+
+    pub fn set_window(&mut self, coordinator: usize, window: usize) {
+        self.windows[coordinator] = window;
+    }
+
     /// Picks the group for new work. Those that tie take turns.
     pub fn steer(&self, outstanding: &ByGroup<usize>) {
+        let open = self.open_groups(outstanding);
         self.guide.send_modify(|guide| {
             let rank = |&group: &GroupId| (outstanding[group], group <= guide.next);
-            guide.next = self.open.iter().copied().min_by_key(rank).expect("there is one");
+            guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
         });
+    }
+
+    /// A group whose window is full does not count, so a surge spills over before any coordinator has
+    /// measured it. Nor does one with the leader of an earlier group, since the two would stop together.
+    fn open_groups(&self, outstanding: &ByGroup<usize>) -> &[GroupId] {
+        let mut counted = (0..self.fit.len()).filter(|&at| {
+            let target = self.targets[self.fit[at]];
+            outstanding[self.fit[at]] < self.windows[target]
+                && self.fit[..at].iter().all(|&earlier| self.targets[earlier] != target)
+        });
+        let last = self.needed.iter().max().and_then(|needed| counted.nth(needed.checked_sub(1)?));
+        last.map_or(&self.fit, |last| &self.fit[..=last])
     }
 
     fn choose(&mut self) {
@@ -119,15 +147,15 @@ impl Routes {
             (group.id, target.unwrap_or_else(|| self.position(group.members[0])))
         });
         self.targets = targets.collect();
-        self.open = self.open_groups(&leaders);
+        self.fit = self.fit_groups(&leaders);
         self.guide.send_modify(|guide| {
             guide.leaders = leaders;
-            guide.next = *self.open.iter().find(|&&it| it == guide.next).unwrap_or(&self.open[0]);
+            guide.next = *self.fit.iter().find(|&&it| it == guide.next).unwrap_or(&self.fit[0]);
         });
     }
 
     /// Leaders are compared only with each other, so that none is avoided when all are busy.
-    fn open_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> Vec<GroupId> {
+    fn fit_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> Vec<GroupId> {
         let lag_of = |group: &Group| {
             let leader = self.position(leaders[group.id]?);
             self.trusted[leader].then_some((self.lags[leader], group.id))
@@ -213,6 +241,42 @@ pub mod tests {
         routes.steer(&vec![0, 9, 8, 0, 0].into());
         routes.steer(&vec![0, 9, 8, 0, 0].into());
         assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
+    }
+
+    #[test]
+    fn new_work_keeps_to_as_many_groups_as_are_needed_and_each_of_those_has_room_and_its_own_leader()
+     {
+        let mut file = topology().file().clone();
+        let group = |first: usize| {
+            (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
+        };
+        file.decision_groups = (0..4).map(group).collect();
+        let guide = guide();
+        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
+        // The later a group, the fewer calls it has, so the last open one is chosen.
+        let last_open = |routes: &Routes| {
+            routes.steer(&vec![0, 9, 8, 7, 6].into());
+            guide.borrow().next.0
+        };
+        let led_by = |nodes: [u16; 5]| nodes.map(|node| Some(NodeId(node))).into();
+        routes.set_view(2, led_by([3, 0, 1, 2, 3]));
+        routes.set_needed(2, 2);
+        assert_eq!(last_open(&routes), 2);
+
+        routes.set_needed(3, 3);
+        assert_eq!(last_open(&routes), 3, "the highest word counts");
+        routes.set_trusted(3, false);
+        assert_eq!(last_open(&routes), 2, "until its giver falls silent");
+
+        routes.set_window(0, 9);
+        assert_eq!(last_open(&routes), 3, "a window is full");
+        routes.set_window(0, 10);
+        routes.set_lag(1, LAG_MARGIN);
+        assert_eq!(last_open(&routes), 3, "a leader is slow");
+        routes.set_lag(1, 0);
+        assert_eq!(last_open(&routes), 2);
+        routes.set_view(2, led_by([3, 1, 1, 2, 3]));
+        assert_eq!(last_open(&routes), 3, "two have one leader");
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
 //! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
 //! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
-//!   `detours` which links are cut or poor.
+//!   `detours` which links are cut or poor. `open_groups` says how many groups should take new ids.
 //!
 //! These parts talk by messages even within a node, so there is one path whoever leads what. They
 //! share the thread by a `budget`, so that a turn is short however much is waiting. The
@@ -38,6 +38,7 @@ use self::shared::budget::{self, Budget};
 use self::shared::dates::Dates;
 use self::shared::detours::Detours;
 use self::shared::directory::Directory;
+use self::shared::open_groups::OpenGroups;
 use self::shared::stamper::{Answer, Purpose, TimestampClient};
 use self::shared::tokens::Tokens;
 use self::shared::waves::Waves;
@@ -65,6 +66,7 @@ struct Shared {
     dates: Dates,
     detours: Detours,
     directory: Directory,
+    open_groups: OpenGroups,
     timestamp_client: TimestampClient,
     tokens: Tokens,
     waves: Waves,
@@ -122,6 +124,7 @@ impl Coordinator {
                 dates: Dates::new(&topology),
                 detours: Detours::new(me),
                 directory: Directory::new(),
+                open_groups: OpenGroups::default(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
                 waves: Waves::new(&tuning),
@@ -345,6 +348,11 @@ impl Coordinator {
                 self.shared.send(from, ToCoordinator::Echo { group, count });
             }
             (ToCoordinator::Echo { group, count }, None) => self.gateway.handle_echo(group, count),
+            (ToCoordinator::WantsOpen(count), None)
+                if usize::from(count) <= self.shared.topology.decision_groups().len() =>
+            {
+                self.shared.open_groups.handle_wanted(count, self.shared.clock.now);
+            }
             // The sender has no business sending that.
             _ => {}
         }
@@ -371,6 +379,7 @@ impl Coordinator {
         shared.timestamp_client.turn(&shared.topology, now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind();
+        self.ask_for_groups();
         Ok(())
     }
 
@@ -464,6 +473,20 @@ impl Coordinator {
             for &node in self.shared.topology.clone().coordinators() {
                 self.shared.out.push((node, self.reminder_for(node).into()));
             }
+        }
+    }
+
+    fn ask_for_groups(&mut self) {
+        let Shared { open_groups, topology, tuning, clock, out, .. } = &mut self.shared;
+        let Some(thread_load) = open_groups.poll_thread_load(*clock) else { return };
+        let leaders = self.decision_replicas.iter().filter_map(|it| it.fullness(tuning));
+        let groups = topology.decision_groups().len() as u16;
+        if let Some(fullness) = leaders.reduce(f64::max)
+            && let Some(count) =
+                open_groups.handle_load(thread_load.max(fullness), groups, clock.now)
+        {
+            let coordinators = topology.coordinators().iter();
+            out.extend(coordinators.map(|&node| (node, ToCoordinator::WantsOpen(count).into())));
         }
     }
 

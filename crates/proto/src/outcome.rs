@@ -94,7 +94,7 @@ impl From<pb::Rejection> for Rejection {
 impl From<Vec<Option<NodeId>>> for pb::Leaders {
     fn from(leaders: Vec<Option<NodeId>>) -> Self {
         let nodes = leaders.iter().map(|node| node.map_or(-1, |node| node.0.into())).collect();
-        Self { nodes, decision_groups: Vec::new() }
+        Self { nodes, ..Self::default() }
     }
 }
 

@@ -225,6 +225,8 @@ pub enum ToCoordinator {
         group: GroupId,
         count: u64,
     },
+    /// From a decision leader to every coordinator: its load needs so many groups to take new ids.
+    WantsOpen(u16),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.

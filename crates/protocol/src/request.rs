@@ -123,7 +123,8 @@ pub enum Response {
     Read(ReadResponse),
     Registry(Registry),
     /// Indexed by group.
-    Leaders(Vec<Option<NodeId>>),
+    /// With it goes the number of decision groups that should take new ids.
+    Leaders(Vec<Option<NodeId>>, u16),
     Status(Box<NodeStatus>),
     Locks(Vec<LockHolder>),
     /// Replicas at the same index have the same digest.

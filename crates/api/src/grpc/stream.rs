@@ -255,7 +255,9 @@ fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {
         Response::Decided(outcome) => with_id(outcome.into()),
         Response::Undecided => with_id(pb::Outcome::unknown(UNDECIDED)),
         Response::Read(response) => reply::Response::Read(response.into()),
-        Response::Leaders(leaders) => reply::Response::Leaders(leaders.into()),
+        Response::Leaders(leaders, open) => {
+            reply::Response::Leaders(pb::Leaders { open_groups: open.into(), ..leaders.into() })
+        }
         Response::Rejected(rejection) => reply::Response::Rejected(rejection.into()),
         Response::Unavailable(
             Unavailable::TimedOut | Unavailable::Unverified | Unavailable::DiskFull,

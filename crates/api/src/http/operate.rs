@@ -73,7 +73,7 @@ pub async fn status(State(api): State<Api>) -> Json<ClusterStatus> {
 pub async fn locks(State(api): State<Api>, uri: Uri) -> Result<Json<Locks>, Problem> {
     let limit = locks_limit(&uri)?;
     let leaders = match api.node.call(Request::Leaders, STATUS_TIMEOUT).await {
-        Response::Leaders(leaders) => ByGroup::from(leaders),
+        Response::Leaders(leaders, _) => ByGroup::from(leaders),
         other => return Err(other.into()),
     };
     let topology = api.topology();

@@ -80,6 +80,11 @@ impl FeedBudget {
         fits
     }
 
+    /// The share that is taken of the half that is for whoever comes first.
+    pub fn fullness(&self) -> f64 {
+        self.total as f64 / self.half as f64
+    }
+
     pub fn give_back(&mut self, shard: GroupId, bytes: usize) {
         self.taken[shard] -= bytes;
         self.total -= bytes;

@@ -16,7 +16,7 @@ use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     Every, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
-    ShardMemory, ToCoordinator, ToShard, codec, probe,
+    ShardMemory, ToCoordinator, ToShard, Tuning, codec, probe,
 };
 use ledgerline_replica::{Callers, Event, Replica};
 use ledgerline_storage::{Fault, Job};
@@ -312,6 +312,15 @@ impl DecisionReplica {
     /// How many attempts are in progress here.
     pub fn attempts(&self) -> usize {
         self.decision_leader.as_ref().map_or(0, DecisionLeader::attempts)
+    }
+
+    /// How near a leader is to the first of its bounds that more groups would relieve: on its log's
+    /// speed, its feeds and its attempts. At one, transactions wait. `None` unless it leads.
+    pub fn fullness(&self, tuning: &Tuning) -> Option<f64> {
+        let leader = self.decision_leader.as_ref()?;
+        let log = f64::from(leader.throttled().contains(&self.replica.group()));
+        let attempts = leader.attempts() as f64 / tuning.attempts as f64;
+        Some(log.max(attempts).max(leader.room.fullness()))
     }
 
     pub fn parked(&self) -> usize {

@@ -5,6 +5,7 @@ pub mod dates;
 pub mod detours;
 pub mod directory;
 pub mod numbered;
+pub mod open_groups;
 pub mod stamper;
 pub mod timers;
 pub mod tokens;

@@ -108,7 +108,7 @@ fn an_idle_coordinator_learns_of_a_decision_leader_whose_announcement_it_missed(
     script.lose_held();
     script.run_for(ms(1_000));
     for node in [C0, C1] {
-        let Some(Response::Leaders(view)) = script.cluster.ask(node, Request::Leaders) else {
+        let Some(Response::Leaders(view, _)) = script.cluster.ask(node, Request::Leaders) else {
             anyhow::bail!("{node} does not say who leads");
         };
         ensure!(view[usize::from(group.0)] == Some(leader), "{node} believes {view:?}");

@@ -1,0 +1,164 @@
+//! How many decision groups should take new ids.
+//!
+//! A busy group costs a wave to every shard and a sync on every member, however little is in them. So
+//! new ids go to the first few groups only, which are called *open*. Any id is still served by its own
+//! group, so a wrong count costs time and never an answer.
+//!
+//! Nobody is in charge of the count. Each working leader works out from its own load how many groups
+//! are needed, and tells every coordinator. The count is the highest that anyone has lately asked for.
+//! So all agree on it, one leader that is short of room raises it at once, and it falls only when
+//! all of them have had room for a while. `journal/open-groups.md` has the measurements.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use ledgerline_protocol::{Clock, Moment};
+
+/// With two, a client has somewhere to turn the moment that one stops answering.
+const FEWEST: u16 = 2;
+/// Load is measured over this long.
+const PERIOD: Duration = Duration::from_millis(100);
+/// A request for groups counts for this long, and is repeated this often while it holds.
+const HOLD: Duration = Duration::from_secs(2);
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// By now clients have heard of a new count, and a whole period has shown its effect.
+const SETTLED_AFTER: Duration = Duration::from_millis(400);
+
+/// Groups are closed only as far as would leave a leader with this load...
+const EASY: f64 = 0.65;
+/// ...and are opened above this one, where queues begin to form.
+const HEAVY: f64 = 0.8;
+/// This load says only that the demand is higher still, so the count is doubled.
+const SATURATED: f64 = 0.95;
+
+#[derive(Default)]
+pub struct OpenGroups {
+    /// When each count was last asked for, by anyone.
+    wanted: BTreeMap<u16, Moment>,
+    /// The count before its latest rise, and when that was.
+    risen: Option<(u16, Moment)>,
+    /// What this node last asked for.
+    asked: (u16, Moment),
+    period_began: Clock,
+    last_queued: Duration,
+}
+
+impl OpenGroups {
+    /// It may be more than there are.
+    pub fn count(&self, now: Moment) -> u16 {
+        let highest = self.wanted.iter().rfind(|&(_, &at)| now - at < HOLD);
+        highest.map_or(FEWEST, |(&count, _)| count.max(FEWEST))
+    }
+
+    pub fn handle_wanted(&mut self, count: u16, now: Moment) {
+        let before = self.count(now);
+        if count > before {
+            self.risen = Some((before, now));
+        }
+        self.wanted.insert(count, now);
+    }
+
+    /// At the end of each period, returns the share that this thread has used of the time that it could
+    /// have had. Time in a queue for a core is left out: where nodes share cores, more groups would
+    /// only lengthen it. A thread that is so starved that it never sleeps still has a load of one.
+    pub fn poll_thread_load(&mut self, clock: Clock) -> Option<f64> {
+        let began = self.period_began;
+        // The clock's figures are read only now and then, so a period ends when they are new.
+        let is_fresh = mem::replace(&mut self.last_queued, clock.queued) != clock.queued;
+        let period = if is_fresh { PERIOD } else { 2 * PERIOD };
+        let elapsed = Some(clock.now - began.now).filter(|&it| it >= period)?;
+        self.period_began = clock;
+        let offered = elapsed.saturating_sub(clock.queued.saturating_sub(began.queued));
+        // A thread that hardly ran at all has measured nothing but its machine.
+        Some(clock.worked.saturating_sub(began.worked).div_duration_f64(offered.max(elapsed / 4)))
+    }
+
+    /// Takes a leader's load, where one is all that it can bear. Returns a count to tell every coordinator.
+    pub fn handle_load(&mut self, load: f64, groups: u16, now: Moment) -> Option<u16> {
+        let unsettled = self.risen.filter(|&(_, at)| now - at < SETTLED_AFTER);
+        let sharing = unsettled.map_or(self.count(now), |(before, _)| before);
+        let at_ease = (f64::from(sharing) * load / EASY).ceil() as u16;
+        let needed = match load {
+            SATURATED.. => sharing.saturating_mul(2),
+            HEAVY.. => at_ease,
+            _ => at_ease.min(sharing),
+        };
+        let needed = needed.min(groups);
+        let is_news = needed > self.asked.0 || now - self.asked.1 >= REPEAT_AFTER;
+        (needed > FEWEST && is_news).then(|| {
+            self.asked = (needed, now);
+            needed
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Eleven groups, whose clients follow the count two periods late.
+    #[derive(Default)]
+    struct Model {
+        open: OpenGroups,
+        now: Moment,
+        counts: Vec<u16>,
+    }
+
+    impl Model {
+        /// `demand` is in leaders' worth of work. Each also has a fixed cost. Returns each period's count.
+        fn run(&mut self, demand: f64, periods: usize) -> &[u16] {
+            for _ in 0..periods {
+                self.now = self.now + PERIOD;
+                let used = self.counts.iter().nth_back(2).map_or(FEWEST, |&it| it);
+                let load = (0.15 + demand / f64::from(used)).min(1.0);
+                if let Some(count) = self.open.handle_load(load, 11, self.now) {
+                    self.open.handle_wanted(count, self.now);
+                }
+                self.counts.push(self.open.count(self.now));
+            }
+            &self.counts[self.counts.len() - periods..]
+        }
+    }
+
+    #[test]
+    fn any_steady_demand_settles_on_one_count_that_bears_it_without_waste() {
+        for demand in (0..70).map(|tenths| f64::from(tenths) / 10.0) {
+            let mut model = Model::default();
+            model.run(demand, 150);
+            let counts = model.run(demand, 100);
+            assert!(counts.iter().all(|&it| it == counts[0]), "{demand}: {counts:?}");
+            let load = 0.15 + demand / f64::from(counts[0]);
+            assert!(load <= HEAVY && (counts[0] == FEWEST || load > 0.4), "{demand}: {load}");
+        }
+    }
+
+    #[test]
+    fn a_surge_opens_groups_in_its_first_period_and_a_lull_closes_none() {
+        let mut model = Model::default();
+        assert_eq!(model.run(0.1, 50), [FEWEST; 50]);
+        let surge = model.run(9.0, 10);
+        assert_eq!((surge[0], surge[9]), (2 * FEWEST, 11));
+        assert_eq!(model.run(0.1, 10), [11; 10]);
+        assert_eq!(model.run(0.1, 50).last(), Some(&FEWEST));
+    }
+
+    #[test]
+    fn the_neediest_leader_sets_the_count_until_it_falls_silent() {
+        let (mut open, start) = (OpenGroups::default(), Moment(0));
+        open.handle_wanted(7, start);
+        open.handle_wanted(3, start + HOLD / 2);
+        assert_eq!([1, 2, 3].map(|halves| open.count(start + HOLD / 2 * halves)), [7, 3, FEWEST]);
+    }
+
+    #[test]
+    fn queueing_for_a_core_is_a_full_load_only_if_no_sleep_is_left() {
+        let (mut open, mut clock) = (OpenGroups::default(), Clock::default());
+        let loads = [(50, 0), (25, 50), (30, 70)].map(|(worked_ms, queued_ms)| {
+            assert_eq!(open.poll_thread_load(clock), None);
+            clock.now = clock.now + PERIOD;
+            clock.worked += Duration::from_millis(worked_ms);
+            clock.queued += Duration::from_millis(queued_ms);
+            open.poll_thread_load(clock).unwrap()
+        });
+        assert_eq!(loads, [0.5, 0.5, 1.0]);
+    }
+}
