@@ -3,6 +3,7 @@
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
 //! however long that takes. So the leader commits only what there is [`FeedBudget`] for.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use crate::shared::budget::cost;
 const COMMIT_BYTES: usize = 96;
 /// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
 const SMALL_PAGE_BYTES: usize = 2 << 10;
+/// A feed's index may be this many commits behind, so that catching up is a small part of a turn.
+const UNINDEXED: usize = 2_048;
 
 #[derive(Serialize, Deserialize)]
 pub struct Feeds(ByGroup<Feed>);
@@ -31,10 +34,36 @@ pub struct Feed {
     pub end: FeedOffset,
     commits: VecDeque<Kept>,
     bytes: usize,
-    /// Where each of `commits` is, by its attempt's term and sequence number. Under a backlog, attempts
-    /// commit far out of that order.
     #[serde(skip)]
-    index: BTreeMap<(Term, u64), FeedOffset>,
+    index: RefCell<Index>,
+}
+
+/// Where a feed's oldest commits are, by their attempts' terms and sequence numbers. Under a backlog,
+/// attempts commit far out of that order. Most commits are dropped before anybody asks about one, and
+/// are never indexed.
+#[derive(Clone, Default)]
+struct Index {
+    places: BTreeMap<(Term, u64), FeedOffset>,
+    /// How many of the feed's commits it covers.
+    covered: usize,
+}
+
+impl Index {
+    fn cover_all_but(&mut self, newest: usize, commits: &VecDeque<Kept>) {
+        while self.covered + newest < commits.len() {
+            let kept = &commits[self.covered];
+            self.places.insert((kept.term, kept.sequence), kept.commit.place);
+            self.covered += 1;
+            work::charge(cost::VISIT);
+        }
+    }
+
+    fn drop_oldest(&mut self, kept: &Kept) {
+        if self.covered > 0 {
+            self.places.remove(&(kept.term, kept.sequence));
+            self.covered -= 1;
+        }
+    }
 }
 
 /// A commit, and the attempt that became it, by which a shard would ask about it.
@@ -142,8 +171,7 @@ impl Feeds {
     /// After they have been decoded.
     pub fn rebuild_indexes(&mut self) {
         for feed in self.0.values_mut() {
-            feed.index =
-                feed.commits().map(|it| ((it.term, it.sequence), it.commit.place)).collect();
+            feed.index.get_mut().cover_all_but(UNINDEXED, &feed.commits);
         }
     }
 
@@ -171,7 +199,7 @@ impl Feed {
         self.bytes += size(&body);
         let commit = Commit { place: self.end, txn, at, body, writes };
         self.commits.push_back(Kept { term, sequence, commit });
-        self.index.insert((term, sequence), self.end);
+        self.index.get_mut().cover_all_but(UNINDEXED, &self.commits);
         work::charge(cost::VISIT);
     }
 
@@ -180,7 +208,7 @@ impl Feed {
         let before = self.bytes;
         while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
             self.bytes -= size(&kept.commit.body);
-            self.index.remove(&(kept.term, kept.sequence));
+            self.index.get_mut().drop_oldest(&kept);
             work::charge(cost::VISIT);
         }
         before - self.bytes
@@ -193,7 +221,9 @@ impl Feed {
     /// The commit that the attempt became, if that is kept.
     pub fn find(&self, term: Term, sequence: u64) -> Option<&Commit> {
         work::charge(cost::VISIT);
-        let place = self.index.get(&(term, sequence))?;
+        let mut index = self.index.borrow_mut();
+        index.cover_all_but(0, &self.commits);
+        let place = index.places.get(&(term, sequence))?;
         Some(&self.commits[place.0.checked_sub(self.start()?.0)? as usize].commit)
     }
 
@@ -261,7 +291,24 @@ mod tests {
                 }
                 assert!(feed.find(Term(1), 3).is_none());
             }
-            assert!(feed.index.is_empty());
+            assert!(feed.index.borrow().places.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_question_to_a_long_feed_finds_old_and_new_commits_with_bounded_work() {
+        let mut feed = Feed::default();
+        for sequence in 1..=30_000 {
+            let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
+            feed.push(Term(1), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
+            if sequence % 10_000 == 0 {
+                feed.drop_through(FeedOffset(sequence / 2));
+                let before = work::spent();
+                let asked = [sequence / 2, sequence / 2 + 1, sequence];
+                let found = asked.map(|it| feed.find(Term(1), it).map(|it| it.place.0));
+                assert_eq!(found, [None, Some(asked[1]), Some(sequence)]);
+                assert!(work::spent() - before <= (UNINDEXED as u64 + 3) * cost::VISIT);
+            }
         }
     }
 
