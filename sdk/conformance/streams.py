@@ -22,6 +22,7 @@ class StreamRelay:
         self.window = 1000
         # If set, this is what the client is told of the decision groups' leaders.
         self.places: list[int] | None = None
+        self.open_groups = 0
         # So many of the next commits are answered with OVERLOADED.
         self.to_turn_away = 0
         # The ids of the commits in each message that had any, and how many probes were answered.
@@ -88,6 +89,7 @@ class StreamRelay:
             for leaders in (it.leaders for it in message.replies if it.HasField("leaders")):
                 if self.places is not None:
                     leaders.decision_groups[:] = self.places
+                    leaders.open_groups = self.open_groups
                 self.probes += 1
             yield message
 

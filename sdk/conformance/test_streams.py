@@ -117,6 +117,25 @@ def test_commits_go_to_their_leaders_and_avoid_a_group_with_none(language, relay
     eventually("sixty commits on end to go straight to their leaders", all_go_straight)
 
 
+def test_new_ids_keep_to_as_many_groups_as_are_open(language, relayed, relays, name):
+    if language == "rust":
+        pytest.skip("it routes by the cluster file")
+
+    def groups_used():
+        for relay in relays:
+            relay.batches.clear()
+        for commit in [relayed.start("commit", ops=[add(name, "n", 1)]) for _ in range(60)]:
+            assert finish(commit)["outcome"] == "committed"
+        return {xxh3_64_intdigest(id) % 6 for id in sent(relays)}
+
+    for relay in relays:
+        relay.places = [pb.Leaders.PLACE_NOWHERE] + [pb.Leaders.PLACE_ELSEWHERE] * 5
+        relay.open_groups = 2
+    eventually("the first two groups with leaders to be used", lambda: groups_used() == {1, 2})
+    relays[0].open_groups = 3
+    eventually("the highest count to be followed", lambda: groups_used() == {1, 2, 3})
+
+
 def test_each_decision_group_is_said_to_be_here_by_its_leader_alone(cluster):
     def places_at(url):
         with grpc.insecure_channel(url.split("//")[1], [("grpc.enable_http_proxy", 0)]) as channel:

@@ -174,6 +174,7 @@ func (d *dispatcher) takeReplies(l *link, replies *pb.Replies) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now, health, leaders := time.Now(), l.health, l.leaders
+	openGroups := l.openGroups
 	l.window = max(1, int(replies.GetWindow()))
 	for _, reply := range replies.GetReplies() {
 		if reply.GetTag() == probeTag {
@@ -193,7 +194,7 @@ func (d *dispatcher) takeReplies(l *link, replies *pb.Replies) {
 			l.heard()
 		}
 	}
-	if health != l.health || !slices.Equal(leaders, l.leaders) {
+	if health != l.health || openGroups != l.openGroups || !slices.Equal(leaders, l.leaders) {
 		d.routes.Store(chooseRoutes(d.links))
 	}
 	if l.work.trim() || l.questions.trim() {

@@ -46,6 +46,7 @@ type link struct {
 	work, questions lane
 	window          int
 	leaders         []pb.Leaders_Place
+	openGroups      int
 
 	probe               probeState
 	probeSent           time.Time
@@ -115,7 +116,7 @@ func (l *link) probeAnswered(leaders *pb.Leaders, now time.Time) {
 	if leaders == nil {
 		return
 	}
-	l.leaders = leaders.GetDecisionGroups()
+	l.leaders, l.openGroups = leaders.GetDecisionGroups(), int(leaders.GetOpenGroups())
 	// A stream's first probe also waits for the token to be checked, so it is not timed.
 	if took := now.Sub(l.probeSent); l.health != down && (l.roundTrip == 0 || took < l.roundTrip) {
 		l.roundTrip = took

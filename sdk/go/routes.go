@@ -27,6 +27,8 @@ type routes struct {
 type route struct {
 	links    []*link
 	nearness nearness
+	// isSpare says that the groups before this one are enough for the load.
+	isSpare bool
 }
 
 type nearness int
@@ -38,13 +40,14 @@ const (
 )
 
 func chooseRoutes(links []*link) *routes {
-	r, wanted, count := &routes{}, silent, 0
+	r, wanted, count, needed := &routes{}, silent, 0, 0
 	for _, l := range links {
 		wanted = max(wanted, l.health)
 	}
 	for _, l := range links {
 		if l.health == wanted {
 			r.usable, count = append(r.usable, l), max(count, len(l.leaders))
+			needed = max(needed, l.openGroups)
 		}
 	}
 	r.informed = slices.DeleteFunc(slices.Clone(r.usable), func(l *link) bool {
@@ -60,22 +63,29 @@ func chooseRoutes(links []*link) *routes {
 				return group >= len(l.leaders) || l.leaders[group] != place
 			})
 		}
-		chosen := route{r.usable, leaderless}
+		chosen := route{links: r.usable, nearness: leaderless}
 		here, elsewhere := saying(pb.Leaders_PLACE_HERE), saying(pb.Leaders_PLACE_ELSEWHERE)
 		// If two claim to lead, one has been cut off and deposed, and a third knows which.
 		if len(here) == 1 || len(here) > 1 && len(elsewhere) == 0 {
-			chosen = route{here, direct}
+			chosen = route{links: here, nearness: direct}
 		} else if len(elsewhere) > 0 {
-			chosen = route{elsewhere, forwarded}
+			chosen = route{links: elsewhere, nearness: forwarded}
 		}
 		r.groups, r.best = append(r.groups, chosen), max(r.best, chosen.nearness)
+	}
+	open := 0
+	for group := range r.groups {
+		r.groups[group].isSpare = needed > 0 && open >= needed
+		if r.groups[group].nearness == r.best {
+			open++
+		}
 	}
 	return r
 }
 
 func (r *routes) of(id []byte) route {
 	if id == nil || len(r.groups) == 0 {
-		return route{r.informed, r.best}
+		return route{links: r.informed, nearness: r.best}
 	}
 	return r.groups[xxh3.Hash(id)%uint64(len(r.groups))]
 }
@@ -91,7 +101,8 @@ func (r *routes) linkFor(c *call) *link {
 
 func (r *routes) newID() uuid.UUID {
 	for {
-		if id := uuid.Must(uuid.NewV7()); r.of(id[:]).nearness == r.best {
+		id := uuid.Must(uuid.NewV7())
+		if to := r.of(id[:]); to.nearness == r.best && !to.isSpare {
 			return id
 		}
 	}

@@ -2748,8 +2748,12 @@ type Leaders struct {
 	// For each decision group, where its leader is. An id belongs to the group at position
 	// XXH3-64(id) mod the length of this list, so a client can route commits without the cluster file.
 	DecisionGroups []Leaders_Place `protobuf:"varint,2,rep,packed,name=decision_groups,json=decisionGroups,proto3,enum=ledgerline.v1.Leaders_Place" json:"decision_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many decision groups the load needs. Commits cost less and end sooner if new ids are drawn
+	// for the first so many groups that have a healthy leader. Where coordinators differ, take the
+	// highest. 0 stands for all. Any id is served, whatever its group.
+	OpenGroups    uint32 `protobuf:"varint,4,opt,name=open_groups,json=openGroups,proto3" json:"open_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leaders) Reset() {
@@ -2794,6 +2798,13 @@ func (x *Leaders) GetDecisionGroups() []Leaders_Place {
 		return x.DecisionGroups
 	}
 	return nil
+}
+
+func (x *Leaders) GetOpenGroups() uint32 {
+	if x != nil {
+		return x.OpenGroups
+	}
+	return 0
 }
 
 type Rejection struct {
@@ -3089,10 +3100,12 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\brejected\x18\x05 \x01(\v2\x18.ledgerline.v1.RejectionH\x00R\brejected\x12>\n" +
 	"\vunavailable\x18\x06 \x01(\x0e2\x1a.ledgerline.v1.UnavailableH\x00R\vunavailableB\n" +
 	"\n" +
-	"\bresponse\"\xa7\x01\n" +
+	"\bresponse\"\xc8\x01\n" +
 	"\aLeaders\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x11R\x05nodes\x12E\n" +
-	"\x0fdecision_groups\x18\x02 \x03(\x0e2\x1c.ledgerline.v1.Leaders.PlaceR\x0edecisionGroups\"?\n" +
+	"\x0fdecision_groups\x18\x02 \x03(\x0e2\x1c.ledgerline.v1.Leaders.PlaceR\x0edecisionGroups\x12\x1f\n" +
+	"\vopen_groups\x18\x04 \x01(\rR\n" +
+	"openGroups\"?\n" +
 	"\x05Place\x12\x11\n" +
 	"\rPLACE_NOWHERE\x10\x00\x12\x0e\n" +
 	"\n" +

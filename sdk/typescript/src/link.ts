@@ -34,6 +34,7 @@ export class Link {
   rejection: pb.Rejection | undefined;
   stream: Stream | undefined;
   leaders: pb.Leaders_Place[] = [];
+  openGroups = 0;
   window = 1;
   readonly work = new Lane();
   readonly questions = new Lane();
@@ -100,6 +101,7 @@ export class Link {
     this.#unconfirmed -= this.#beforeProbe;
     if (!leaders) return;
     this.leaders = leaders.decisionGroups;
+    this.openGroups = leaders.openGroups;
     // A stream's first probe also waits for the connection, so it is not timed.
     if (this.health !== "down") {
       this.#roundTripMs = Math.min(this.#roundTripMs || Infinity, now - this.#probeSent);

@@ -21,6 +21,8 @@ export class Routes {
   readonly #groups: readonly Route[];
   /** For reads. Its nearness is the best of any group's, and new ids keep to such groups. */
   readonly #anywhere: Route;
+  /** The first of those groups, as many as the load needs. */
+  readonly #open: readonly Route[];
 
   constructor(links: readonly Link[]) {
     const trusted = links.filter((link) => link.health === "trusted");
@@ -43,6 +45,9 @@ export class Routes {
       links: informed.length > 0 ? informed : usable,
       nearness: Math.max(LEADERLESS, ...this.#groups.map((route) => route.nearness)),
     };
+    const needed = Math.max(0, ...usable.map((link) => link.openGroups));
+    const nearest = this.#groups.filter((route) => route.nearness === this.#anywhere.nearness);
+    this.#open = needed > 0 ? nearest.slice(0, needed) : nearest;
   }
 
   linksFor(id: Id | undefined): readonly Link[] {
@@ -60,7 +65,7 @@ export class Routes {
   newId(): Id {
     for (;;) {
       const id = Id.generate();
-      if (this.#of(id).nearness === this.#anywhere.nearness) return id;
+      if (this.#open.length === 0 || this.#open.includes(this.#of(id))) return id;
     }
   }
 

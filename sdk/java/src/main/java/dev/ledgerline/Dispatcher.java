@@ -210,6 +210,7 @@ final class Dispatcher {
     long now = System.nanoTime();
     Link.Health health = link.health;
     List<Leaders.Place> leaders = link.leaders;
+    int openGroups = link.openGroups;
     link.window = Math.max(1, Integer.toUnsignedLong(replies.getWindow()));
     for (Reply reply : replies.getRepliesList()) {
       PendingCall call = calls.get(reply.getTag());
@@ -230,7 +231,7 @@ final class Dispatcher {
         link.heard();
       }
     }
-    if (health != link.health || !leaders.equals(link.leaders)) {
+    if (health != link.health || openGroups != link.openGroups || !leaders.equals(link.leaders)) {
       routes = new Routes(links);
     }
     flush(link);

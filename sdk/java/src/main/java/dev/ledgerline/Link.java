@@ -63,6 +63,7 @@ final class Link {
   Optional<Rejection> rejection = Optional.empty();
   Optional<CallStream> stream = Optional.empty();
   List<Leaders.Place> leaders = List.of();
+  int openGroups;
   long window = 1;
 
   private Probe probe = Probe.DUE;
@@ -135,6 +136,7 @@ final class Link {
     unconfirmed -= beforeProbe;
     if (reply.hasLeaders()) {
       leaders = List.copyOf(reply.getLeaders().getDecisionGroupsList());
+      openGroups = reply.getLeaders().getOpenGroups();
       // A stream's first probe also waits for the token to be checked, so it is not timed.
       if (health != Health.DOWN && (roundTrip == 0 || now - probeSent < roundTrip)) {
         roundTrip = now - probeSent;

@@ -29,6 +29,9 @@ final class Routes {
   /** For reads. Its nearness is the best of any group's, and new ids keep to such groups. */
   private final Route anywhere;
 
+  /** The first of those groups, as many as the load needs. */
+  private final List<Integer> open;
+
   Routes(List<Link> links) {
     List<Link> trusted = those(links, link -> link.health == Link.Health.TRUSTED);
     usable = trusted.isEmpty() ? those(links, link -> link.health == Link.Health.SILENT) : trusted;
@@ -43,6 +46,13 @@ final class Routes {
             .max(Comparator.naturalOrder())
             .orElse(Nearness.LEADERLESS);
     anywhere = new Route(informed.isEmpty() ? usable : informed, best);
+    int needed = usable.stream().mapToInt(link -> link.openGroups).max().orElse(0);
+    open =
+        IntStream.range(0, count)
+            .filter(group -> groups.get(group).nearness() == best)
+            .limit(needed > 0 ? needed : count)
+            .boxed()
+            .toList();
   }
 
   List<Link> linksFor(ByteString id) {
@@ -52,7 +62,7 @@ final class Routes {
   ByteString newId() {
     while (true) {
       ByteString id = Ids.generate();
-      if (of(id).nearness() == anywhere.nearness()) {
+      if (open.isEmpty() || open.contains(Ids.groupAmong(groups.size(), id))) {
         return id;
       }
     }
