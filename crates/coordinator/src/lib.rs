@@ -40,6 +40,7 @@ use self::shared::detours::Detours;
 use self::shared::directory::Directory;
 use self::shared::open_groups::OpenGroups;
 use self::shared::stamper::{Answer, Purpose, TimestampClient};
+use self::shared::thread_load::ThreadLoad;
 use self::shared::tokens::Tokens;
 use self::shared::waves::Waves;
 
@@ -53,6 +54,9 @@ pub struct Coordinator {
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
     stamped: VecDeque<(Purpose, Timestamp)>,
     reminding: Every,
+    thread_load: ThreadLoad,
+    /// The work meter when this turn began.
+    spent_before: work::Work,
 }
 
 /// What every part of the node uses.
@@ -135,6 +139,8 @@ impl Coordinator {
                 tuning,
             },
             stamped: VecDeque::new(),
+            thread_load: ThreadLoad::new(),
+            spent_before: work::spent(),
             reminding: Every::new(REMINDER_PERIOD),
         }
     }
@@ -142,6 +148,7 @@ impl Coordinator {
     /// Begins a turn.
     pub fn set_clock(&mut self, clock: Clock) {
         self.shared.budget = Budget::new(&self.shared.tuning);
+        self.spent_before = work::spent();
         self.shared.clock = clock;
         self.shared.dates.set_clock(clock);
         self.replicas().for_each(|replica| replica.set_clock(clock));
@@ -394,6 +401,11 @@ impl Coordinator {
         self.shared.waves.next_wave().is_some()
     }
 
+    /// The turn that has just ended took so long.
+    pub fn record_turn(&mut self, wall: Duration, cpu: Duration) {
+        self.thread_load.note_turn(work::spent() - self.spent_before, wall, cpu);
+    }
+
     /// Messages to send, some of them to this node, to be drained.
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.shared.out
@@ -478,7 +490,7 @@ impl Coordinator {
 
     fn ask_for_groups(&mut self) {
         let Shared { open_groups, topology, tuning, clock, out, .. } = &mut self.shared;
-        let Some(thread_load) = open_groups.poll_thread_load(*clock) else { return };
+        let Some(thread_load) = self.thread_load.poll(clock.now) else { return };
         let leaders = self.decision_replicas.iter().filter_map(|it| it.fullness(tuning));
         let groups = topology.decision_groups().len() as u16;
         if let Some(fullness) = leaders.reduce(f64::max)

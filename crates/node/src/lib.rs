@@ -297,6 +297,9 @@ impl Node {
     pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {
         self.placement.record_turn(wall, cpu, has_backlog);
         self.turns.record(self.now, wall, cpu);
+        if let Role::Coordinator(coordinator) = &mut self.role {
+            coordinator.record_turn(wall, cpu);
+        }
     }
 
     /// Works until the node has nothing more to say to itself.

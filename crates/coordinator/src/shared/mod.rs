@@ -7,6 +7,7 @@ pub mod directory;
 pub mod numbered;
 pub mod open_groups;
 pub mod stamper;
+pub mod thread_load;
 pub mod timers;
 pub mod tokens;
 pub mod waves;

@@ -9,14 +9,12 @@
 //! So all agree on it, one leader that is short of room raises it at once, and it falls only when
 //! all of them have had room for a while. `journal/open-groups.md` has the measurements.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_protocol::{Clock, Moment};
+use ledgerline_protocol::Moment;
 
 /// With two, a client has somewhere to turn the moment that one stops answering.
 const FEWEST: u16 = 2;
-/// Load is measured over this long.
-const PERIOD: Duration = Duration::from_millis(100);
 /// A request for groups counts for this long, and is repeated this often while it holds.
 const HOLD: Duration = Duration::from_secs(2);
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
@@ -38,8 +36,6 @@ pub struct OpenGroups {
     risen: Option<(u16, Moment)>,
     /// What this node last asked for.
     asked: (u16, Moment),
-    period_began: Clock,
-    last_queued: Duration,
 }
 
 impl OpenGroups {
@@ -55,21 +51,6 @@ impl OpenGroups {
             self.risen = Some((before, now));
         }
         self.wanted.insert(count, now);
-    }
-
-    /// At the end of each period, returns the share that this thread has used of the time that it could
-    /// have had. Time in a queue for a core is left out: where nodes share cores, more groups would
-    /// only lengthen it. A thread that is so starved that it never sleeps still has a load of one.
-    pub fn poll_thread_load(&mut self, clock: Clock) -> Option<f64> {
-        let began = self.period_began;
-        // The clock's figures are read only now and then, so a period ends when they are new.
-        let is_fresh = mem::replace(&mut self.last_queued, clock.queued) != clock.queued;
-        let period = if is_fresh { PERIOD } else { 2 * PERIOD };
-        let elapsed = Some(clock.now - began.now).filter(|&it| it >= period)?;
-        self.period_began = clock;
-        let offered = elapsed.saturating_sub(clock.queued.saturating_sub(began.queued));
-        // A thread that hardly ran at all has measured nothing but its machine.
-        Some(clock.worked.saturating_sub(began.worked).div_duration_f64(offered.max(elapsed / 4)))
     }
 
     /// Takes a leader's load, where one is all that it can bear. Returns a count to tell every coordinator.
@@ -94,6 +75,7 @@ impl OpenGroups {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shared::thread_load::PERIOD;
 
     /// Eleven groups, whose clients follow the count two periods late.
     #[derive(Default)]
@@ -147,18 +129,5 @@ mod tests {
         open.handle_wanted(7, start);
         open.handle_wanted(3, start + HOLD / 2);
         assert_eq!([1, 2, 3].map(|halves| open.count(start + HOLD / 2 * halves)), [7, 3, FEWEST]);
-    }
-
-    #[test]
-    fn queueing_for_a_core_is_a_full_load_only_if_no_sleep_is_left() {
-        let (mut open, mut clock) = (OpenGroups::default(), Clock::default());
-        let loads = [(50, 0), (25, 50), (30, 70)].map(|(worked_ms, queued_ms)| {
-            assert_eq!(open.poll_thread_load(clock), None);
-            clock.now = clock.now + PERIOD;
-            clock.worked += Duration::from_millis(worked_ms);
-            clock.queued += Duration::from_millis(queued_ms);
-            open.poll_thread_load(clock).unwrap()
-        });
-        assert_eq!(loads, [0.5, 0.5, 1.0]);
     }
 }
