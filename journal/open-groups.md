@@ -1,0 +1,31 @@
+# Opening only the decision groups that the load needs
+
+**Problem.** `brambleway` has eleven decision groups, and new ids were spread over all of them. Each busy group sends a wave to fifty shards and syncs on five disks,
+however few commits it carries. The servers used 8.8 cores at 10,000 checkouts a second, and 11.5 at 41,000. A prototype whose client kept to three groups saved a tenth
+of the CPU at 20,000 a second and halved the p99, but the peak needs four or five.
+
+**Decision.** Coordinators name a count, and new ids go to the first so many healthy groups.
+
+| question | choice | what else was considered |
+|---|---|---|
+| Who sets the count? | Each leader works out what its load needs and tells every coordinator. The highest request of the last two seconds counts, so all agree and one leader can raise it at once. | The catalog's leader could, at the cost of a hop and of a failover. Clients cannot, since none sees the whole load. |
+| A count or a list? | A count. A client already knows which leaders are silent or slow for it, and the next group takes such a one's place with no word from anybody. | A list would wait for the coordinators to notice. |
+| What is load? | The highest of the thread's metered work, the feeds' bytes, the attempts under way, and a shut window of the group's own log. | CPU time: see below. |
+| Hysteresis | Open above 80%, double at 95%, and close only as far as leaves 65%. These are guesses. | |
+| A surge | The Rust client passes over a group whose window is full, before any coordinator has measured anything. Others follow at their next probe. | |
+| A failed leader | At least two groups are open, and the Rust client takes the one with fewer calls out. A gateway that has had no response from a group for 100 ms names all groups. | |
+
+**A wrong guess: CPU time measures load.** The first version used the core thread's CPU time, less its queueing for a core. At the peak it opened all eleven groups and
+kept them open: with eleven, the first leader's load was still 0.82 to 0.95 in all twelve runs. A thread with time to spare takes smaller turns. `peak.toml` on `brambleway` with
+`--accounts 1000000 --time-scale 0.15`, on 32 cores, in turns, with clean audits:
+
+| | µs | median, ms | p99 bought, ms |
+|---|--:|--:|--:|
+| Every group open | 274, 236, 249 | 65, 44, 48 | 201, 124, 124 |
+| Opened by CPU time | 252, 240, 248 | 49, 40, 36 | 122, 97, 81 |
+
+The work meter charges for transactions and not for turns, so it falls as groups are added. It knows nothing of the machine, so a leader lowers its own capacity whenever it
+has spent half of a period in long turns (`crates/coordinator/src/shared/thread_load.rs`).
+
+**The price.** The Go, TypeScript and Java clients and the server draw evenly among the open groups. They leave a failed leader no later than before, but until then it gets up
+to half of their new ids, where it got an eleventh. The failure of any other leader now costs them nothing. The Python client's own ids still go to every group that has a leader.
