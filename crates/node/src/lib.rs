@@ -332,6 +332,9 @@ impl Node {
                 any_own = true;
                 self.route(to, message)?;
             } else {
+                if let protocol::Message::WhoLeads(group, _) = message {
+                    self.placement.note_doubt(group);
+                }
                 let (to, message) = match &self.role {
                     Role::Coordinator(coordinator) => coordinator.route(to, message),
                     Role::Store(_) | Role::Spare => (to, message),

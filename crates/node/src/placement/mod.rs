@@ -46,7 +46,7 @@ const SLOW_READ: Duration = Duration::from_millis(50);
 const HUNG_READ: Duration = BRANCH_WAIT;
 
 /// Each goes with a group: the one that is pinged or checked, or else the sender's own.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Signal {
     /// With the time by the sender's clock.
     Ping(Moment),
@@ -63,6 +63,8 @@ pub enum Signal {
         thorough: bool,
         /// The leader's reads are slow, so try yours.
         with_reads: bool,
+        /// The groups that it has trouble with.
+        suspects: Vec<GroupId>,
     },
     Report(u64, Health),
     /// For `hand_back`. From a shard's leader to the preferred one, and back.
@@ -190,6 +192,11 @@ impl Placement {
         self.prober.note_vote(shard, leader);
     }
 
+    /// The coordinator has had to ask who leads the group, so some answer is overdue.
+    pub fn note_doubt(&mut self, group: GroupId) {
+        self.prober.suspect(group);
+    }
+
     pub fn turn(&mut self, role: &mut Role, messages: &mut Vec<(NodeId, Message)>) {
         if self.ticks.is_due(self.now) {
             role.replicas().for_each(|replica| self.tick(replica));
@@ -236,7 +243,14 @@ impl Placement {
                 let took = took.min(LONGEST_ROUND_TRIP);
                 self.prober.note_pong(group, from, Pong { leads, sent, took, disk_ms });
             }
-            (Signal::Compare { round, thorough, with_reads }, Some(replica)) if is_member => {
+            (Signal::Compare { round, thorough, with_reads, suspects }, Some(replica))
+                if is_member =>
+            {
+                for suspect in
+                    prober::needed_by(group, &topology).filter(|it| suspects.contains(&it.id))
+                {
+                    self.prober.stop_presuming(suspect.id);
+                }
                 let reads = read_delay(replica, with_reads);
                 let mut health = self.health(group, reads, FOLLOWERS_FRESH_ROUNDS);
                 // A decision leader with gaps is about to hand over, to a disk that nobody has tried.
@@ -251,10 +265,8 @@ impl Placement {
                         !self.prober.has_majority_without(group, from, FOLLOWERS_FRESH_ROUNDS);
                 }
                 self.signals.push((from, id, Signal::Report(round, health)));
-                let asked = Asked { rounds_left: ASKED_ROUNDS, thorough };
-                if self.watched(id).asked.replace(asked).is_none_or(|it| thorough && !it.thorough) {
-                    self.ping_for(group, thorough);
-                }
+                self.watched(id).asked = Some(Asked { rounds_left: ASKED_ROUNDS, thorough });
+                self.ping_for(group, thorough);
             }
             (Signal::Report(asked, theirs), Some(replica)) if is_member => {
                 let my_gaps = self.prober.gaps(group, &topology, FRESH_ROUNDS);
@@ -376,10 +388,11 @@ impl Placement {
         let (round, with_reads) = (self.prober.round(), slow_read.is_some());
         for follower in group.members.into_iter().filter(|&node| node != self.me) {
             if is_in_doubt || follower == preferred {
+                let suspects = self.prober.suspects(group, &topology, thorough);
                 self.signals.push((
                     follower,
                     group.id,
-                    Signal::Compare { round, thorough, with_reads },
+                    Signal::Compare { round, thorough, with_reads, suspects },
                 ));
             }
         }
@@ -408,10 +421,8 @@ impl Placement {
     }
 
     fn ping_for(&mut self, own: &Group, thorough: bool) {
-        for (to, group) in Vec::from_iter(self.prober.targets(own, &self.topology, thorough)) {
-            self.prober.note_ping(group, self.now);
-            self.signals.push((to, group, Signal::Ping(self.now)));
-        }
+        let pings = self.prober.pings(own, &self.topology, thorough, self.now).into_iter();
+        self.signals.extend(pings.map(|(to, group)| (to, group, Signal::Ping(self.now))));
     }
 
     fn answer_checks(&mut self, role: &mut Role) {

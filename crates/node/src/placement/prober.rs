@@ -3,6 +3,10 @@
 //! Pings use the same connections as transactions, so they meet the same delays and losses. They
 //! leave in *rounds*. Rounds are counted rather than timed, so that a node that was stalled blames
 //! nobody for it.
+//!
+//! Every decision leader works with every shard, and to ping all those links in every round would be most
+//! of an idle cluster's messages. So links that are well take turns, and are *presumed* to stay well meanwhile.
+//! One that has missed an answer, lags, or is *suspected* by somebody else is pinged in every round.
 
 use std::time::Duration;
 
@@ -18,9 +22,16 @@ pub const FOLLOWERS_FRESH_ROUNDS: u64 = 2;
 /// Between two groups of coordinators, a detour carries the work while a link is silent. So their
 /// leaders can give it this many rounds in which to turn out merely slow.
 const DETOURED_FRESH_ROUNDS: u64 = 12;
+/// About how many shards a decision leader pings in a round, and how many decision groups a shard's leader
+/// does. The decision leader should be the first to find a cut, and there are fewer of those.
+const SHARDS_A_ROUND: usize = 8;
+const DECISION_GROUPS_A_ROUND: usize = 2;
 
 pub struct Prober {
     round: u64,
+    /// The last round in which the node pinged, and the last in which it began again after a pause.
+    measured: u64,
+    resumed: u64,
     answers: ByGroup<Answers>,
 }
 
@@ -33,12 +44,27 @@ struct Answers {
     of_leader: Echo,
     /// Of the link to that leader.
     lag: Lag,
+    /// By member: the last round in which it was pinged.
+    pinged: [u64; Membership::MOST],
+    /// The last round for which its answers were presumed, unless its leader has spoken since.
+    presumed: Option<u64>,
+    /// The last round in which it was suspected.
+    suspected: u64,
 }
 
 impl Answers {
     fn note_leader(&mut self, node: NodeId, round: u64) {
         if self.leader.replace((node, round)).is_none_or(|(last, _)| last != node) {
             self.lag = Lag::default();
+        }
+        self.presumed = None;
+    }
+
+    /// Changes the round in which each answer counts as having come.
+    fn redate(&mut self, change: impl Fn(u64) -> u64) {
+        let of_members = self.members.iter_mut().map(|echo| &mut echo.round);
+        for round in of_members.chain(self.leader.as_mut().map(|(_, round)| round)) {
+            *round = change(*round);
         }
     }
 }
@@ -79,7 +105,7 @@ fn has_detours(own: &Group, other: &Group) -> bool {
 
 impl Prober {
     pub fn new() -> Self {
-        Self { round: DETOURED_FRESH_ROUNDS, answers: ByGroup::default() }
+        Self { round: DETOURED_FRESH_ROUNDS, measured: 0, resumed: 0, answers: ByGroup::default() }
     }
 
     pub fn round(&self) -> u64 {
@@ -90,24 +116,93 @@ impl Prober {
         self.round += 1;
     }
 
+    /// The pings for `own` that this round still lacks. A node's replicas share the answers.
+    pub fn pings(
+        &mut self,
+        own: &Group,
+        topology: &Topology,
+        thorough: bool,
+        now: Moment,
+    ) -> Vec<(NodeId, GroupId)> {
+        let round = self.round;
+        if std::mem::replace(&mut self.measured, round) + 1 < round {
+            self.resumed = round;
+        }
+        for group in needed_by(own, topology) {
+            if self.is_spared(group, own, topology, thorough)
+                && self.answers[group.id].presumed.replace(round) != Some(round)
+            {
+                self.answers[group.id].redate(|answered| round.min(answered + 1));
+            }
+        }
+        let mut pings = Vec::from_iter(self.targets(own, topology, thorough));
+        pings.retain(|&(node, group)| {
+            let member = topology.group(group).members.iter().position(|&it| it == node);
+            let answers = &mut self.answers[group];
+            let pinged = &mut answers.pinged[member.expect("targets are members")];
+            let is_new = std::mem::replace(pinged, round) < round;
+            if is_new && answers.leader.is_some_and(|(leader, _)| leader == node) {
+                answers.lag.note_question(now);
+            }
+            is_new
+        });
+        pings
+    }
+
+    /// Has the group pinged in this round and the next, whether or not it is its turn.
+    pub fn suspect(&mut self, group: GroupId) {
+        self.answers[group].suspected = self.round;
+    }
+
+    /// The groups that a leader's followers must not presume to be within their reach.
+    pub fn suspects(&self, own: &Group, topology: &Topology, thorough: bool) -> Vec<GroupId> {
+        let suspects = needed_by(own, topology).filter(|group| !self.is_well(group, thorough));
+        suspects.map(|group| group.id).collect()
+    }
+
+    /// The group is one of this follower's leader's suspects.
+    pub fn stop_presuming(&mut self, group: GroupId) {
+        self.suspect(group);
+        let too_old = self.round - FOLLOWERS_FRESH_ROUNDS;
+        if self.answers[group].presumed.take().is_some() {
+            self.answers[group].redate(|answered| answered.min(too_old));
+        }
+    }
+
+    fn is_spared(&self, group: &Group, own: &Group, topology: &Topology, thorough: bool) -> bool {
+        let turns = match is_shard(own) {
+            true => topology.decision_groups().len().div_ceil(DECISION_GROUPS_A_ROUND),
+            false => topology.shards().len().div_ceil(SHARDS_A_ROUND),
+        };
+        is_shard(own) != is_shard(group)
+            && !(self.round + u64::from(group.id.0)).is_multiple_of(turns as u64)
+            && !self.is_latest(self.of(group).suspected)
+            && self.is_well(group, thorough)
+    }
+
+    fn is_well(&self, group: &Group, thorough: bool) -> bool {
+        self.of(group).leader.is_some_and(|(_, round)| self.is_latest(round))
+            && !Lag::is_poor(self.of(group).lag.at_worst())
+            && (!thorough || self.has_majority(group, FOLLOWERS_FRESH_ROUNDS))
+    }
+
     /// Whom to ping for `own`, each with its group. Only the leaders of other groups, where those are
     /// known, unless `thorough`. A timestamp takes a majority of the catalog, so that is all asked.
-    pub fn targets<'a>(
+    fn targets<'a>(
         &'a self,
         own: &'a Group,
         topology: &'a Topology,
         thorough: bool,
     ) -> impl Iterator<Item = (NodeId, GroupId)> + 'a {
-        needed_by(own, topology).chain([own]).flat_map(move |group| {
+        let due =
+            needed_by(own, topology).filter(move |it| !self.is_spared(it, own, topology, thorough));
+        due.chain([own]).flat_map(move |group| {
             let is_one_enough = !thorough && ![own.id, Topology::CATALOG].contains(&group.id);
-            let leader = self.of(group).leader.filter(|it| is_one_enough && self.is_latest(it.1));
+            let is_known = |round| self.is_latest(round) || self.resumed == self.round;
+            let leader = self.of(group).leader.filter(|it| is_one_enough && is_known(it.1));
             let asked = move |node: &NodeId| leader.is_none_or(|(leader, _)| leader == *node);
             group.members.into_iter().filter(asked).map(|node| (node, group.id))
         })
-    }
-
-    pub fn note_ping(&mut self, group: GroupId, now: Moment) {
-        self.answers[group].lag.note_question(now);
     }
 
     pub fn note_pong(&mut self, group: &Group, from: NodeId, pong: Pong) {
