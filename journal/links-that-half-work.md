@@ -34,8 +34,10 @@ The first four were argued, not built.
 - **Reads went back to the slow link** at its first answer, until the mean had risen. The directory now counts one late answer in full.
 - **Leaders moved for a link between coordinators.** A link that turns slow all at once is silent for one round trip, and the catalog's or a decision group's leader left
   after a second of that. It need not: a follower that reaches more is itself a detour. Such a link now has 2.4 s in which to answer.
+- **A loss counted for too little.** It was priced at a repeat after 400 ms, but a branch's later repeats are 800 ms apart, and five losses abort its sale.
+  One of 2,701 fresh runs kept a link that was down for 43% of the time. The prober now finds a link poor after two losses in about ten pings.
 
 ## What remains
 
-A round trip of under 250 ms moves nothing, so a commit that crosses such a link several times can take a second. A link that loses under about two messages
-in five is kept too, and each loss costs a repeat after 400 ms. The story has one fault at a time, and a light load.
+A round trip of under 250 ms moves nothing, so a commit that crosses such a link several times can take a second. A link that loses under about one message
+in ten is kept too, or one in three between coordinators, and each loss costs a repeat. The story has one fault at a time, and a light load.

@@ -9,3 +9,5 @@ No assertion, limit, timing or seed was changed.
 | `crates/node/src/placement/prober.rs` | The tests' pongs have a time of sending. | Those tests do not read it. |
 
 **An independent check** read the three changes and found them as strict. The simulated link's new delay is zero in the older stories, and draws no dice.
+
+Since then, and not yet reviewed: the tests of `crates/protocol/src/lag.rs` pass the weight of a loss as an argument. It is the constant that they had.

@@ -13,8 +13,8 @@ use crate::timing::TIMELY;
 const SMOOTHING: u32 = 8;
 /// A longer wait counts as this, so that no single stall can make a link look poor.
 const LONGEST: Duration = Duration::from_secs(1);
-/// Requests are repeated half as often as the questions are asked, so a loss costs them twice as much.
-const LOSSES_COUNT: u32 = 2;
+/// The same for an outage. Two that come close together do make it poor.
+const LONGEST_LOSS: Duration = Duration::from_millis(1_600);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lag {
@@ -48,11 +48,12 @@ impl Lag {
         self.awaited.get_or_insert(now);
     }
 
-    /// The question that was `asked` then has had a round trip that `took` so long. If an earlier one
-    /// is unanswered, that was lost. Of answers that come in a bunch, only the first counts.
-    pub fn note_answer(&mut self, asked: Moment, took: Duration) {
+    /// The question that was `asked` then has had a round trip that `took` so long. Any earlier one that
+    /// is unanswered was lost, and the time since counts `losses_count` times, because real requests are
+    /// repeated less often than these questions. Of answers that come in a bunch, only the first counts.
+    pub fn note_answer(&mut self, asked: Moment, took: Duration, losses_count: u32) {
         if let Some(awaited) = self.awaited.take() {
-            self.last = (took + LOSSES_COUNT * (asked - awaited)).min(LONGEST);
+            self.last = (took.min(LONGEST) + losses_count * (asked - awaited)).min(LONGEST_LOSS);
             self.mean = (self.mean * (SMOOTHING - 1) + self.last) / SMOOTHING;
         }
     }
@@ -67,7 +68,7 @@ mod tests {
         let (mut lag, at) = (Lag::default(), |number| Moment(number * 200_000));
         (10..40).any(|number| {
             lag.note_question(at(number));
-            answers(number).for_each(|asked| lag.note_answer(at(asked), at(number) - at(asked)));
+            answers(number).for_each(|asked| lag.note_answer(at(asked), at(number) - at(asked), 2));
             Lag::is_poor(lag.mean())
         })
     }

@@ -18,6 +18,8 @@ use ledgerline_protocol::{
 /// A link counts as cut once this node has sent more reminders than this with no sign of it. They are
 /// counted rather than timed, so that a node that was stalled blames no link for it.
 const SILENT_ROUNDS: u64 = 3;
+/// A forwarded request is repeated about once in so many rounds.
+const LOSSES_COUNT: u32 = 2;
 /// A relayed read is remembered for longer than a shard keeps it.
 const RELAYED_ROUNDS: u64 = 8;
 /// Any more are dropped, and sent again to the next helper.
@@ -66,7 +68,7 @@ impl Detours {
         let peer = self.peers.entry(from).or_default();
         if let Some((asked, held)) = links.echo {
             if peer.links.echo.is_none_or(|(earlier, _)| earlier != asked) {
-                peer.lag.note_answer(asked, (now - asked).saturating_sub(held));
+                peer.lag.note_answer(asked, (now - asked).saturating_sub(held), LOSSES_COUNT);
             }
             peer.linked = Some(self.round);
             if !Lag::is_poor(peer.lag.mean()) {

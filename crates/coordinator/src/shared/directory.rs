@@ -17,6 +17,8 @@ const GONE_ROUNDS: u32 = 20;
 /// A leader that has left more questions than this unanswered may be cut off from this node. A busy one
 /// still answers them, since they do not queue behind reads.
 const UNANSWERED: u32 = 2;
+/// A read is repeated once in so many rounds.
+const LOSSES_COUNT: u32 = 4;
 
 pub struct Directory {
     leaders: ByGroup<Option<Leader>>,
@@ -74,7 +76,7 @@ impl Directory {
 
     pub fn note_answer(&mut self, shard: GroupId, from: NodeId, asked: Moment, now: Moment) {
         if self.leader_of(shard).is_some_and(|leader| leader.node == from) {
-            self.lags[shard].note_answer(asked, now - asked);
+            self.lags[shard].note_answer(asked, now - asked, LOSSES_COUNT);
         }
     }
 

@@ -26,6 +26,8 @@ const DETOURED_FRESH_ROUNDS: u64 = 12;
 /// does. The decision leader should be the first to find a cut, and there are fewer of those.
 const SHARDS_A_ROUND: usize = 8;
 const DECISION_GROUPS_A_ROUND: usize = 2;
+/// A branch is repeated only once in four rounds. Its loss counts twice that, since five abort its sale.
+const LOSSES_COUNT: u32 = 8;
 
 pub struct Prober {
     round: u64,
@@ -213,7 +215,7 @@ impl Prober {
         answers.members[seat] = answers.members[seat].max(echo);
         if leads {
             answers.note_leader(from, self.round);
-            answers.lag.note_answer(sent, took);
+            answers.lag.note_answer(sent, took, LOSSES_COUNT);
             answers.of_leader = answers.of_leader.max(echo);
         }
     }
