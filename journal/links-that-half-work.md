@@ -36,8 +36,9 @@ The first four were argued, not built.
   after a second of that. It need not: a follower that reaches more is itself a detour. Such a link now has 2.4 s in which to answer.
 - **A loss counted for too little.** It was priced at a repeat after 400 ms, but a branch's later repeats are 800 ms apart, and five losses abort its sale.
   One of 2,701 fresh runs kept a link that was down for 43% of the time. The prober now finds a link poor after two losses in about ten pings.
+  The next 2,701 found the same between coordinators. There a reminder had seemed lost whenever two came in one round, so now the first is echoed.
 
 ## What remains
 
 A round trip of under 250 ms moves nothing, so a commit that crosses such a link several times can take a second. A link that loses under about one message
-in ten is kept too, or one in three between coordinators, and each loss costs a repeat. The story has one fault at a time, and a light load.
+in ten is kept too, and each loss costs a repeat. The story has one fault at a time, and a light load.

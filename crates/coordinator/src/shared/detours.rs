@@ -18,8 +18,8 @@ use ledgerline_protocol::{
 /// A link counts as cut once this node has sent more reminders than this with no sign of it. They are
 /// counted rather than timed, so that a node that was stalled blames no link for it.
 const SILENT_ROUNDS: u64 = 3;
-/// A forwarded request is repeated about once in so many rounds.
-const LOSSES_COUNT: u32 = 2;
+/// So two losses in about ten rounds make a link poor, and a few lucky rounds do not bring it back.
+const LOSSES_COUNT: u32 = 6;
 /// A relayed read is remembered for longer than a shard keeps it.
 const RELAYED_ROUNDS: u64 = 8;
 /// Any more are dropped, and sent again to the next helper.
@@ -44,9 +44,11 @@ struct Peer {
     /// The rounds of its last reminder, and of its last that said that it hears this node.
     heard: u64,
     linked: Option<u64>,
-    /// What its last reminder said, and when that came.
+    /// What its last reminder said.
     links: Links,
-    came: Moment,
+    /// When its first reminder of that round was sent, and when it came. To echo a later one would tell
+    /// the peer that the first was lost.
+    to_echo: (Moment, Moment),
     lag: Lag,
 }
 
@@ -75,7 +77,10 @@ impl Detours {
                 self.via.remove(&from);
             }
         }
-        (peer.heard, peer.links, peer.came) = (self.round, links, now);
+        if peer.heard < self.round {
+            peer.to_echo = (links.sent, now);
+        }
+        (peer.heard, peer.links) = (self.round, links);
     }
 
     /// What to tell that node in a reminder.
@@ -83,7 +88,7 @@ impl Detours {
         let heard = self.peers.get(&node).filter(|peer| self.round - peer.heard <= SILENT_ROUNDS);
         Links {
             sent: now,
-            echo: heard.map(|peer| (peer.links.sent, now - peer.came)),
+            echo: heard.map(|peer| (peer.to_echo.0, now - peer.to_echo.1)),
             reaches: self.reached().map(|(node, lag)| (node, lag.as_millis() as u16)).collect(),
         }
     }
