@@ -66,7 +66,7 @@ Read in this order, they explain the system.
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [Groups of five, and how one of them rejoins](groups-of-five.md)
-- [One placement policy](one-placement-policy.md), [quick failover](quick-failover.md), and [links that half work](links-that-half-work.md)
+- [One placement policy](one-placement-policy.md), [quick failover](quick-failover.md), [pings in turns](pings-in-turns.md), and [links that half work](links-that-half-work.md)
 - [A leader that is late](a-late-leader.md), and [healthy majorities that did not serve](majorities-that-did-not-serve.md)
 - Before that: [a leader that is partly cut off](partly-cut-off.md), [one that is starved](a-starved-leader.md), and [who leads](who-leads.md)
 
