@@ -36,7 +36,8 @@ The first four were argued, not built.
   after a second of that. It need not: a follower that reaches more is itself a detour. Such a link now has 2.4 s in which to answer.
 - **A loss counted for too little.** It was priced at a repeat after 400 ms, but a branch's later repeats are 800 ms apart, and five losses abort its sale.
   One of 2,701 fresh runs kept a link that was down for 43% of the time. The prober now finds a link poor after two losses in about ten pings.
-  The next 2,701 found the same between coordinators. There a reminder had seemed lost whenever two came in one round, so now the first is echoed.
+- **Losses between coordinators could hide.** One of the next 2,701 runs kept such a link. The first guess was the same weight, and raising it changed nothing.
+  Both ends lost the same rounds, so each echo came late, and its sender's time of holding it excused that. A hold of over a round now counts as a loss.
 
 ## What remains
 

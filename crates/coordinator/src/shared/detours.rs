@@ -20,6 +20,8 @@ use ledgerline_protocol::{
 const SILENT_ROUNDS: u64 = 3;
 /// So two losses in about ten rounds make a link poor, and a few lucky rounds do not bring it back.
 const LOSSES_COUNT: u32 = 6;
+/// An echo that was held for over a round and two ticks shows a loss: of its first copy, or of our next reminder.
+const LONGEST_HOLD: Duration = Duration::from_millis(300);
 /// A relayed read is remembered for longer than a shard keeps it.
 const RELAYED_ROUNDS: u64 = 8;
 /// Any more are dropped, and sent again to the next helper.
@@ -70,7 +72,9 @@ impl Detours {
         let peer = self.peers.entry(from).or_default();
         if let Some((asked, held)) = links.echo {
             if peer.links.echo.is_none_or(|(earlier, _)| earlier != asked) {
-                peer.lag.note_answer(asked, (now - asked).saturating_sub(held), LOSSES_COUNT);
+                let took = (now - asked).saturating_sub(held);
+                let lost = held.min(now - asked).saturating_sub(LONGEST_HOLD);
+                peer.lag.note_answer(asked + lost, took, LOSSES_COUNT);
             }
             peer.linked = Some(self.round);
             if !Lag::is_poor(peer.lag.mean()) {
