@@ -10,4 +10,7 @@ No assertion, limit, timing or seed was changed.
 
 **An independent check** read the three changes and found them as strict. The simulated link's new delay is zero in the older stories, and draws no dice.
 
-Since then, and not yet reviewed: the tests of `crates/protocol/src/lag.rs` pass the weight of a loss as an argument. It is the constant that they had.
+Since then the tests of `crates/protocol/src/lag.rs` pass the weight of a loss as an argument. It is the constant that they had.
+
+**An independent check** found that less strict. The tests keep the weight 2, but the product now uses 4, 6 and 8, so they no longer show that one outage leaves a real link in use.
+Tried with every weight from 1 to 16, it does.

@@ -12,4 +12,5 @@ because its requests have a timeout of 9 ms.
 
 With real nodes, `growing::a_change_that_cannot_be_made_changes_nothing` demands the rejection.
 
-Nobody else has reviewed this change yet.
+**An independent check** read the change, and found every answer held to the same status, field and text. The paused clock hides nothing, since a request that waits still times out.
+The test no longer shows that the other cases are rejected without asking the node about a store. No document promises that.
