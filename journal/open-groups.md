@@ -27,5 +27,17 @@ kept them open: with eleven, the first leader's load was still 0.82 to 0.95 in a
 The work meter charges for transactions and not for turns, so it falls as groups are added. It knows nothing of the machine, so a leader lowers its own capacity whenever it
 has spent half of a period in long turns (`crates/coordinator/src/shared/thread_load.rs`).
 
+**What it gains, and that it often opens too many.** The commits before and after, both with waves on a tick, on 32 cores, in turns, with
+`--accounts 1000000 --time-scale 0.2` and clean audits. The later one also has [the feeds' index on demand](small-savings.md). Groups were counted once, in mid-run.
+
+| | groups in use | µs | bytes | median, ms | p99 bought | p99 refused |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 11, 11, 11 | 273, 244, 245 | 8,514, 8,415, 8,510 | 39, 29, 42 | 141, 71, 118 | 193, 107, 172 |
+| After | 6, 11, 11 | 240, 244, 240 | 7,917, 8,494, 8,473 | 17, 28, 33 | 36, 70, 84 | 65, 105, 125 |
+
+So at the peak it worked in one run of three, and the other two are within the noise. The cause was not found. One suspect is that the ramp, two seconds in these runs,
+overloads the first leaders, whose capacity then takes longer than the run to recover. Another is that eleven groups close only if no leader passes 59% in any period for two
+seconds. The next step is to log each part of the load at the peak. Under a light load it does work: at 4,000 a second, two groups of five took every commit.
+
 **The price.** The Go, TypeScript and Java clients and the server draw evenly among the open groups. They leave a failed leader no later than before, but until then it gets up
 to half of their new ids, where it got an eleventh. The failure of any other leader now costs them nothing. The Python client's own ids still go to every group that has a leader.
