@@ -271,9 +271,9 @@ impl Coordinator {
             (ToCoordinator::Relay { to, finishes }, None) => {
                 decision::deliver(to, finishes, &mut self.shared);
             }
-            (ToCoordinator::Surveyed { group, logged }, Some(shard)) => {
+            (ToCoordinator::Surveyed { group, logged, term }, Some(shard)) => {
                 if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
-                    decision_replica.handle_surveyed(shard, logged, &mut self.shared);
+                    decision_replica.handle_surveyed((shard, term), logged, &mut self.shared);
                 }
             }
             (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {

@@ -40,6 +40,26 @@ number! {
     AppId(u64)
 }
 
+/// A shard's terms come in *eras*. Elections never cross from one to the next: only refounding does.
+impl Term {
+    /// A round number keeps terms easy to read, and a small one keeps them short on the wire.
+    const PER_ERA: u64 = 1_000_000;
+
+    /// The first term of this one's era.
+    pub fn era(self) -> Self {
+        Self(self.0 - self.0 % Self::PER_ERA)
+    }
+
+    pub fn next_era(self) -> Option<Self> {
+        self.era().0.checked_add(Self::PER_ERA).map(Self)
+    }
+
+    /// Nobody leads in such a term. A founder has it logged as a fence, and then leads in the next.
+    pub fn opens_an_era(self) -> bool {
+        self.0 > 0 && self == self.era()
+    }
+}
+
 impl GroupId {
     /// No group ever has this number.
     pub const NONE: Self = Self(u16::MAX);

@@ -66,6 +66,10 @@ pub enum PageSize {
     Small,
     /// As much as one message should carry, and at least one commit.
     Full,
+    /// No commits, only the feed's [`Extent`]. A replica asks for this in order to refound its shard.
+    Extent,
+    /// The same, and no fence is logged. So the answer may be out of date.
+    Glance,
 }
 
 impl Fence {
@@ -101,5 +105,20 @@ pub struct Page {
     /// About how large the next full page is. Zero unless the sender has commits that did not fit.
     pub next_bytes: usize,
     /// The feed cannot grow beyond this until the new leader votes.
+    pub end: FeedOffset,
+}
+
+/// Which of a shard's commits a decision group could give it again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub group: GroupId,
+    pub nonce: Nonce,
+    /// The fence in force, and whether the asker set it. If so, the extent stays as it is until a later
+    /// leader serves.
+    pub fence: Term,
+    pub is_askers: bool,
+    /// The feed has the commits after this place...
+    pub dropped: FeedOffset,
+    /// ...and up to this one.
     pub end: FeedOffset,
 }

@@ -23,7 +23,7 @@ mod window;
 pub mod work;
 
 pub use digest::ContentDigest;
-pub use feed::{Commit, FeedOffset, Fence, Page, PageSize, WritesHash};
+pub use feed::{Commit, Extent, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use lag::Lag;

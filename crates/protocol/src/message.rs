@@ -85,6 +85,8 @@ pub enum ToShard {
     Superseded(Term),
     /// Asks a leader that serves for a [`Reply::Probed`]. The attempt is only a number to echo.
     Probe(AttemptId),
+    /// The answer to a [`Fence`] that asks for no commits.
+    Extent(crate::Extent),
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
@@ -140,6 +142,8 @@ pub enum ToCoordinator {
     Surveyed {
         group: GroupId,
         logged: FeedOffset,
+        /// A fenced leader's word drops nothing: its shard may be refounded from a shorter log.
+        term: Term,
     },
     /// From a leader that a majority has confirmed since the question came, of all that it has heard.
     SurveyedByLeader {

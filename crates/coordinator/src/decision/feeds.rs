@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
-    Branch, Commit, FeedOffset, Fence, Nonce, PageSize, ToShard, WritesHash, work,
+    Branch, Commit, Extent, FeedOffset, Fence, Nonce, PageSize, ToShard, WritesHash, work,
 };
 use serde::{Deserialize, Serialize};
 
@@ -234,6 +234,16 @@ impl Feed {
 
     /// With the commits after the fence's place, or as many as fit.
     pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
+        if matches!(fence.size, PageSize::Extent | PageSize::Glance) {
+            return ToShard::Extent(Extent {
+                group: fence.group,
+                nonce: fence.nonce,
+                fence: self.fence,
+                is_askers: self.fenced_by == Some(fence.nonce),
+                dropped: self.start().map_or(self.end, FeedOffset::previous),
+                end: self.end,
+            });
+        }
         if fence.leader.term == self.fence && self.fenced_by != Some(fence.nonce) {
             // A shard on old disks has the term a second time. The first leader of it may have voted
             // for commits that this replica has yet to apply, so this one must log a fence of its own.

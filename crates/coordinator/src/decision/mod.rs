@@ -16,7 +16,7 @@ use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     Every, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
-    ShardMemory, ToCoordinator, ToShard, Tuning, codec, probe,
+    PageSize, ShardMemory, ToCoordinator, ToShard, Tuning, codec, probe,
 };
 use ledgerline_replica::{Callers, Event, Replica};
 use ledgerline_storage::{Fault, Job};
@@ -135,9 +135,14 @@ impl DecisionReplica {
         }
     }
 
-    pub fn handle_surveyed(&mut self, shard: GroupId, logged: FeedOffset, shared: &mut Shared) {
+    pub fn handle_surveyed(
+        &mut self,
+        by: (GroupId, Term),
+        logged: FeedOffset,
+        shared: &mut Shared,
+    ) {
         if let Some((decision_leader, cx)) = self.decision_leader(shared) {
-            decision_leader.handle_surveyed(shard, logged, &cx);
+            decision_leader.handle_surveyed(by, logged, &cx);
         }
     }
 
@@ -267,7 +272,10 @@ impl DecisionReplica {
 
     /// Any replica that has applied the fence can answer it.
     fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
-        if self.state.feeds.of(fence.shard).can_answer(fence.leader.term) {
+        let is_glance = fence.size == PageSize::Glance;
+        if is_glance && self.replica.leader().is_none() {
+            // The asker would go on to fence the other groups, though this one can log nothing.
+        } else if is_glance || self.state.feeds.of(fence.shard).can_answer(fence.leader.term) {
             self.send_page(fence, shared);
         } else if let Some((decision_leader, _)) = self.decision_leader(shared) {
             decision_leader.fence(fence);

@@ -156,6 +156,7 @@ impl Leader {
             // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)
+            | ToShard::Extent(_)
             | ToShard::Survey(_)
             | ToShard::RollCall(..)
             | ToShard::Superseded(_) => {}

@@ -95,6 +95,7 @@ impl<'a> Sent<'a> {
         match message {
             Shard(ToShard::Prepare(prepare)) => prepare.attempt.group == group,
             Shard(ToShard::Page(page)) => page.group == group,
+            Shard(ToShard::Extent(extent)) => extent.group == group,
             Shard(ToShard::Probe(attempt)) | Coordinator(ToCoordinator::Reply(attempt, _)) => {
                 attempt.group == group
             }

@@ -199,7 +199,9 @@ impl Rig {
             }
             ToShard::Survey(group) => {
                 let logged = if self.is_logging { *end } else { FeedOffset(0) };
-                self.tell(shard, from, ToCoordinator::Surveyed { group, logged });
+                // No fence is later.
+                let term = Term(u64::MAX);
+                self.tell(shard, from, ToCoordinator::Surveyed { group, logged, term });
             }
             ToShard::RollCall(group, nonce) => {
                 let (reached, memory) = (*end, Default::default());

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{ByGroup, GroupId};
+use ledgerline_model::{ByGroup, GroupId, Term};
 use ledgerline_protocol::{Every, FeedOffset, Moment, ToShard, probe};
 
 use super::{Context, DecisionLeader};
@@ -66,9 +66,22 @@ impl DecisionLeader {
         let owed = topology.shards().iter().filter(|it| cx.state.feeds.of(it.id).start().is_some());
         let leaders = owed.filter_map(|shard| directory.leader_of(shard.id));
         leaders.for_each(|leader| waves.hold(leader.node, ToShard::Survey(self.group)));
+        // A founder may have failed after its fence. A leader that is left would never learn that it is deposed.
+        for shard in topology.shards().iter().filter(|it| self.fences[it.id].opens_an_era()) {
+            let news = ToShard::Superseded(self.fences[shard.id]);
+            shard.members.into_iter().for_each(|member| waves.hold(member, news.clone()));
+        }
     }
 
-    pub fn handle_surveyed(&mut self, shard: GroupId, logged: FeedOffset, cx: &Context) {
+    pub fn handle_surveyed(
+        &mut self,
+        (shard, term): (GroupId, Term),
+        logged: FeedOffset,
+        cx: &Context,
+    ) {
+        if term < self.fences[shard] {
+            return;
+        }
         let feed = cx.state.feeds.of(shard);
         let Some(start) = feed.start().filter(|&start| start <= logged) else { return };
         probe!("a shard has logged part of its feed");
