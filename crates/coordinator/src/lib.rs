@@ -23,8 +23,9 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message, Moment, Nonce, Outbox,
-    Request, RequestId, Response, ShardRead, ToCoordinator, ToShard, Tuning, work,
+    CensusRound, Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message, Moment,
+    NodeReport, Nonce, Outbox, Request, RequestId, Response, ShardRead, ToCoordinator, ToShard,
+    Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -225,6 +226,12 @@ impl Coordinator {
     ) {
         if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
             decision_replica.handle_present(from, nonce, layout);
+        }
+    }
+
+    pub fn handle_report(&mut self, from: NodeId, round: CensusRound, report: NodeReport) {
+        if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
+            census.note(from, round, report, &self.shared.topology);
         }
     }
 

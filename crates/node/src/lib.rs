@@ -21,8 +21,8 @@ use ledgerline_model::{
 };
 use ledgerline_participant::Shard;
 use ledgerline_protocol::{
-    self as protocol, AboutLayout, Clock, Leader, Moment, Outbox, Request, RequestId, Response,
-    ToShard, Tuning,
+    self as protocol, AboutCensus, AboutLayout, Clock, Leader, Moment, NodeReport, Outbox, Request,
+    RequestId, Response, ToShard, Tuning,
 };
 pub use ledgerline_replica::Done;
 use ledgerline_replica::{Envelope, Replica};
@@ -362,6 +362,14 @@ impl Node {
             (Layout(message), _) => {
                 let answer = self.layout_news.handle(from, message, &self.topology, self.now);
                 self.outbox.extend(answer.map(|it| (from, Layout(it))));
+            }
+            (Census(AboutCensus::Ask(round)), role) if self.topology.is_coordinator(from) => {
+                let replicas = role.replicas().map(|replica| (&*replica).into()).collect();
+                let report = NodeReport { layout: self.topology.version(), replicas };
+                self.outbox.push((from, Census(AboutCensus::Answer(round, report))));
+            }
+            (Census(AboutCensus::Answer(round, report)), Role::Coordinator(it)) => {
+                it.handle_report(from, round, report);
             }
             // A spare only answers operators. From here on, a sender without a shard is trusted.
             (message, _)

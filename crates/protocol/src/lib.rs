@@ -3,6 +3,7 @@
 //! Everything here is plain data, shared by the state machines and by the layer that drives them.
 
 mod canonical;
+mod census;
 mod check;
 pub mod codec;
 mod digest;
@@ -22,6 +23,7 @@ mod tuning;
 mod window;
 pub mod work;
 
+pub use census::{AboutCensus, CensusRound, Condition, NodeReport, ReplicaReport};
 pub use digest::ContentDigest;
 pub use feed::{Commit, Extent, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;

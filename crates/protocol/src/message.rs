@@ -26,6 +26,7 @@ pub enum Message {
     Response(RequestId, Response),
     Detour(Detour),
     Layout(AboutLayout),
+    Census(crate::AboutCensus),
 }
 
 /// A message between two coordinators whose own link is cut or poor, by way of a third.

@@ -6,6 +6,10 @@
 //! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
 //! shard's followers.
 
+#[allow(dead_code, reason = "no rule of the planner reads the census yet")]
+pub mod census;
+#[allow(dead_code, reason = "the same")]
+mod planner;
 mod reshaping;
 pub mod roll_call;
 
@@ -26,6 +30,8 @@ use ledgerline_replica::{Event, Replica, Round};
 use ledgerline_storage::table::{Retention, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::catalog::census::Census;
+use crate::catalog::planner::View;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
 use crate::{Caller, Shared};
@@ -86,6 +92,9 @@ struct Reign {
     /// Until the catalog is in use.
     confirmation: Option<Confirmation>,
     reshaping: Reshaping,
+    census: Census,
+    /// The census or the log has moved on since the planner was last asked.
+    is_plan_due: bool,
     /// The version that it last proposed, which a follower may apply sooner.
     layout: Timestamp,
     recalled: ByGroup<Term>,
@@ -247,6 +256,9 @@ impl Catalog {
     pub fn turn(&mut self, shared: &mut Shared) {
         self.follow_log(shared);
         self.open_if_confirmed(shared);
+        if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
+            *is_plan_due |= census.turn(&shared.topology, shared.clock.now, &mut shared.out);
+        }
         let layout = self.next_layout(shared);
         let Some(reign) = &mut self.reign else { return };
         let confirmed = self.replica.confirmed();
@@ -265,6 +277,11 @@ impl Catalog {
             self.replica.propose(with_tail(&Entry { changes, fences, recalled }, layout));
             self.follow_log(shared);
         }
+    }
+
+    /// On the leader.
+    pub fn census(&mut self) -> Option<&mut Census> {
+        self.reign.as_mut().map(|reign| &mut reign.census)
     }
 
     pub fn layout(&self) -> &EncodedLayout {
@@ -288,7 +305,12 @@ impl Catalog {
                 if version <= self.layout.version || reign.issued + 1 == Timestamp::PER_TERM {
                     return None;
                 }
-                let layout = reign.reshaping.next(&self.state.fences, shared)?;
+                let fences = &self.state.fences;
+                let layout = reign.reshaping.next(fences, shared).or_else(|| {
+                    let (topology, census) = (&*shared.topology, &reign.census);
+                    let view = View { topology, census, fences, version };
+                    mem::take(&mut reign.is_plan_due).then(|| planner::plan(view))?
+                })?;
                 (reign.issued, reign.layout) = (reign.issued + 1, version);
                 Some((&Layout { version, ..layout }).into())
             }
@@ -324,6 +346,7 @@ impl Catalog {
             self.state.fences[fence.shard] = fence.leader.term;
         }
         roll_call::raise(&mut self.state.fences, &recalled);
+        self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
         if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
             callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
             fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
@@ -350,7 +373,9 @@ impl Catalog {
                     let groups = shared.topology.decision_groups().iter().map(|it| it.id).collect();
                     let confirmation = (!self.replica.is_in_use())
                         .then(|| Confirmation::new(shared.nonce(term), groups));
-                    self.reign = Some(Reign { term, fences, confirmation, ..Reign::default() });
+                    let census = Census::new(shared.nonce(term));
+                    self.reign =
+                        Some(Reign { term, fences, confirmation, census, ..Reign::default() });
                     shared.announce(Topology::CATALOG, term);
                 }
                 Event::Yield => self.reign = None,

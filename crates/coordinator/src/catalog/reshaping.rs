@@ -9,7 +9,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::layout::{Change, Layout};
-use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp, Topology};
+use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
 use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response, Unavailable};
 
 use crate::{Caller, Shared};
@@ -60,9 +60,7 @@ impl Reshaping {
 
     /// The layout to follow this node's, which must be the log's. It has yet to be given its version.
     pub fn next(&mut self, fences: &ByGroup<Term>, shared: &mut Shared) -> Option<Layout> {
-        let Some(&(caller, ref change)) = self.changes.front() else {
-            return with_a_store_opened(&shared.topology, fences);
-        };
+        let &(caller, ref change) = self.changes.front()?;
         // A fence outlives the layout of its shard if all coordinators lose that.
         let unused = GroupId(fences.values().len() as u16);
         // Cluster files may differ in their spares, so the first layout is not known to be everybody's.
@@ -76,13 +74,4 @@ impl Reshaping {
         shared.respond(caller, response);
         None
     }
-}
-
-fn with_a_store_opened(topology: &Topology, fences: &ByGroup<Term>) -> Option<Layout> {
-    let has_formed = |&shard: &GroupId| fences[shard] > Term::default();
-    let mut stores = topology.stores().iter();
-    let store = stores.position(|it| it.is_forming && it.shards.iter().all(has_formed))?;
-    let mut layout = topology.layout().clone();
-    layout.stores[store].is_forming = false;
-    Some(layout)
 }

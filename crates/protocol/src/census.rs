@@ -1,0 +1,55 @@
+//! What every node tells the catalog's leader, whose planner changes the layout by it.
+//!
+//! A report is out of date when it arrives, and a store node's may be false. So it may prompt a change, but
+//! the change must be safe without it.
+
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Nonce;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AboutCensus {
+    Ask(CensusRound),
+    Answer(CensusRound, NodeReport),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CensusRound {
+    pub nonce: Nonce,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The version that the node has.
+    pub layout: Timestamp,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub group: GroupId,
+    /// Drawn at each start, and whenever the replica begins to doubt its disk.
+    pub life: u64,
+    pub condition: Condition,
+    pub term: Term,
+    /// The elected one, which may not serve yet.
+    pub leader: Option<NodeId>,
+    /// The term and index at which its synced log ends.
+    pub end: (Term, u64),
+    /// The members that it has heard from in the last second. Followers seldom hear from each other.
+    pub hears: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Condition {
+    /// It takes no part, because its disk may be old.
+    #[default]
+    Suspect,
+    CatchingUp,
+    /// Its log counts, and it is still copying a table.
+    Copying,
+    /// Its disk has all of the group's data, and a restart would find it so.
+    Sound,
+}
