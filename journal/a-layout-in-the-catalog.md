@@ -57,6 +57,20 @@ The authority's key is never written down, so nothing can sign for a new host.
 | `rekey` for each host | Every node restarts, and every client needs the new authority. |
 | An authority for each host, named in the layout | Chosen. Its key is thrown away too. Only the root token can add one, and it lapses with that token, so `rekey` still ends all old trust. |
 
+## Nodes that the coordinators have forgotten
+
+Coordinators from before a `host add` can neither ask that host's nodes nor check their certificates, and so aborted their store's commits. Now an added node that
+is told no version for 0.6 s calls on the coordinators, and its hello names its layout. A decision group that hears of a shard it lacks stops, however long it has served.
+After a reboot it listens for 0.25 s from its start before it serves, and for 1.5 s before it answers for ids that are dated earlier. Added nodes dial an absent coordinator every 40 ms. A whole second was tried first, and broke the bound of 0.4 s on coming back from a power cut.
+
+| how a secure coordinator believes the caller | verdict |
+|---|---|
+| Believe anyone | Whoever reaches the port could stop sales. |
+| A proof made from the root token | Nodes have only its hash, which is public. |
+| `host add` signs the authority with a coordinator's key | The operator need not have kept those keys. |
+| Coordinators sign each layout | It would also stop an added node that lies. But the core has no keys, and a shard that lies can already halt a group. Not built. |
+| A ticket: the HMAC of the node's identity under the coordinator's private key | Chosen. Each coordinator gives one whenever they connect, and the node keeps it in the file `tickets`. `rekey` ends them all. |
+
 ## A spare takes its shard without a restart
 
 The design had it restart. But a node that has given up its capabilities cannot execute itself again without losing its hypervisor's id, so it would need a supervisor.

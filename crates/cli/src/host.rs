@@ -53,7 +53,7 @@ pub fn run(Args { action: Action::Add(add) }: Args) -> Result<()> {
         let client = add.cluster.client()?;
         let root = add.root_token(client.topology())?;
         // The catalog answers this, so nothing is written for a cluster that could not take the change.
-        client.tokens().await.context("the cluster has not been changed")?;
+        client.tokens().await.context("the cluster has not been changed by this run")?;
         let spares = add.join(&client.refreshed().await, root).await?;
         add.advise(&spares, client.topology().file().security.is_some());
         Ok(())
@@ -84,7 +84,7 @@ impl Add {
         spares.extend(new.clone());
         let mut host = NewHost { spares, authority: None };
         let trial = Change::AddHost(host.clone()).apply(topology, GroupId::default());
-        trial.context("the cluster has not been changed")?;
+        trial.context("the cluster has not been changed by this run")?;
 
         file.spares.extend(new.clone());
         if let Some((security, root)) = file.security.as_mut().zip(root) {

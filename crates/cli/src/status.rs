@@ -212,7 +212,7 @@ impl View<'_> {
         }
         if let Some((leader, silent)) = self.members(group).roll_call() {
             if silent.contains(&Topology::CATALOG) {
-                let why = "a node that it takes for a spare has a later layout, so its disks may be \
+                let why = "a node that is in none of its groups has a later layout, so its disks may be \
                            old. Copy that node's `layout` file to a coordinator, and restart that one.";
                 return Some(why.into());
             }

@@ -66,11 +66,15 @@ struct Shared {
     tuning: Tuning,
     /// Drawn at random when the node started.
     life: u64,
+    /// When the node started, unless its disks were empty or had been in use since the machine booted.
+    rebooted: Option<Moment>,
     clock: Clock,
     budget: Budget,
     dates: Dates,
     detours: Detours,
     directory: Directory,
+    /// The latest layout of any node that has called, and that some coordinator's layout lacked.
+    forgotten: LayoutMark,
     open_groups: OpenGroups,
     timestamp_client: TimestampClient,
     tokens: Tokens,
@@ -114,7 +118,9 @@ impl Coordinator {
         me: NodeId,
         tuning: Tuning,
         first_number: u64,
+        now: Moment,
     ) -> Self {
+        let may_be_old = replicas.iter().any(|it| !it.is_in_use() && it.last_index() > 0);
         let (catalog, decision_replicas): (Vec<_>, Vec<_>) =
             replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
         Self {
@@ -129,11 +135,13 @@ impl Coordinator {
                 dates: Dates::new(&topology),
                 detours: Detours::new(me),
                 directory: Directory::new(),
+                forgotten: LayoutMark::default(),
                 open_groups: OpenGroups::default(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
                 waves: Waves::new(&tuning),
                 life: first_number,
+                rebooted: may_be_old.then_some(now),
                 clock: Clock::default(),
                 out: Outbox::new(),
                 topology,
@@ -201,7 +209,8 @@ impl Coordinator {
         match (gateway::group_for(&request, &shared.topology), &mut self.catalog) {
             (Some(Topology::CATALOG), Some(catalog)) => catalog.handle(caller, request, shared),
             (Some(group), _) => {
-                if !self.is_held_up(group)
+                if !decision::roll_call::is_too_soon_for(&request, shared)
+                    && !self.is_held_up(group)
                     && let Some((decision_leader, mut cx)) = self.decision_leader_of(group)
                 {
                     decision_leader.handle_request(caller, request, timeout, &mut cx)?;
@@ -225,7 +234,7 @@ impl Coordinator {
         layout: LayoutMark,
     ) {
         if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
-            decision_replica.handle_present(from, nonce, layout);
+            decision_replica.handle_present(from, nonce, layout, &self.shared.topology);
         }
     }
 
@@ -233,6 +242,10 @@ impl Coordinator {
         if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
             census.note(from, round, report, &self.shared.topology);
         }
+    }
+
+    pub fn handle_forgotten_node(&mut self, its_layout: LayoutMark) {
+        self.shared.forgotten = self.shared.forgotten.max(its_layout);
     }
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {

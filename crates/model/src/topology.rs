@@ -178,6 +178,11 @@ impl Topology {
         self.layout.nodes.binary_search_by_key(&id, |node| node.id).is_ok()
     }
 
+    /// Whether some cluster files may lack the node.
+    pub fn is_added(&self, id: NodeId) -> bool {
+        usize::from(id.0) >= self.file().nodes.len()
+    }
+
     pub fn node(&self, id: NodeId) -> &NodeEntry {
         &self.nodes[id].0
     }

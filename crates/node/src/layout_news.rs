@@ -3,6 +3,9 @@
 //! The catalog's replicas take it from their logs. Coordinators take turns at telling each node which version
 //! they have, and a node that is behind fetches it from the one that told it. That needs no leader and no
 //! majority. Nobody takes a layout from a store node. A cluster that has never changed sends nothing.
+//!
+//! Coordinators on old disks tell nothing to the nodes that they have forgotten, whose commits they would report as
+//! aborted. So an added node that hears nothing calls on them, and they pass that on until they have its layout.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,6 +17,9 @@ use ledgerline_protocol::{AboutLayout, EncodedLayout, Every, LayoutMark, Message
 const ROUND: Duration = Duration::from_millis(250);
 /// All coordinators announce a new version at once, and one copy is enough.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// Two rounds have then been missed.
+const SILENCE: Duration = Duration::from_millis(600);
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(40);
 
 /// A later layout, for the driver to keep on the node's disk, and to pass to the network and the API.
 pub struct NewTopology {
@@ -33,12 +39,21 @@ pub struct LayoutNews {
     /// Its own, so that nobody can keep it busy encoding that.
     encoded: EncodedLayout,
     later: Option<Arc<Topology>>,
+    /// When this node is to call on the coordinators, unless one has told it a version by then.
+    calls_at: Moment,
+    /// On a coordinator, the latest layout of any node that it has forgotten.
+    forgotten: LayoutMark,
 }
 
 impl LayoutNews {
-    pub fn new(me: NodeId) -> Self {
-        let (round, announced, asked, encoded, later) = Default::default();
-        Self { me, rounds: Every::new(ROUND), round, announced, asked, encoded, later }
+    pub fn new(me: NodeId, now: Moment) -> Self {
+        let (round, announced, asked, encoded, later, forgotten) = Default::default();
+        let rounds = Every::new(ROUND);
+        Self { me, rounds, round, announced, asked, encoded, later, calls_at: now, forgotten }
+    }
+
+    pub fn note_forgotten(&mut self, layout: LayoutMark) {
+        self.forgotten = self.forgotten.max(layout);
     }
 
     /// Returns the answer.
@@ -50,6 +65,11 @@ impl LayoutNews {
         now: Moment,
     ) -> Option<AboutLayout> {
         let own = topology.version();
+        if matches!(message, AboutLayout::Have(it) if it >= self.forgotten.version)
+            && topology.is_coordinator(from)
+        {
+            self.calls_at = now + SILENCE;
+        }
         match message {
             AboutLayout::WantAfter(theirs) if theirs < own && topology.is_coordinator(self.me) => {
                 if self.encoded.version != own {
@@ -71,7 +91,10 @@ impl LayoutNews {
             AboutLayout::RollCall(group, nonce) => {
                 return Some(AboutLayout::Present(group, nonce, LayoutMark::of(topology)));
             }
-            AboutLayout::Have(_) | AboutLayout::WantAfter(_) | AboutLayout::Present(..) => {}
+            AboutLayout::Have(_)
+            | AboutLayout::WantAfter(_)
+            | AboutLayout::Present(..)
+            | AboutLayout::Forgotten(_) => {}
         }
         None
     }
@@ -90,7 +113,24 @@ impl LayoutNews {
         self.later.take()
     }
 
+    fn call(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+        if now < self.calls_at {
+            return;
+        }
+        self.calls_at = now + CALL_AGAIN_AFTER;
+        let layout = if self.forgotten.version > topology.version() {
+            self.forgotten
+        } else if topology.is_added(self.me) && topology.version() > Timestamp::default() {
+            LayoutMark::of(topology)
+        } else {
+            return;
+        };
+        let told = topology.coordinators().iter();
+        out.extend(told.map(|&node| (node, Message::Layout(AboutLayout::Forgotten(layout)))));
+    }
+
     pub fn tell(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+        self.call(topology, now, out);
         let version = topology.version();
         let is_news = std::mem::replace(&mut self.announced, version) < version;
         if version == Timestamp::default() || !(is_news || self.rounds.is_due(now)) {

@@ -21,8 +21,8 @@ use ledgerline_model::{
 };
 use ledgerline_participant::Shard;
 use ledgerline_protocol::{
-    self as protocol, AboutCensus, AboutLayout, Clock, Leader, Moment, NodeReport, Outbox, Request,
-    RequestId, Response, ToShard, Tuning,
+    self as protocol, AboutCensus, AboutLayout, Clock, LayoutMark, Leader, Moment, NodeReport,
+    Outbox, Request, RequestId, Response, ToShard, Tuning,
 };
 pub use ledgerline_replica::Done;
 use ledgerline_replica::{Envelope, Replica};
@@ -103,8 +103,14 @@ impl Node {
             None if topology.pool_of(me) != Pool::Coordinators => Role::Spare,
             _ => {
                 let first_number = rng.u64(..1 << 62);
-                let coordinator =
-                    Coordinator::new(replicas, topology.clone(), me, tuning, first_number);
+                let coordinator = Coordinator::new(
+                    replicas,
+                    topology.clone(),
+                    me,
+                    tuning,
+                    first_number,
+                    clock.now,
+                );
                 Role::Coordinator(Box::new(coordinator))
             }
         };
@@ -118,7 +124,7 @@ impl Node {
             role,
             shards,
             placement,
-            layout_news: LayoutNews::new(me),
+            layout_news: LayoutNews::new(me, now),
             turns,
             digests,
             clock_watch: ClockWatch::new(clock),
@@ -235,6 +241,14 @@ impl Node {
     /// makes an election start sooner, so it may be wrong.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         self.role.replicas().for_each(|replica| replica.handle_peer_gone(peer));
+    }
+
+    /// A node of this cluster has called, which this node's layout lacks.
+    pub fn handle_forgotten_node(&mut self, its_layout: LayoutMark) {
+        if let Role::Coordinator(coordinator) = &mut self.role {
+            self.layout_news.note_forgotten(its_layout);
+            coordinator.handle_forgotten_node(its_layout);
+        }
     }
 
     /// To be called before any message that came on a new connection.
@@ -358,6 +372,11 @@ impl Node {
         match (message, &mut self.role) {
             (Layout(AboutLayout::Present(group, nonce, layout)), Role::Coordinator(it)) => {
                 it.handle_present(from, group, nonce, layout);
+            }
+            (Layout(AboutLayout::Forgotten(layout)), _)
+                if self.topology.is_coordinator(from) || !self.topology.has_node(from) =>
+            {
+                self.handle_forgotten_node(layout);
             }
             (Layout(message), _) => {
                 let answer = self.layout_news.handle(from, message, &self.topology, self.now);

@@ -30,6 +30,8 @@ pub enum AboutLayout {
     RollCall(GroupId, Nonce),
     /// The answer: the layout that the node has.
     Present(GroupId, Nonce, LayoutMark),
+    /// From a node that the coordinators may have forgotten, or from a coordinator that has heard from one.
+    Forgotten(LayoutMark),
 }
 
 /// What a roll call needs to know of a shard's layout.

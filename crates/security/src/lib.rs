@@ -10,6 +10,7 @@ mod coordinator;
 mod issue;
 mod keys;
 mod lifetime;
+mod ticket;
 pub mod tls;
 mod token;
 
@@ -19,4 +20,5 @@ pub use issue::added::{Signer, issue_for_added};
 pub use issue::issue;
 pub use keys::Keys;
 pub use lifetime::{Lifetime, Phase, Position};
+pub use ticket::Ticket;
 pub use token::{APP_HEADER, ROOT_APP, Token, app_id};

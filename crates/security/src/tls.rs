@@ -56,9 +56,10 @@ pub fn coordinator_verifier(authority: &str) -> Result<Arc<dyn ServerCertVerifie
 pub struct NodeTls {
     /// Callers are known by their tokens.
     pub api: Arc<ServerConfig>,
-    /// Between nodes, both ends show a certificate.
+    /// Between nodes, both ends show a certificate. A caller without one can only show a [`Ticket`](crate::Ticket).
     pub accept: Arc<ServerConfig>,
     pub dial: Arc<ClientConfig>,
+    pub dial_with_ticket: Arc<ClientConfig>,
     /// Of each certificate from its own up to the authority's.
     pub lifetimes: Vec<Lifetime>,
     /// Its own certificate, then any intermediate ones.
@@ -82,12 +83,22 @@ impl NodeTls {
         let mut api = server(&chain, &key, WebPkiClientVerifier::no_client_auth())?;
         api.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let (accept, dial) = between_nodes(&chain, &key, authority)?;
-        Ok(Self { api: api.into(), accept, dial, lifetimes, chain, key: key.into() })
+        let dial_with_ticket = caller(authority)?.into();
+        Ok(Self {
+            api: api.into(),
+            accept,
+            dial,
+            dial_with_ticket,
+            lifetimes,
+            chain,
+            key: key.into(),
+        })
     }
 
     /// From now on, other nodes' certificates must be from one of these.
     pub fn trust(&mut self, authority: &str) -> Result<()> {
         (self.accept, self.dial) = between_nodes(&self.chain, &self.key, authority)?;
+        self.dial_with_ticket = caller(authority)?.into();
         Ok(())
     }
 
@@ -138,7 +149,8 @@ fn server_verifier(roots: Arc<RootCertStore>) -> Result<Short<WebPkiServerVerifi
 }
 
 fn client_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ClientCertVerifier>> {
-    Ok(Arc::new(Short(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)))
+    let builder = WebPkiClientVerifier::builder_with_provider(roots, provider());
+    Ok(Arc::new(Short(builder.allow_unauthenticated().build()?)))
 }
 
 /// Checks a node's chain for both of its uses, and returns the lifetimes along it.

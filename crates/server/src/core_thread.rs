@@ -69,6 +69,8 @@ impl CoreThread {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
                 Arrival::Connected => node.handle_connection(),
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
+                Arrival::Forgotten(layout) => node.handle_forgotten_node(layout),
+                Arrival::Tickets(tickets) => site.keep_tickets(&tickets),
                 Arrival::GoneBack => return Err(node.handle_gone_back().into()),
             }
         }

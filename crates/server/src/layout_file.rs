@@ -1,22 +1,32 @@
-//! The latest layout that a node has had, kept in its data directory.
+//! The latest layout that a node has had, kept in its data directory, with the tickets by which it can tell of it.
 //!
 //! The coordinators have it too, so a file that is missing, old or damaged costs only time.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{Topology, layout::Layout, partition_hash};
+use ledgerline_protocol::codec;
 use tracing::warn;
 
+use crate::network::Tickets;
+
 const NAME: &str = "layout";
+const TICKETS: &str = "tickets";
+
+enum Kept {
+    Layout(Arc<Topology>),
+    Tickets(Tickets),
+}
 
 /// Writes on a thread of its own, because the disk may be slow.
 pub struct LayoutFile {
-    topologies: mpsc::Sender<Arc<Topology>>,
+    queue: mpsc::Sender<Kept>,
     writer: thread::JoinHandle<()>,
 }
 
@@ -33,25 +43,34 @@ impl LayoutFile {
         })
     }
 
+    /// The coordinators give them again, if the file is missing or damaged.
+    pub fn load_tickets(data_dir: &Path) -> Tickets {
+        codec::decode(&fs::read(data_dir.join(TICKETS)).unwrap_or_default()).unwrap_or_default()
+    }
+
     pub fn keep_in(data_dir: PathBuf) -> io::Result<Self> {
-        let (topologies, queue) = mpsc::channel::<Arc<Topology>>();
+        let (queue, queued) = mpsc::channel();
         let writer = thread::Builder::new().name("layout".into()).spawn(move || {
-            for topology in queue {
-                if let Err(error) = write(&data_dir, &topology) {
+            for kept in queued {
+                if let Err(error) = write(&data_dir, kept) {
                     warn!(%error, "cannot keep the layout, so the next start will fetch it again");
                 }
             }
         })?;
-        Ok(Self { topologies, writer })
+        Ok(Self { queue, writer })
     }
 
     pub fn save(&self, topology: Arc<Topology>) {
-        self.topologies.send(topology).expect("a panic ends the process");
+        self.queue.send(Kept::Layout(topology)).expect("a panic ends the process");
+    }
+
+    pub fn save_tickets(&self, tickets: &Tickets) {
+        self.queue.send(Kept::Tickets(tickets.clone())).expect("a panic ends the process");
     }
 
     /// Waits for the disk.
     pub fn close(self) {
-        drop(self.topologies);
+        drop(self.queue);
         self.writer.join().expect("a panic ends the process");
     }
 }
@@ -68,11 +87,19 @@ fn read(path: &Path, first: &Topology) -> Result<Topology> {
     Ok(first.with_layout(Layout::from_json(json.as_bytes())?)?)
 }
 
-fn write(data_dir: &Path, topology: &Topology) -> io::Result<()> {
-    let (path, json) = (data_dir.join(NAME), topology.layout().to_json());
+fn write(data_dir: &Path, kept: Kept) -> io::Result<()> {
+    let (name, bytes) = match kept {
+        Kept::Layout(topology) => {
+            let json = topology.layout().to_json();
+            (NAME, format!("{}\n{json}", checksum(&topology, &json)).into_bytes())
+        }
+        Kept::Tickets(tickets) => (TICKETS, codec::encode(&tickets)),
+    };
+    let path = data_dir.join(name);
     let draft_path = path.with_extension("new");
-    let mut draft = File::create(&draft_path)?;
-    write!(draft, "{}\n{json}", checksum(topology, &json))?;
+    let mut draft =
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft_path)?;
+    draft.write_all(&bytes)?;
     draft.sync_all()?;
     fs::rename(draft_path, path)?;
     File::open(data_dir)?.sync_all()

@@ -74,6 +74,7 @@ pub struct Config {
 pub fn run(config: Config) -> Result<()> {
     let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure, .. } = config;
     os::ignore_hangups();
+    let tickets = LayoutFile::load_tickets(&data_dir);
     let kept = LayoutFile::load(&data_dir, &topology);
     // A spare's number is the layout's, which need not be its place in this cluster file.
     let (me, topology) = match kept.node_named(&topology.node(me).name) {
@@ -136,7 +137,8 @@ pub fn run(config: Config) -> Result<()> {
     };
     let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
-        .with_strangers(files.strangers);
+        .with_strangers(files.strangers)
+        .with_tickets(tickets);
     CoreThread::new(node, site, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())

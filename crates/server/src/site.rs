@@ -9,7 +9,7 @@ use ledgerline_model::{NodeId, Topology};
 use ledgerline_node::{HypervisorWatch, NewTopology, Node};
 use ledgerline_protocol::Clock;
 
-use crate::{disk::DataDir, layout_file::LayoutFile, memory};
+use crate::{disk::DataDir, layout_file::LayoutFile, memory, network::Tickets};
 
 /// The node has been given a layout that does not follow from its own, and has kept it for its next start.
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +55,10 @@ impl Site {
         })?;
         data.warm()?;
         Ok(node)
+    }
+
+    pub fn keep_tickets(&self, tickets: &Tickets) {
+        self.layout_file.iter().for_each(|file| file.save_tickets(tickets));
     }
 
     /// Keeps the layout. Returns the node that is to take the present one's place, if it needs one.

@@ -5,9 +5,10 @@ use std::{fs, path::PathBuf};
 
 use ledgerline_client::{Client, Error, Kv};
 use ledgerline_local::{LocalCluster, Shape};
-use ledgerline_model::cluster::ClusterFile;
+use ledgerline_model::{Topology, cluster::ClusterFile};
 use serde_json::{Value, json};
 
+use crate::faults::cut_power;
 use crate::harness::*;
 use crate::sales::Load;
 
@@ -100,6 +101,41 @@ async fn a_secure_cluster_gets_a_host_and_a_store_while_it_sells() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_secure_cluster_on_old_disks_hears_of_a_host_whose_authority_it_has_forgotten() {
+    let cluster = Cluster::secure().await;
+    let backup = |node| cluster.data_dir(node).with_extension("backup");
+    cluster.kill_all();
+    for node in cluster.topology().nodes() {
+        let copy =
+            Command::new("cp").arg("-a").args([cluster.data_dir(node), backup(node)]).status();
+        assert!(copy.unwrap().success());
+    }
+    let old_file = cluster.dir().join("old.toml");
+    fs::copy(cluster.cluster_file(), &old_file).unwrap();
+    cluster.start_all().unwrap();
+    until("a host", async || cluster.run(&["host", "add", &new_host()]).is_ok()).await;
+    let names = ["spare-0", "spare-1", "spare-2"];
+    let added = Added::start(&cluster, &names);
+    until("the spares to join", async || cluster.run(&["store", "add", "gifts:kv:1"]).is_ok())
+        .await;
+    cluster.commit(vec![Kv::new("gifts").put("a", "gift", "first").into()]).await;
+
+    drop(added);
+    cluster.topology().groups().iter().for_each(|group| cut_power(&cluster, group));
+    let _added = Added::start(&cluster, &names);
+    for node in cluster.topology().nodes() {
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        fs::rename(backup(node), cluster.data_dir(node)).unwrap();
+    }
+    cluster.topology().nodes().for_each(|it| cluster.start_node_with(it, &old_file, &[]).unwrap());
+    until("the decision group to wait for the layout", async || {
+        let replicas = cluster.replicas(cluster.group("decision-0")).await;
+        replicas.iter().flatten().any(|it| it.awaited_groups() == [Topology::CATALOG])
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_that_cannot_be_made_changes_nothing() {
     let cluster = Cluster::launch(Shape::Small, |it| it.with_spares(3)).await;
     let file = fs::read(cluster.cluster_file()).unwrap();
@@ -137,6 +173,64 @@ async fn nodes_are_still_moved_by_editing_the_cluster_file() {
     assert_gifts(&cluster, "first").await;
     until_all_answer(&cluster).await;
     assert!(!cluster.is_ready(spare), "it listens where the layout says");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_refusal_that_every_coordinator_would_give_says_that_nothing_has_changed() {
+    let cluster = Cluster::small().await;
+    let complaint = |store| cluster.run(&["store", "add", store]).unwrap_err().to_string();
+    let (taken, no_spares) = (complaint("seats:ledger:1"), complaint("gifts:kv:1"));
+    assert!(taken.contains("has not been changed"), "{taken}");
+    assert!(no_spares.contains("may still make it"), "{no_spares}");
+    assert!(!no_spares.contains("has not been changed"), "{no_spares}");
+}
+
+/// The store has taken all three spares.
+async fn with_gifts() -> Cluster {
+    let cluster = Cluster::launch(Shape::Small, |it| it.with_spares(3)).await;
+    until("the spares to join", async || cluster.run(&["store", "add", "gifts:kv:1"]).is_ok())
+        .await;
+    give_gifts(&cluster, "first").await;
+    until_all_answer(&cluster).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_vouch_for_an_added_shard_asks_for_the_coordinators_while_they_are_down() {
+    let cluster = with_gifts().await;
+    let leader = eventually("a leader", async || {
+        let status = cluster.client.status().await.ok()?;
+        status.of_group("gifts-0")?.leader.clone()
+    })
+    .await;
+    cluster.topology().coordinators().iter().for_each(|&node| cluster.kill(node));
+    let complaint = cluster.run(&["vouch", "--name", &leader]).unwrap_err().to_string();
+    assert!(complaint.contains("Start the coordinators first"), "{complaint}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_added_stores_losses_are_listed_and_cleared() {
+    let cluster = with_gifts().await;
+    let spares = Vec::from_iter(cluster.topology().spares());
+    spares.iter().for_each(|&node| cluster.kill(node));
+    for &node in &spares {
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    let vouch = ["vouch", "--name", "spare-0", "--accept-loss"];
+    until("a vouch", async || cluster.run(&vouch).is_ok()).await;
+
+    let id = eventually("the loss to be listed", async || {
+        let listed = cluster.run(&["losses"]).ok()?;
+        let line = listed.lines().find(|line| line.contains("gifts-0"))?;
+        Some(line.strip_prefix("LOSS ")?.split_once(',')?.0.to_owned())
+    })
+    .await;
+    let clear = async || cluster.run(&["losses", "--clear", &id]).ok();
+    let told = eventually("the loss to be cleared", clear).await;
+    assert!(told.contains(&format!("Cleared loss {id} of gifts-0.")), "{told}");
+    let is_gone = |listed: String| !listed.contains(&format!("LOSS {id},"));
+    until("the loss to go", async || cluster.run(&["losses"]).is_ok_and(is_gone)).await;
 }
 
 /// The first release's Rust client refuses a file with any field that it lacked.

@@ -114,6 +114,9 @@ impl DecisionReplica {
     pub fn excuse_silent_shards(&mut self) -> bool {
         let was_waiting = self.roll_call.as_mut().is_some_and(RollCall::excuse_the_silent);
         if was_waiting {
+            if self.roll_call.as_ref().is_some_and(RollCall::lacks_a_shard) {
+                self.replica.excuse();
+            }
             self.replica.keep_set_aside();
             self.replica.note_in_use();
         }
@@ -192,9 +195,15 @@ impl DecisionReplica {
         }
     }
 
-    pub fn handle_present(&mut self, spare: NodeId, nonce: Nonce, layout: LayoutMark) {
+    pub fn handle_present(
+        &mut self,
+        spare: NodeId,
+        nonce: Nonce,
+        layout: LayoutMark,
+        topology: &Topology,
+    ) {
         if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) {
-            roll_call.note_spare(spare, layout);
+            roll_call.note_spare(spare, layout, topology);
         }
     }
 
@@ -452,7 +461,7 @@ impl DecisionReplica {
         if matches!(self.trust, Trust::InUse) && self.lives != self.lives() {
             self.trust = Trust::Unknown;
         }
-        self.roll_call = Some(RollCall::begin(self.trust, term, self.replica.is_in_use(), shared));
+        self.roll_call = Some(RollCall::begin(self.trust, term, &self.replica, shared));
         self.announcing = Every::new(ANNOUNCE_PERIOD);
     }
 

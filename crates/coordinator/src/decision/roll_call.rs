@@ -21,7 +21,9 @@
 //!
 //! Old disks may also have an old layout, which lacks the very shard that is ahead. So the answers name the
 //! shard's layout too, and the leader waits for one with more shards as it would for an answer. A store that is forming has no commits.
-//! The other shards may be as old, so after a reboot it asks the spares too. A silent one is waited for only a moment.
+//! The other shards may be as old, so it asks the spares too, and heeds the nodes that its layout lacks, which call by themselves.
+//! Those may be down or may not exist, so after a reboot it waits for them only a moment. But whenever one does name a shard
+//! that it lacks, it stops until it has that layout, or an operator has excused it.
 //!
 //! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
 //! and cannot excuse a later loss.
@@ -31,7 +33,8 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
 use ledgerline_protocol::{
-    AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, ToCoordinator, ToShard,
+    AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, Request, ToCoordinator,
+    ToShard,
 };
 use ledgerline_replica::{Replica, Round};
 
@@ -39,6 +42,10 @@ use crate::Shared;
 use crate::decision::feeds::Feeds;
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Twice what a node that is up takes to call a coordinator that has just started.
+const LISTENING: Duration = Duration::from_millis(250);
+/// For one that is starting too, or whose dial to a machine that was off has yet to time out.
+const LISTENING_FOR_OLD_IDS: Duration = Duration::from_millis(1_500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// What a replica has learnt of its group's log since it started.
@@ -56,8 +63,12 @@ pub enum Trust {
 pub struct RollCall {
     pub nonce: Nonce,
     waits_until: Moment,
+    /// Until then, a node that the layout lacks may have yet to call.
+    listens_until: Option<Moment>,
     /// As [`Replica::is_in_use`]. Until then it waits for as long as it takes.
     is_in_use: bool,
+    /// As [`Replica::is_excused`].
+    is_excused: bool,
     asking: Every,
     /// The shards whose leaders have not answered, and what their replicas have said.
     silent: BTreeMap<GroupId, Tally>,
@@ -72,6 +83,10 @@ pub struct RollCall {
     later_layouts: BTreeMap<GroupId, LayoutMark>,
     /// The nodes of no open store that it asks, and whether each has answered.
     spares: BTreeMap<NodeId, bool>,
+    /// The latest layout that one of them, or a forgotten node, has named.
+    named_by_others: LayoutMark,
+    /// That layout has a shard which this node's lacks.
+    lacks_a_shard: bool,
     is_vouched: bool,
 }
 
@@ -95,8 +110,20 @@ enum Finding {
     Loss(Halt),
 }
 
+/// Whether the request must wait a little, because only a node that has yet to call may know that its id has committed.
+pub fn is_too_soon_for(request: &Request, shared: &Shared) -> bool {
+    let age = shared.rebooted.map(|it| shared.clock.now - it);
+    let Some(age) = age.filter(|&it| it < LISTENING_FOR_OLD_IDS) else { return false };
+    let id = match request {
+        Request::Commit(plan) => plan.key.id,
+        Request::Lookup(txn) | Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _) => txn.id,
+        _ => return false,
+    };
+    id.unix_ms() + (age.as_millis() as u64) < shared.clock.unix_ms
+}
+
 impl RollCall {
-    pub fn begin(trust: Trust, term: Term, is_in_use: bool, shared: &Shared) -> Self {
+    pub fn begin(trust: Trust, term: Term, replica: &Replica, shared: &Shared) -> Self {
         let (patience, finding) = match trust {
             Trust::Unknown => (PATIENCE, None),
             Trust::InUse | Trust::Vouched => (Duration::ZERO, None),
@@ -105,12 +132,16 @@ impl RollCall {
         let mut roll_call = Self {
             nonce: shared.nonce(term),
             waits_until: shared.clock.now + patience,
-            is_in_use,
+            listens_until: shared.rebooted.map(|it| it + LISTENING),
+            is_in_use: replica.is_in_use(),
+            is_excused: replica.is_excused(),
             asking: Every::new(ASK_AGAIN_AFTER),
             silent: BTreeMap::new(),
             layout: Timestamp::default(),
             later_layouts: BTreeMap::new(),
             spares: BTreeMap::new(),
+            named_by_others: shared.forgotten,
+            lacks_a_shard: false,
             by_replica: BTreeMap::new(),
             finding,
             unfenced: BTreeMap::new(),
@@ -123,6 +154,8 @@ impl RollCall {
 
     pub fn handle_topology(&mut self, topology: &Topology) {
         self.layout = topology.version();
+        // Those nodes have no shard to be named by, so the wait for their layout is put down to the catalog.
+        self.await_layout(Topology::CATALOG, self.named_by_others);
         self.later_layouts.retain(|_, named| named.version > self.layout);
         let last_open = self.later_layouts.values().map(|named| named.last_open).max();
         for shard in topology.shards() {
@@ -137,6 +170,8 @@ impl RollCall {
         }
         // It need not wait for a layout whose shards it can all ask.
         self.later_layouts.retain(|_, named| topology.find_group(named.last_open).is_none());
+        let LayoutMark { version, last_open } = self.named_by_others;
+        self.lacks_a_shard = version > self.layout && topology.find_group(last_open).is_none();
     }
 
     pub fn await_layout(&mut self, shard: GroupId, layout: LayoutMark) {
@@ -146,22 +181,34 @@ impl RollCall {
         }
     }
 
-    /// A spare has no shard to be named by, so the wait for its layout is put down to the catalog.
-    pub fn note_spare(&mut self, node: NodeId, layout: LayoutMark) {
+    pub fn note_spare(&mut self, node: NodeId, layout: LayoutMark, topology: &Topology) {
         if let Some(has_answered @ false) = self.spares.get_mut(&node) {
             *has_answered = true;
-            self.await_layout(Topology::CATALOG, layout);
+            self.heed(layout, topology);
         }
     }
 
+    fn heed(&mut self, layout: LayoutMark, topology: &Topology) {
+        if layout > self.named_by_others {
+            self.named_by_others = layout;
+            self.handle_topology(topology);
+        }
+    }
+
+    pub fn lacks_a_shard(&self) -> bool {
+        self.lacks_a_shard && !self.is_excused && !self.is_vouched
+    }
+
     fn silent_spares(&self) -> impl Iterator<Item = NodeId> {
-        let asked = self.spares.iter().take_while(|_| !self.is_in_use && !self.is_vouched);
+        let asked = self.spares.iter().take_while(|_| !self.is_vouched);
         asked.filter_map(|(&node, has_answered)| (!has_answered).then_some(node))
     }
 
     pub fn holds_up_service(&self, now: Moment) -> bool {
         self.finding.is_some()
-            || now < self.waits_until && self.silent_spares().next().is_some()
+            || !self.is_in_use && !self.is_vouched && Some(now) < self.listens_until
+            || !self.is_in_use && now < self.waits_until && self.silent_spares().next().is_some()
+            || self.lacks_a_shard()
             || self.silent.values().any(|&tally| self.waits_on(tally, now))
             || !self.later_layouts.is_empty() && self.waits_on(Tally::TooFew, now)
             || !self.unfenced.is_empty() && self.waits_on(Tally::TooFew, now)
@@ -190,7 +237,10 @@ impl RollCall {
             .silent
             .iter()
             .chain(ahead.map(|shard| (shard, &Tally::TooFew)))
-            .filter(|(_, tally)| self.finding.is_none() && self.waits_on(**tally, now));
+            .filter(|&(&group, &tally)| {
+                self.waits_on(tally, now) || group == Topology::CATALOG && self.lacks_a_shard()
+            })
+            .filter(|_| self.finding.is_none());
         awaited.map(|(&shard, _)| shard).collect()
     }
 
@@ -214,7 +264,7 @@ impl RollCall {
             && !self.is_vouched
             && (self.silent.values().any(|&tally| tally == Tally::TooFew)
                 || !self.later_layouts.is_empty())
-            && !std::mem::replace(&mut self.is_in_use, true)
+            && (!std::mem::replace(&mut self.is_in_use, true) || self.lacks_a_shard())
     }
 
     pub fn halt(&self) -> Option<Halt> {
@@ -245,6 +295,8 @@ impl RollCall {
 
     pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
         self.is_in_use |= replica.is_in_use();
+        self.is_excused = replica.is_excused();
+        self.heed(shared.forgotten, &shared.topology);
         self.unfenced.retain(|&shard, term| *term > feeds.of(shard).fence);
         for (&shard, tally) in &mut self.silent {
             let members = shared.topology.group(shard).members;

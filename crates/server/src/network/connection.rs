@@ -67,6 +67,11 @@ impl Closed {
         !matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::InvalidData)
     }
 
+    /// Whether nothing listened where a dial went.
+    pub fn means_absent(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Whether the other machine answered that no process is there. Silence says no such thing.
     pub fn means_gone(&self) -> bool {
         use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};

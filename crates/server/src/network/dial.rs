@@ -8,7 +8,8 @@ use tracing::info;
 
 use super::connection::{Closed, State};
 use super::{
-    Arrival, Network, frame, hello::Hello, outsider::are_colleagues, peer::Peer, stream::Stream,
+    Arrival, Network, forgotten, frame, hello::Hello, outsider::are_colleagues, peer::Peer,
+    stream::Stream,
 };
 
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,7 +37,12 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn handle_hello(&mut self, key: usize, node: NodeId) {
         let peer = &mut self.peers[node];
         peer.reset_backoff();
-        peer.is_asked = false;
+        (peer.is_asked, peer.ticket) = (false, None);
+        if let Some(tls) = &self.tls
+            && let Some(ticket) = forgotten::ticket_for(node, self.me, tls, &self.topology)
+        {
+            self.connections[key].queue(&mut frame::note(&ticket));
+        }
         let was_dialled = self.connections[key].peer.replace(node).is_some();
         if was_dialled {
             return;
@@ -65,7 +71,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {
         let peers = self.peers.iter();
         let moves = peers.filter_map(|(node, peer)| Some((node, peer.moved_to.as_deref()?)));
-        Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves)
+        let mut hello = Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves);
+        hello.ticket = to.and_then(|node| self.peers[node].ticket);
+        hello
     }
 
     pub(super) fn dial_if_due(&mut self, node: NodeId) {
@@ -93,6 +101,11 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn handle_failure(&mut self, node: NodeId, why: &Closed) {
         let peer = &mut self.peers[node];
         (peer.queue, peer.bulk, peer.is_bulk_held_up) = Default::default();
+        // One that refuses this node has heard it. Only the dial with a ticket must still follow quickly.
+        let is_unheard = why.means_absent() || peer.ticket.is_some();
+        if is_unheard && self.topology.is_added(self.me) && self.topology.is_coordinator(node) {
+            peer.keep_calling();
+        }
         peer.back_off(self.now);
         self.schedule_dial(node);
         if why.means_gone() {

@@ -1,7 +1,8 @@
 //! The first frame in each direction: who is speaking, and of which cluster.
 
 use ledgerline_model::{NodeId, Topology};
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{LayoutMark, codec};
+use ledgerline_security::Ticket;
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever the encoding of any message changes.
@@ -26,6 +27,9 @@ pub struct Hello {
     /// Others that told the sender of an address which is not in its file. Two nodes that have
     /// both moved can find each other in no other way.
     pub moves: Vec<(NodeId, String)>,
+    pub layout: LayoutMark,
+    /// In place of a certificate.
+    pub ticket: Option<Ticket>,
 }
 
 impl Hello {
@@ -38,6 +42,8 @@ impl Hello {
             to: to.map(|node| topology.node(node).name.clone()),
             address: topology.node(me).peer.clone(),
             moves: Vec::new(),
+            layout: LayoutMark::of(topology),
+            ticket: None,
         }
     }
 
@@ -53,6 +59,12 @@ impl Hello {
             }
             _ => codec::decode(payload).map_err(|_| "it is not a Ledgerline node".into()),
         }
+    }
+
+    /// The sender's name, if it claims to be of this cluster, and the topology lacks it.
+    pub fn unknown_sender(&self, topology: &Topology) -> Option<&str> {
+        let is_ours = self.fingerprint == topology.fingerprint();
+        (is_ours && topology.node_named(&self.from).is_none()).then_some(&self.from)
     }
 
     /// Returns the sender if this hello fits `ours`, and otherwise what an operator should hear.

@@ -11,6 +11,7 @@ mod address;
 mod bulk;
 mod connection;
 mod dial;
+mod forgotten;
 mod frame;
 mod growth;
 mod hello;
@@ -26,7 +27,7 @@ mod tests;
 use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use ledgerline_model::{ByNode, NodeId, Topology};
-use ledgerline_protocol::{Moment, codec};
+use ledgerline_protocol::{LayoutMark, Moment, codec};
 use ledgerline_security::tls::{self, NodeTls};
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 use serde::{Serialize, de::DeserializeOwned};
@@ -35,6 +36,7 @@ use tracing::{info, warn};
 
 pub use self::bulk::is_bulk;
 use self::connection::{Closed, Connection, Content, State};
+pub use self::forgotten::Tickets;
 use self::receipts::{GoneBack, Note};
 use self::{bulk::PIECE_BYTES, intake::Intake};
 use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream};
@@ -57,6 +59,10 @@ pub enum Arrival<M> {
     Gone(NodeId),
     /// A peer has heard something from this process that it has forgotten saying.
     GoneBack,
+    /// A node that the layout lacks has called, and has this one.
+    Forgotten(LayoutMark),
+    /// They have changed, and are to be kept for the next start.
+    Tickets(Tickets),
 }
 
 pub struct Network<M> {
@@ -66,6 +72,7 @@ pub struct Network<M> {
     registry: Registry,
     listener: TcpListener,
     tls: Option<NodeTls>,
+    tickets: Tickets,
     /// How many callers may have yet to say hello.
     strangers: usize,
     has_callers: bool,
@@ -106,6 +113,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             registry,
             listener,
             tls,
+            tickets: Tickets::new(),
             strangers: accept::STRANGERS,
             has_callers: false,
             next_accept: Moment::default(),
@@ -120,6 +128,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             next_warning: Moment::default(),
             next_drop_warning: Moment::default(),
         })
+    }
+
+    pub fn with_tickets(self, tickets: Tickets) -> Self {
+        Self { tickets, ..self }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -292,6 +304,13 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                     }
                     (Content::Note, Some(from)) => {
                         let note = codec::decode(payload).map_err(malformed)?;
+                        if let Note::Ticket(ticket) = note
+                            && topology.is_coordinator(from)
+                            && self.tickets.insert(topology.node(from).name.clone(), ticket)
+                                != Some(ticket)
+                        {
+                            arrivals.push(Arrival::Tickets(self.tickets.clone()));
+                        }
                         let checked = peers[from].receipts.check(note, &mut chain);
                         if checked == Err(GoneBack::Me) {
                             arrivals.push(Arrival::GoneBack);
@@ -300,8 +319,13 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                     }
                     _ => {
                         let ours = Hello::new(topology, self.fingerprint, self.me, peer);
-                        let (node, theirs) =
-                            recognise(payload, stream, &ours, topology).map_err(Closed::Refused)?;
+                        let sender = recognise(payload, stream, &ours, topology);
+                        if sender.is_err() {
+                            let layout =
+                                forgotten::layout_of(payload, stream, self.tls.as_ref(), topology);
+                            arrivals.extend(layout.map(Arrival::Forgotten));
+                        }
+                        let (node, theirs) = sender.map_err(Closed::Refused)?;
                         peer = Some(node);
                         greeting = Some(theirs);
                         arrivals.push(Arrival::Connected);
@@ -341,10 +365,12 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     /// With the node that is being dialled, or else with a caller.
     fn session(&self, to: Option<NodeId>) -> io::Result<Option<rustls::Connection>> {
         let Some(tls) = &self.tls else { return Ok(None) };
-        let session = match to.map(|node| identity(&self.topology, node).try_into()) {
-            Some(name) => {
-                let name = name.map_err(io::Error::other)?;
-                rustls::ClientConnection::new(tls.dial.clone(), name).map(Into::into)
+        let session = match to {
+            Some(node) => {
+                let name = identity(&self.topology, node).try_into().map_err(io::Error::other)?;
+                let has_ticket = self.peers[node].ticket.is_some();
+                let config = if has_ticket { &tls.dial_with_ticket } else { &tls.dial };
+                rustls::ClientConnection::new(config.clone(), name).map(Into::into)
             }
             None => rustls::ServerConnection::new(tls.accept.clone()).map(Into::into),
         };
@@ -375,7 +401,11 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let Some(node) = peer else { return };
         let peer = &mut self.peers[node];
         if peer.dialled.take_if(|dialled| *dialled == key).is_some() && state != State::Greeted {
-            peer.try_other_address();
+            let ticket = self.tickets.get(&self.topology.node(node).name).copied();
+            peer.ticket = ticket.filter(|_| state == State::AwaitingHello && peer.ticket.is_none());
+            if peer.ticket.is_none() {
+                peer.try_other_address();
+            }
         }
         peer.accepted.take_if(|accepted| *accepted == key);
         if let Some(other) = peer.dialled.or(peer.accepted) {

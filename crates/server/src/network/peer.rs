@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use ledgerline_protocol::Moment;
+use ledgerline_security::Ticket;
 
 use super::{WARNING_INTERVAL, address::Address, bulk::BulkQueue, receipts::Receipts};
 
 const BACKOFF_FIRST: Duration = Duration::from_millis(10);
 const BACKOFF_LONGEST: Duration = Duration::from_millis(250);
+const BACKOFF_CALLING: Duration = Duration::from_millis(40);
 /// How much longer a neighbour for which there is no message waits to be dialled again.
 const BACKOFF_IDLE: Duration = Duration::from_millis(750);
 const LINES_AT_ONCE: u32 = 4;
@@ -36,6 +38,8 @@ pub struct Peer {
     pub receipts: Receipts,
     /// Its receipt is wanted at once, though there may be nothing to say to it.
     pub is_asked: bool,
+    /// What the next dial shows in place of a certificate.
+    pub ticket: Option<Ticket>,
     backoff: Duration,
     not_before: Moment,
     /// By when all that has been logged about its connections is paid for.
@@ -58,6 +62,7 @@ impl Peer {
             is_bulk_held_up: false,
             receipts: Receipts::default(),
             is_asked: false,
+            ticket: None,
             backoff: Duration::ZERO,
             not_before: Moment::default(),
             logged_until: Moment::default(),
@@ -121,6 +126,11 @@ impl Peer {
     pub fn back_off(&mut self, now: Moment) {
         self.not_before = now + self.backoff;
         self.backoff = (self.backoff * 2).clamp(BACKOFF_FIRST, BACKOFF_LONGEST);
+    }
+
+    /// For a coordinator that may come back on an old disk, and then listens only briefly for this node.
+    pub fn keep_calling(&mut self) {
+        self.backoff = self.backoff.min(BACKOFF_CALLING);
     }
 
     pub fn reset_backoff(&mut self) {

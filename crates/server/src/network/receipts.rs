@@ -30,6 +30,8 @@ pub enum Note {
     WantReceipt,
     /// `follows` is the digest of the last serial on this connection.
     Write { follows: Option<[u8; 4]>, serial: Serial, heard: Option<Serial> },
+    /// For a node that the sender could forget.
+    Ticket(ledgerline_security::Ticket),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -91,7 +93,7 @@ impl Receipts {
     pub fn check(&mut self, note: Note, chain: &mut Chain) -> Result<(), GoneBack> {
         let (quoted, is_receipt) = match &note {
             Note::Receipt(serials) => (&serials[..], true),
-            Note::WantReceipt => (&[][..], false),
+            Note::WantReceipt | Note::Ticket(_) => (&[][..], false),
             Note::Write { heard, .. } => (heard.as_slice(), false),
         };
         if quoted.iter().any(|serial| self.has_forgotten(serial)) {

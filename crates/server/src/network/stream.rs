@@ -97,7 +97,7 @@ impl Stream {
             let taken = tls.read_tls(&mut sealed)?;
             if taken == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
-            } else if tls.is_handshaking() {
+            } else if is_unproved(tls) {
                 self.handshake_bytes += taken;
                 if self.handshake_bytes > HANDSHAKE_BYTES {
                     let problem = "its handshake is too long";
@@ -125,7 +125,7 @@ impl Stream {
             match tls {
                 Some(tls) if tls.wants_write() => drop(socket.write(|tcp| tls.write_tls(tcp))?),
                 _ if taken == bytes.len() => break,
-                Some(tls) if tls.is_handshaking() => break,
+                Some(tls) if is_unproved(tls) => break,
                 Some(tls) => taken += tls.writer().write(&bytes[taken..])?,
                 None => taken += socket.write(|tcp| tcp.write(&bytes[taken..]))?,
             }
@@ -152,6 +152,10 @@ impl Socket {
         self.blocked = count == 0;
         Ok(count)
     }
+}
+
+fn is_unproved(tls: &rustls::Connection) -> bool {
+    tls.is_handshaking() || tls.peer_certificates().is_none()
 }
 
 fn or_nothing_yet(result: io::Result<usize>) -> io::Result<usize> {

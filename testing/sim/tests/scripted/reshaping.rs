@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::layout::{Change, NewStore};
+use ledgerline_model::layout::{Change, NewHost, NewStore};
 use ledgerline_model::status::{Halt, Standing};
 use ledgerline_model::{GroupId, NodeId, StoreKind, Timestamp, Topology, TxnId};
 use ledgerline_node::Message;
@@ -11,6 +11,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::reshaping::spare;
 use ledgerline_sim::{Setup, Shape, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
@@ -121,6 +122,62 @@ fn an_added_store_exposes_old_disks_though_all_the_other_groups_are_as_old() -> 
             [C0, C1, C2].into_iter().filter_map(|it| script.cluster.replica(it, DECISION)?.halt());
         halts.any(|halt| halt == Halt::Forgotten { shard: ADDED, commits: 1 })
     })
+}
+
+/// Every first node goes back to before a store that has had a commit. Its nodes are the first spares, or else are added.
+fn restored_to_before_payments(spares: usize) -> Result<(Script, TxnId)> {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(spares));
+    let backups = [Topology::CATALOG, DECISION, FIRST_SHARD].map(|it| (it, script.back_up(it)));
+    let hosts = NewHost { spares: (0..SPARES.len()).map(spare).collect(), authority: None };
+    script.cluster.ask(C0, Request::Reshape(Change::AddHost(hosts).into()));
+    script.run_for(ms(1_000));
+    let id = script.add_payments()?;
+    backups.into_iter().for_each(|(group, backup)| script.restore_with_layout(group, backup));
+    Ok((script, id))
+}
+
+#[test]
+fn a_store_on_hosts_that_were_added_after_the_backup_exposes_old_disks() -> Result<()> {
+    let (mut script, id) = restored_to_before_payments(0)?;
+    script.start_all_for(0);
+    script.denies_no_sale(id)?;
+    script.run_for(ms(3_000));
+    script.denies_no_sale(id)
+}
+
+#[test]
+fn an_added_store_that_is_heard_late_stops_old_disks_until_a_vouch() -> Result<()> {
+    for spares in [0, SPARES.len()] {
+        let (mut script, id) = restored_to_before_payments(spares)?;
+        SPARES.into_iter().for_each(|node| script.cluster.crash(node));
+        [C0, C1, C2].into_iter().chain(SEATS).for_each(|node| script.cluster.start(node));
+        script.run_for(ms(5_000));
+        script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+        script.start_all_for(500);
+        script.denies_no_sale(id)?;
+
+        let leader = [C0, C1, C2].into_iter().find(|&node| {
+            script.cluster.replica(node, DECISION).is_some_and(|it| !it.awaited_groups().is_empty())
+        });
+        let leader = leader.context("nobody says why it waits")?;
+        script.cluster.ask(leader, Request::Admin(leader, Admin::Vouch(DECISION)));
+        script.run_for(ms(500));
+        script.restart(&[leader]);
+        script.run_for(ms(3_000));
+        script.commit(C0, vec![ops::take("block", "2", "bob")])?;
+    }
+    Ok(())
+}
+
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "it was told Some(Decided(Aborted")]
+fn an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it() {
+    let (mut script, id) = restored_to_before_payments(0).unwrap();
+    SPARES.into_iter().for_each(|node| script.cluster.crash(node));
+    [C0, C1, C2].into_iter().chain(SEATS).for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    script.denies_no_sale(id).unwrap();
 }
 
 #[test]

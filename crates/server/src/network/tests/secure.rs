@@ -99,3 +99,27 @@ fn a_handshake_in_crumbs_is_cut_off_long_before_the_library_would() {
     let refusal = a.network.serve(key, &mut Intake::TURN.clone()).unwrap_err();
     assert_eq!(refusal.to_string(), "its handshake is too long");
 }
+
+#[test]
+fn a_node_that_the_layout_lacks_is_heard_only_with_its_own_ticket() {
+    let (mut file, _) = cluster();
+    let ([of_a, of_b, of_c], _) = certify(&file);
+    let ticket = |giver: &NodeTls, name| giver.ticket_for(&tls::identity("test", name));
+    let tickets = [ticket(&of_a, "d"), ticket(&of_a, "e"), ticket(&of_b, "d"), [0; 32]];
+    let is_heard = tickets.map(|ticket| {
+        let (a, d) = (listener(), listener());
+        file.nodes.iter_mut().for_each(|node| node.peer = "127.0.0.1:1".into());
+        file.nodes[0].peer = address(&a);
+        let spares = vec![NodeEntry { name: "d".into(), peer: address(&d), ..Default::default() }];
+        let later = ClusterFile { spares, ..file.clone() };
+        let (mut a, mut d) = (end(&file, A, a, &of_a), end(&later, NodeId(3), d, &of_c));
+        d.network.peers[A].ticket = Some(ticket);
+        d.network.send(A, &"vote".into());
+        run_until([&mut a, &mut d], |[a, d]| {
+            a.has_refused() && d.arrivals.contains(&Arrival::Gone(A))
+        });
+        assert!(!a.has_connected && !d.has_connected);
+        a.arrivals.iter().any(|it| matches!(it, Arrival::Forgotten(_)))
+    });
+    assert_eq!(is_heard, [true, false, false, false]);
+}

@@ -1,0 +1,36 @@
+//! Hearing a node that this node's layout lacks, and being heard as one.
+//!
+//! A coordinator on an old disk refuses a node that was added since, but must learn of its layout. The hello names that.
+//! With TLS, the coordinator may have forgotten the node's authority too. So a node whose dial fails makes the next
+//! one without a certificate, and shows the [`Ticket`] that this coordinator once gave it. It is told nothing in return.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_protocol::LayoutMark;
+use ledgerline_security::Ticket;
+use ledgerline_security::tls::{self, NodeTls};
+
+use super::{hello::Hello, identity, receipts::Note, stream::Stream};
+
+/// By the names of the coordinators that gave them.
+pub type Tickets = BTreeMap<String, Ticket>;
+
+/// What `me` gives a peer that has just said hello.
+pub fn ticket_for(node: NodeId, me: NodeId, tls: &NodeTls, topology: &Topology) -> Option<Note> {
+    (topology.is_coordinator(me) && topology.is_added(node))
+        .then(|| Note::Ticket(tls.ticket_for(&identity(topology, node))))
+}
+
+/// The layout that a refused hello names, if it is from a node of this cluster that the topology lacks.
+pub fn layout_of(
+    payload: &[u8],
+    stream: &Stream,
+    tls: Option<&NodeTls>,
+    topology: &Topology,
+) -> Option<LayoutMark> {
+    let hello = Hello::decode(payload).ok()?;
+    let identity = tls::identity(&topology.file().id, hello.unknown_sender(topology)?);
+    let has_ticket = tls.zip(hello.ticket).is_some_and(|(tls, it)| tls.has_given(&it, &identity));
+    (has_ticket || stream.may_be(&identity)).then_some(hello.layout)
+}
