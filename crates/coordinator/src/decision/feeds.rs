@@ -20,7 +20,7 @@ const COMMIT_BYTES: usize = 96;
 /// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
 const SMALL_PAGE_BYTES: usize = 2 << 10;
 /// A feed's index may be this many commits behind, so that catching up is a small part of a turn.
-const UNINDEXED: usize = 2_048;
+const UNINDEXED: usize = 1_024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Feeds(ByGroup<Feed>);
