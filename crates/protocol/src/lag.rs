@@ -90,4 +90,18 @@ mod tests {
             }));
         }
     }
+
+    #[test]
+    fn nor_does_one_outage_however_much_a_loss_counts() {
+        for losses_count in 1..=16 {
+            let (mut lag, at) = (Lag::default(), |number: u64| Moment(number * 200_000));
+            for number in 10..40 {
+                lag.note_question(at(number));
+                if !(15..30).contains(&number) {
+                    lag.note_answer(at(number), Duration::ZERO, losses_count);
+                }
+                assert!(!Lag::is_poor(lag.mean()), "if it counts {losses_count} times");
+            }
+        }
+    }
 }
