@@ -172,3 +172,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [rejoining-follower-stops-twelve](rejoining-follower-stops-twelve.md): One follower that kept rejoining stopped a group of twelve
 - [brief-lives-stop-a-group](brief-lives-stop-a-group.md): A follower that restarted every few round trips stopped its group
 - [slow-link-aborts-every-commit](../links-that-half-work.md): A slow link aborted every commit to a shard
+- [merges-take-the-logs-last-room](merges-take-the-logs-last-room.md): Merges took the last room of a log that could not be cut

@@ -8,6 +8,7 @@
 
 use std::{iter, mem, time::Duration};
 
+use ledgerline_protocol::Tuning;
 use ledgerline_storage::directory::{self, BALLAST, MERGE_BALLAST};
 use ledgerline_storage::{Job, Lane};
 
@@ -31,10 +32,15 @@ pub struct Ballast {
     is_removed: bool,
 }
 
+/// The size of the one for a start, and the least of the other.
+pub fn least_bytes(tuning: &Tuning) -> u64 {
+    START_BYTES.min(2 * tuning.segment_bytes)
+}
+
 impl Replica {
     /// To be called for each reading of the free space.
     pub(crate) fn tend_ballast(&mut self) {
-        let least_bytes = START_BYTES.min(2 * self.tuning.segment_bytes);
+        let least_bytes = least_bytes(&self.tuning);
         let may_lay = !self.room.is_short() && self.room.fits(self.room.copy_bytes + least_bytes);
         if may_lay && !mem::replace(&mut self.ballast.is_laid, true) {
             self.ballast.is_spent = false;

@@ -9,7 +9,7 @@ use ledgerline_storage::PAGE_BYTES;
 
 use crate::consensus::entries::weight;
 use crate::durable::persist::Record;
-use crate::space::LEAST_BYTES;
+use crate::space::{LEAST_BYTES, ballast};
 use crate::{Finished, Replica};
 
 /// A start reads every file, needed or not. So however much room there is, no more spares are kept than make
@@ -77,6 +77,15 @@ impl Replica {
     pub(crate) fn is_log_holding_up_merges(&self) -> bool {
         self.rewriting.until_frame.is_some() && self.has_room_to_rewrite()
             || self.room.is_low() && self.log.is_outgrowing_its_file()
+            || self.is_last_room_for_log()
+    }
+
+    /// The log can be neither cut nor written again, so no record gives any room back. What is left must last
+    /// for the votes and entries that secure the checkpoint, and for the record that then cuts the log.
+    fn is_last_room_for_log(&self) -> bool {
+        self.room_for_log() < ballast::least_bytes(&self.tuning)
+            && self.dispensable_index() < self.checkpoints.latest.manifest.position.index
+            && !self.has_room_to_rewrite()
     }
 
     fn is_log_wasteful(&mut self) -> bool {
