@@ -1,0 +1,15 @@
+# Built from packaging/Containerfile. Required.
+image: ""
+# The text of the file that `ledgerline init` wrote: --set-file cluster=cluster.toml. Required.
+cluster: ""
+# The Secret that has NAME.crt and NAME.key of every node. A container sees only its own.
+keysSecret: ledgerline-keys
+# Each host has one volume.
+storage:
+  size: 100Gi
+  className: null
+# Of each node. Set no CPU limit: a leader that is throttled for 250 ms is replaced.
+resources:
+  requests: {cpu: 500m, memory: 4Gi}
+# Each node's memory budget. The rest of its request is for the page cache.
+memoryMib: 2048

@@ -1,0 +1,110 @@
+"""The Debian package and the Helm chart, as far as they can be run without installing them."""
+
+import os
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import httpx
+import pytest
+import yaml
+
+from harness import BINARY, ROOT, eventually, running, tool
+
+HOSTS = "db1.shop.svc@a,db2.shop.svc@b,db3.shop.svc@c"
+
+
+def test_the_debian_packages_unit_runs_its_program(tmp_path):
+    tool("dpkg-shlibdeps")
+    subprocess.run([ROOT / "packaging/debian/build.sh", BINARY, tmp_path], check=True)
+    [package] = tmp_path.glob("ledgerline_*.deb")
+    subprocess.run(["dpkg-deb", "--extract", package, tmp_path / "root"], check=True)
+    unit = (tmp_path / "root/usr/lib/systemd/system/ledgerline@.service").read_text()
+    program = unit.split("ExecStart=/")[1].split()[0]
+    version = subprocess.check_output([tmp_path / "root" / program, "--version"], text=True)
+    fields = subprocess.check_output(["dpkg-deb", "--field", package], text=True)
+    assert f"Version: {version.split()[1]}\n" in fields
+    assert "libc6 (>= " in fields
+
+
+def render(directory, *options, namespace="shop"):
+    init = [BINARY, "init", "--hosts", HOSTS, "--store", "gift_cards:kv:2", "--spares", "1"]
+    plan = subprocess.check_output([*init, *options], cwd=directory, text=True)
+    helm = [tool("helm"), "template", "tickets", ROOT / "packaging/helm", "--namespace", namespace]
+    helm += ["--set", "image=ledgerline", "--set-file", "cluster=cluster.toml"]
+    return plan, subprocess.run(helm, cwd=directory, capture_output=True, text=True)
+
+
+def of_kind(kind, rendered):
+    assert rendered.returncode == 0, rendered.stderr
+    found = yaml.safe_load_all(rendered.stdout)
+    return {it["metadata"]["name"]: it for it in found if it and it["kind"] == kind}
+
+
+def argument(container, name):
+    return next(it.split("=", 1)[1] for it in container["args"] if it.startswith(f"--{name}="))
+
+
+def test_the_chart_puts_each_node_in_its_hosts_pod_with_only_its_own_keys(tmp_path):
+    plan, rendered = render(tmp_path)
+    pods, file = of_kind("StatefulSet", rendered), (tmp_path / "cluster.toml").read_text()
+    assert list(pods) == list(of_kind("Service", rendered)) == ["db1", "db2", "db3"]
+    assert of_kind("ConfigMap", rendered)["tickets-cluster"]["data"] == {"cluster.toml": file}
+    assert of_kind("PodDisruptionBudget", rendered)["tickets"]["spec"]["minAvailable"] == 2
+    for (host, pod), zone in zip(pods.items(), "abc", strict=True):
+        pod = pod["spec"]["template"]["spec"]
+        assert pod["nodeSelector"] == {"topology.kubernetes.io/zone": zone}
+        names = [argument(it, "name") for it in pod["containers"]]
+        assert f"  {host}.shop.svc: {' '.join(names)}\n" in plan
+        secrets = {it["name"]: it["secret"]["items"] for it in pod["volumes"] if "secret" in it}
+        for name, container in zip(names, pod["containers"], strict=True):
+            mounted = [secrets.get(it["name"], []) for it in container["volumeMounts"]]
+            assert [it["key"] for it in sum(mounted, [])] == [f"{name}.crt", f"{name}.key"]
+            entry = next(it for it in file.split("\n\n") if f'name = "{name}"' in it)
+            port = container["readinessProbe"]["httpGet"]["port"]
+            assert f'api = "{host}.shop.svc:{port}"' in entry
+            assert "_" not in container["name"]
+
+
+def test_the_chart_refuses_hosts_that_its_services_would_not_answer_for(tmp_path):
+    _, rendered = render(tmp_path, namespace="other")
+    assert rendered.returncode == 1
+    assert "Give `init` hosts like db1.other.svc" in rendered.stderr
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def answers(url):
+    # The kubelet checks no certificate either.
+    with suppress(httpx.TransportError):
+        return httpx.get(url, verify=False).status_code == 200
+
+
+@pytest.mark.parametrize("options", [[], ["--insecure"]])
+def test_a_pods_commands_start_nodes_that_pass_its_liveness_probe(tmp_path, options):
+    _, rendered = render(tmp_path, *options)
+    # The nodes are to dial nobody but loopback.
+    file = tmp_path / "cluster.toml"
+    for number in "123":
+        file.write_text(file.read_text().replace(f"db{number}.shop.svc", f"127.0.74.{number}"))
+    pod = of_kind("StatefulSet", rendered)["db1"]["spec"]["template"]["spec"]
+    with ExitStack() as nodes:
+        for container in pod["containers"]:
+            root = tmp_path / container["name"]
+            for mount in container["volumeMounts"]:
+                source = tmp_path / mount["name"].split("-")[0].removeprefix("cluster")
+                source.mkdir(exist_ok=True)
+                place = Path(f"{root}{mount['mountPath']}")
+                place.parent.mkdir(parents=True, exist_ok=True)
+                place.symlink_to(source)
+            command = [BINARY, *(it.replace("=/", f"={root}/") for it in container["args"])]
+            command += ["--listen-peer", "127.0.0.1:0", "--listen-api", api := free_address()]
+            env = {it["name"]: f"{root}{it['value']}" for it in container["env"]}
+            nodes.enter_context(running(command, env=os.environ | env))
+            probe = container["livenessProbe"]["httpGet"]
+            url = f"{probe['scheme'].lower()}://{api}{probe['path']}"
+            eventually(url, lambda url=url: answers(url))
