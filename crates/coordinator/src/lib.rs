@@ -392,7 +392,14 @@ impl Coordinator {
         let timestamps = &shared.timestamp_client;
         shared.waves.advance(timestamps.demand(now), timestamps.is_fetching(), now);
         if let Some(catalog) = &mut self.catalog {
-            catalog.turn(shared);
+            // The whole machine may be from a snapshot, and whoever could expose this replica may be away.
+            // A leader that it helped to elect would fork the log with its first date.
+            if catalog.replica.leader().is_none()
+                && self.decision_replicas.iter().any(|it| it.replica.is_exposed())
+            {
+                catalog.replica.stand_back();
+            }
+            catalog.turn(shared)?;
         }
         for decision_replica in &mut self.decision_replicas {
             decision_replica.turn(shared)?;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Invalid;
 
-/// Written `read:seats`, `write:seats`, `overdraft:payments`, `metrics`, `monitor` or `admin`.
+/// Written `read:seats`, `write:seats`, `debit:payments:buyer-`, `metrics`, `monitor` or `admin`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Permission {
@@ -21,6 +21,48 @@ pub enum Permission {
     Monitor,
     /// All that a monitor may see, and also tokens and orders to nodes.
     Admin,
+    /// One right, on the partitions or accounts whose names begin with the prefix.
+    Within {
+        right: Right,
+        store: String,
+        prefix: String,
+    },
+}
+
+/// What an operation may need on a partition or an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    Read,
+    /// On a ledger, it includes [`Open`](Self::Open), [`Debit`](Self::Debit) and [`Credit`](Self::Credit).
+    Write,
+    Overdraft,
+    Open,
+    Debit,
+    Credit,
+}
+
+impl Right {
+    const ALL: [Self; 6] =
+        [Self::Read, Self::Write, Self::Overdraft, Self::Open, Self::Debit, Self::Credit];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Overdraft => "overdraft",
+            Self::Open => "open",
+            Self::Debit => "debit",
+            Self::Credit => "credit",
+        }
+    }
+
+    /// The widest right that includes this one.
+    pub fn widest(self) -> Self {
+        match self {
+            Self::Open | Self::Debit | Self::Credit => Self::Write,
+            Self::Read | Self::Write | Self::Overdraft => self,
+        }
+    }
 }
 
 /// What an application may do with one token.
@@ -43,8 +85,24 @@ pub struct TokenEntry {
 
 impl Permission {
     pub fn store(&self) -> Option<&str> {
+        self.scope().map(|(_, store, _)| store)
+    }
+
+    /// `name` is a partition or an account. The empty one stands for the whole store.
+    pub fn allows(&self, wanted: Right, store: &str, name: &str) -> bool {
+        self.scope().is_some_and(|(right, own, prefix)| {
+            (right == wanted || right == wanted.widest())
+                && own == store
+                && name.starts_with(prefix)
+        })
+    }
+
+    fn scope(&self) -> Option<(Right, &str, &str)> {
         match self {
-            Self::Read(store) | Self::Write(store) | Self::Overdraft(store) => Some(store),
+            Self::Read(store) => Some((Right::Read, store, "")),
+            Self::Write(store) => Some((Right::Write, store, "")),
+            Self::Overdraft(store) => Some((Right::Overdraft, store, "")),
+            Self::Within { right, store, prefix } => Some((*right, store, prefix)),
             Self::Metrics | Self::Monitor | Self::Admin => None,
         }
     }
@@ -59,6 +117,10 @@ impl fmt::Display for Permission {
             Self::Metrics => f.write_str("metrics"),
             Self::Monitor => f.write_str("monitor"),
             Self::Admin => f.write_str("admin"),
+            Self::Within { right, store, prefix } => {
+                let colon = if prefix.is_empty() { "" } else { ":" };
+                write!(f, "{}:{store}{colon}{prefix}", right.as_str())
+            }
         }
     }
 }
@@ -67,16 +129,25 @@ impl FromStr for Permission {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        match (text, text.split_once(':')) {
-            (_, Some(("read", store))) => Ok(Self::Read(store.into())),
-            (_, Some(("write", store))) => Ok(Self::Write(store.into())),
-            (_, Some(("overdraft", store))) => Ok(Self::Overdraft(store.into())),
-            ("metrics", _) => Ok(Self::Metrics),
-            ("monitor", _) => Ok(Self::Monitor),
-            ("admin", _) => Ok(Self::Admin),
+        let mut parts = text.splitn(3, ':');
+        let (name, store, prefix) = (parts.next(), parts.next().map(String::from), parts.next());
+        let right = Right::ALL.into_iter().find(|it| Some(it.as_str()) == name);
+        match (text, right, store, prefix) {
+            ("metrics", ..) => Ok(Self::Metrics),
+            ("monitor", ..) => Ok(Self::Monitor),
+            ("admin", ..) => Ok(Self::Admin),
+            // A script's variable that was left unset must not grant the whole store.
+            (.., Some("")) => Err(Invalid::new("permission", "must not have an empty prefix")),
+            (_, Some(Right::Read), Some(store), None) => Ok(Self::Read(store)),
+            (_, Some(Right::Write), Some(store), None) => Ok(Self::Write(store)),
+            (_, Some(Right::Overdraft), Some(store), None) => Ok(Self::Overdraft(store)),
+            (_, Some(right), Some(store), prefix) => {
+                Ok(Self::Within { right, store, prefix: prefix.unwrap_or_default().into() })
+            }
             _ => Err(Invalid::new(
                 "permission",
-                "must be read:STORE, write:STORE, overdraft:STORE, metrics, monitor or admin",
+                "must be read:STORE, write:STORE, open:STORE, debit:STORE, credit:STORE or \
+                 overdraft:STORE, each with an optional :PREFIX, or metrics, monitor or admin",
             )),
         }
     }

@@ -39,10 +39,12 @@ pub enum Reason {
     TooLarge,
     /// Most replicas of a shard have only their reserve of disk left.
     DiskFull,
+    /// A transfer's two accounts differ in their currency, or only one has any.
+    WrongCurrency,
 }
 
 impl Reason {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::ConditionFailed,
         Self::InsufficientFunds,
         Self::OutOfBounds,
@@ -54,6 +56,7 @@ impl Reason {
         Self::Cancelled,
         Self::TooLarge,
         Self::DiskFull,
+        Self::WrongCurrency,
     ];
 
     /// Whether a new try, under a new id, is worth it. The other reasons are true of committed
@@ -78,6 +81,7 @@ impl Reason {
             Self::Cancelled => "cancelled",
             Self::TooLarge => "too_large",
             Self::DiskFull => "disk_full",
+            Self::WrongCurrency => "wrong_currency",
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Json, StoreKind, Text, Timestamp, doc, kv, ledger};
+use crate::digest::Content;
+use crate::form::Checked;
+use crate::{Json, Limits, Question, StoreKind, Text, Timestamp, doc, kv, ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
@@ -43,6 +45,31 @@ impl Query {
                 ledger::Query::Balance { account } | ledger::Query::Entries { account, .. },
             ) => account,
         }
+    }
+}
+
+/// Evaluates the expression with whichever [`Question`] the query holds.
+macro_rules! with_question {
+    ($query:expr, $it:ident => $result:expr) => {
+        match $query {
+            Query::Kv($it) => $result,
+            Query::Ledger($it) => $result,
+            Query::Doc($it) => $result,
+        }
+    };
+}
+
+impl Question for Query {
+    fn check(&self, limits: &Limits) -> Checked {
+        with_question!(self, it => it.check(limits))
+    }
+
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Query>> {
+        with_question!(self, it => it.respelled(limits))
+    }
+
+    fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        with_question!(self, it => it.describe(content))
     }
 }
 

@@ -4,7 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Invalid, Read, Text, Timestamp, TxnId, doc, kv, ledger};
+use crate::access::Right;
+use crate::digest::Content;
+use crate::form::Checked;
+use crate::{Invalid, Limits, Operation, Read, Risk, Text, Timestamp, TxnId, doc, kv, ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -82,6 +85,39 @@ impl Action {
             Self::Ledger(ledger::Op::Transfer { from, to, .. }) => (from, Some(to)),
         };
         std::iter::once(first).chain(second).map(Text::as_str)
+    }
+}
+
+/// Evaluates the expression with whichever [`Operation`] the action holds.
+macro_rules! with_operation {
+    ($action:expr, $op:ident => $result:expr) => {
+        match $action {
+            Action::Kv($op) => $result,
+            Action::Ledger($op) => $result,
+            Action::Doc($op) => $result,
+        }
+    };
+}
+
+impl Operation for Action {
+    fn check(&self, limits: &Limits) -> Checked {
+        with_operation!(self, op => op.check(limits))
+    }
+
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Action>> {
+        with_operation!(self, op => op.respelled(limits))
+    }
+
+    fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        with_operation!(self, op => op.describe(content))
+    }
+
+    fn risk(&self, leg: usize) -> Risk {
+        with_operation!(self, op => op.risk(leg))
+    }
+
+    fn needs(&self, allow: impl Fn(Right, &str) -> Checked) -> Checked {
+        with_operation!(self, op => op.needs(allow))
     }
 }
 

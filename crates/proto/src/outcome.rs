@@ -19,6 +19,7 @@ impl From<Reason> for pb::Reason {
             Reason::Cancelled => Self::Cancelled,
             Reason::TooLarge => Self::TooLarge,
             Reason::DiskFull => Self::DiskFull,
+            Reason::WrongCurrency => Self::WrongCurrency,
         }
     }
 }

@@ -1,45 +1,42 @@
-//! Everything that can be wrong with a request on its face. Fields have their names in the API.
-//! JSON texts are the exception: `canonical` checks those.
+//! Holds a request against the cluster's stores and limits. Each operation checks its own fields.
 
+use std::borrow::Cow;
+
+use ledgerline_model::form::{Checked, length, require};
 use ledgerline_model::{
-    Action, Invalid, Limits, Op, Query, Read, Store, StoreKind, Text, Topology, doc, kv, ledger,
+    Invalid, Limits, Op, Operation, Question, Read, Store, StoreKind, Topology,
 };
 
-type Checked<T = ()> = Result<T, Invalid>;
-
 pub fn op<'a>(topology: &'a Topology, op: &Op) -> Checked<&'a Store> {
-    let limits = topology.limits();
     let store = store(topology, &op.store, op.action.kind())?;
-    match &op.action {
-        Action::Kv(op) => kv_op(limits, op)?,
-        Action::Ledger(op) => ledger_op(limits, op)?,
-        Action::Doc(op) => doc_op(limits, op)?,
-    }
-    Ok(store)
+    op.action.check(topology.limits()).map(|()| store)
 }
 
 pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
-    let limits = topology.limits();
     let store = store(topology, &read.store, read.query.kind())?;
-    let is_ledger = store.kind == StoreKind::Ledger;
-    name(limits, if is_ledger { "account" } else { "partition" }, read.query.partition())?;
-    match &read.query {
-        Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
-            name(limits, "key", key)?;
-        }
-        Query::Kv(kv::Query::Scan { after, limit, .. })
-        | Query::Doc(doc::Query::Scan { after, limit, .. }) => page(limits, after, *limit)?,
-        Query::Ledger(ledger::Query::Balance { .. }) => {}
-        Query::Ledger(ledger::Query::Entries { after, limit, .. }) => {
-            page(limits, after, *limit)?;
-            let is_cursor = |after: &Text| {
-                matches!(after.len(), 16 | 20) && after.bytes().all(|b| b.is_ascii_hexdigit())
-            };
-            let problem = "must be a timestamp, or the `next` of an earlier page";
-            require(after.as_ref().is_none_or(is_cursor), "after", problem)?;
+    read.query.check(topology.limits()).map(|()| store)
+}
+
+/// Shards merge and compare documents without parsing them, so every JSON text must be canonical.
+/// A request whose texts are so already is not copied.
+pub fn canonical_ops<'a>(limits: &Limits, given: &'a [Op]) -> Checked<Cow<'a, [Op]>> {
+    let mut ops = Cow::Borrowed(given);
+    for (index, op) in given.iter().enumerate() {
+        if let Some(action) = op.action.respelled(limits).map_err(|it| it.within("ops", index))? {
+            ops.to_mut()[index].action = action;
         }
     }
-    Ok(store)
+    Ok(ops)
+}
+
+pub fn canonical_reads<'a>(limits: &Limits, given: &'a [Read]) -> Checked<Cow<'a, [Read]>> {
+    let mut reads = Cow::Borrowed(given);
+    for (index, read) in given.iter().enumerate() {
+        if let Some(query) = read.query.respelled(limits).map_err(|it| it.within("reads", index))? {
+            reads.to_mut()[index].query = query;
+        }
+    }
+    Ok(reads)
 }
 
 pub fn count(field: &str, count: usize, least: usize, most: usize) -> Checked {
@@ -61,55 +58,4 @@ fn store<'a>(topology: &'a Topology, name: &str, kind: StoreKind) -> Checked<&'a
         None => format!("there is no store `{name:.64}`"),
     };
     Err(Invalid::new("store", problem))
-}
-
-fn kv_op(limits: &Limits, op: &kv::Op) -> Checked {
-    name(limits, "partition", &op.partition)?;
-    name(limits, "key", &op.key)?;
-    match &op.change {
-        kv::Change::Put(value) => length("value", value.len(), limits.value_bytes),
-        kv::Change::Add { min: Some(min), max: Some(max), .. } => {
-            require(min <= max, "min", "must not be above `max`")
-        }
-        _ => Ok(()),
-    }
-}
-
-fn ledger_op(limits: &Limits, op: &ledger::Op) -> Checked {
-    match op {
-        ledger::Op::Open { account, .. } => name(limits, "account", account),
-        ledger::Op::Transfer { from, to, amount, memo } => {
-            name(limits, "from", from)?;
-            name(limits, "to", to)?;
-            require(from != to, "to", "must differ from `from`")?;
-            require(*amount > 0, "amount", "must be positive")?;
-            length("memo", memo.as_deref().map_or(0, str::len), limits.memo_bytes)
-        }
-    }
-}
-
-fn doc_op(limits: &Limits, op: &doc::Op) -> Checked {
-    name(limits, "partition", &op.partition)?;
-    name(limits, "key", &op.key)
-}
-
-fn page(limits: &Limits, after: &Option<Text>, limit: u32) -> Checked {
-    length("after", after.as_deref().map_or(0, str::len), limits.name_bytes)?;
-    if (1..=limits.page_items).contains(&limit) {
-        return Ok(());
-    }
-    Err(Invalid::new("limit", format!("must be from 1 to {}", limits.page_items)))
-}
-
-fn name(limits: &Limits, field: &str, name: &str) -> Checked {
-    require(!name.is_empty(), field, "must not be empty")?;
-    length(field, name.len(), limits.name_bytes)
-}
-
-fn length(field: &str, bytes: usize, most: usize) -> Checked {
-    if bytes <= most { Ok(()) } else { Err(Invalid::too_large(field, most, "bytes")) }
-}
-
-fn require(holds: bool, field: &str, problem: &str) -> Checked {
-    if holds { Ok(()) } else { Err(Invalid::new(field, problem)) }
 }

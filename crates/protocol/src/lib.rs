@@ -2,11 +2,10 @@
 //!
 //! Everything here is plain data, shared by the state machines and by the layer that drives them.
 
-mod canonical;
+mod calendar;
 mod census;
 mod check;
 pub mod codec;
-mod digest;
 mod feed;
 mod gathered;
 mod hash_map;
@@ -23,18 +22,19 @@ mod tuning;
 mod window;
 pub mod work;
 
+pub use calendar::DateQuestion;
 pub use census::{AboutCensus, CensusRound, Condition, NodeReport, ReplicaReport};
-pub use digest::ContentDigest;
 pub use feed::{Commit, Extent, FeedOffset, Fence, Page, PageSize, WritesHash};
 pub use gathered::Gathered;
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use lag::Lag;
 pub use layout::{AboutLayout, EncodedLayout, LayoutMark, MissingStore};
+pub use ledgerline_model::{ContentDigest, Risk};
 pub use message::{
     AttemptId, Decision, Detour, Finish, Inquiry, Leader, Links, Message, Nonce, Outbox, Prepare,
     ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
-pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, TxnKey};
+pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
 pub use request::{
     Admin, Credential, EntryTag, REMOVALS, Registry, Request, RequestId, Response, Unavailable,
     removals,

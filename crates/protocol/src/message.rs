@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Timestamp, status::Halt};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Text, Timestamp, status::Halt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -268,7 +268,7 @@ pub struct Stamps {
 }
 
 /// A shard leader's word on one branch. It counts only until that leader is fenced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     /// A yes vote: the branch is valid, and this leader holds its keys until it hears a decision.
     Voted(Vote),
@@ -295,7 +295,7 @@ pub enum Reply {
 }
 
 /// What a yes vote says of its branch, and demands of the commit's timestamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub writes: WritesHash,
     /// The shard has served reads or applied commits up to this timestamp, all without this branch.
@@ -308,6 +308,9 @@ pub struct Vote {
     pub observer: u64,
     /// Its reads are good now, but may not have been all the time since their snapshot.
     pub has_rewritten_reads: bool,
+    /// For each leg of a transfer whose account has a currency: the operation, and that currency.
+    /// Only the coordinator hears from both legs, so it compares them.
+    pub currencies: Vec<(u16, Text)>,
 }
 
 /// What became of these attempts?

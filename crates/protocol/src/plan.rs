@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_model::{
-    Action, AppId, GroupId, Invalid, Query, Read, ReadRequest, Timestamp, Topology, Transaction,
-    TxnId, doc, kv, ledger, partition_hash,
+    Action, AppId, GroupId, Invalid, Operation, Query, Read, ReadRequest, Risk, Timestamp,
+    Topology, Transaction, TxnId, partition_hash,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, EntryTag, canonical, check, codec};
+use crate::{ContentDigest, EntryTag, check, codec};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,7 +73,8 @@ impl CommitPlan {
         let limits = topology.limits();
         check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits.ops)?;
         check::count("reads", reads.len(), 0, limits.reads)?;
-        let (ops, reads) = (canonical::ops(limits, &txn.ops)?, canonical::reads(limits, reads)?);
+        let (ops, reads) =
+            (check::canonical_ops(limits, &txn.ops)?, check::canonical_reads(limits, reads)?);
 
         let mut bodies = ByShard::new();
         let empty = || {
@@ -87,7 +88,7 @@ impl CommitPlan {
                 let step = Step { op: index as u16, leg: leg as u8, action: &op.action };
                 let (body, riskiest) = bodies.entry(shard, empty);
                 body.steps.push(step);
-                riskiest.consider(Risk::of(&op.action, leg), partition);
+                riskiest.consider(op.action.risk(leg), partition);
             }
         }
         for (index, read) in reads.iter().enumerate() {
@@ -124,34 +125,6 @@ fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Bra
         body: all.split_to(length),
     };
     bodies.iter().zip(&lengths).map(branch).collect()
-}
-
-/// How likely an operation is to lose a race, judged by its form alone.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Risk {
-    /// It adds to a counter without bounds, or credits an account.
-    #[default]
-    None,
-    Write,
-    GuardedDocument,
-    Funds,
-    Stale,
-    GuardedKey,
-}
-
-impl Risk {
-    fn of(action: &Action, leg: usize) -> Self {
-        use kv::Change::Add;
-        match action {
-            Action::Kv(kv::Op { condition: Some(_), .. }) => Self::GuardedKey,
-            Action::Kv(kv::Op { change: Add { min: None, max: None, .. }, .. }) => Self::None,
-            Action::Kv(kv::Op { change: Add { .. }, .. }) => Self::GuardedKey,
-            Action::Ledger(ledger::Op::Transfer { .. }) if leg == 0 => Self::Funds,
-            Action::Ledger(ledger::Op::Transfer { .. }) => Self::None,
-            Action::Doc(doc::Op { condition: Some(_), .. }) => Self::GuardedDocument,
-            _ => Self::Write,
-        }
-    }
 }
 
 /// The partition of a branch's riskiest operation. Ties go to the earlier one.
@@ -191,7 +164,7 @@ impl ReadPlan {
     /// A request without reads is allowed: it just takes a snapshot.
     pub fn new(topology: &Topology, request: &ReadRequest) -> Result<Self, Invalid> {
         check::count("reads", request.reads.len(), 0, topology.limits().reads)?;
-        let reads = canonical::reads(topology.limits(), &request.reads)?;
+        let reads = check::canonical_reads(topology.limits(), &request.reads)?;
         let mut parts = ByShard::<(Vec<u16>, Vec<&Query>)>::new();
         for (index, read) in reads.iter().enumerate() {
             let (indexes, queries) =

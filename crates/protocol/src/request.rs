@@ -8,7 +8,7 @@ use ledgerline_model::status::{LockHolder, NodeStatus};
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection, layout, partition_hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitPlan, Gathered, MissingStore, ReadPlan, TxnKey, codec};
+use crate::{CommitPlan, DateQuestion, Gathered, MissingStore, ReadPlan, TxnKey, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,7 +36,12 @@ pub enum Request {
     /// It sets nothing unless the registry has had exactly so many [`removals`]. So a copy that
     /// comes late undoes none, and neither does a request from someone who was removed meanwhile.
     /// It removes nothing unless the entry that it is `by`, if it names one, is still there.
-    Register { name: String, value: Option<Bytes>, removals: u64, by: Option<String> },
+    Register {
+        name: String,
+        value: Option<Bytes>,
+        removals: u64,
+        by: Option<String>,
+    },
     /// Answered with [`Response::Leaders`], from what this coordinator has heard. A decision group
     /// whose leader has been silent for most of a second is said to have none.
     Leaders,
@@ -46,6 +51,7 @@ pub enum Request {
     Reshape(Box<layout::Change>),
     /// Answered with its rejection, or with [`Response::Unavailable`].
     MissingStore(Box<MissingStore>),
+    Date(DateQuestion),
 }
 
 impl Request {
@@ -139,6 +145,8 @@ pub enum Response {
     Unavailable(Unavailable),
     /// How a node answers a read. [`Response::decoded`] turns it into [`Response::Read`].
     Gathered(Gathered),
+    /// In Unix seconds. A timestamp from before the catalog kept dates has none.
+    Dates(Vec<Option<u64>>),
 }
 
 impl Response {

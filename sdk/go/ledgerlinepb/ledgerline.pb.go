@@ -46,6 +46,8 @@ const (
 	Reason_REASON_TOO_LARGE Reason = 10
 	// A store is out of disk space. Reads still work.
 	Reason_REASON_DISK_FULL Reason = 11
+	// A transfer's two accounts differ in their currency.
+	Reason_REASON_WRONG_CURRENCY Reason = 12
 )
 
 // Enum value maps for Reason.
@@ -63,6 +65,7 @@ var (
 		9:  "REASON_CANCELLED",
 		10: "REASON_TOO_LARGE",
 		11: "REASON_DISK_FULL",
+		12: "REASON_WRONG_CURRENCY",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -77,6 +80,7 @@ var (
 		"REASON_CANCELLED":          9,
 		"REASON_TOO_LARGE":          10,
 		"REASON_DISK_FULL":          11,
+		"REASON_WRONG_CURRENCY":     12,
 	}
 )
 
@@ -3125,7 +3129,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x0eKIND_FORBIDDEN\x10\x06\"5\n" +
 	"\aCluster\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\tR\x06layout*\xa9\x02\n" +
+	"\x06layout\x18\x02 \x01(\tR\x06layout*\xc4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x1d\n" +
@@ -3139,7 +3143,8 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x10REASON_CANCELLED\x10\t\x12\x14\n" +
 	"\x10REASON_TOO_LARGE\x10\n" +
 	"\x12\x14\n" +
-	"\x10REASON_DISK_FULL\x10\v*]\n" +
+	"\x10REASON_DISK_FULL\x10\v\x12\x19\n" +
+	"\x15REASON_WRONG_CURRENCY\x10\f*]\n" +
 	"\vUnavailable\x12\x19\n" +
 	"\x15UNAVAILABLE_TIMED_OUT\x10\x00\x12\x1a\n" +
 	"\x16UNAVAILABLE_OVERLOADED\x10\x01\x12\x17\n" +

@@ -3,13 +3,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledgerline_model::access::Permission;
+use ledgerline_model::access::{Permission, Right};
 use ledgerline_model::{
-    Action, AppId, Invalid, Op, Read, ReadRequest, Rejection, Topology, Transaction, TxnId, doc,
-    kv, ledger, limits,
+    AppId, Date, Invalid, Op, Operation, Read, ReadRequest, Rejection, Topology, Transaction,
+    TxnId, limits,
 };
 use ledgerline_protocol::{
-    CommitPlan, Credential, MissingStore, ReadPlan, Request, Response, TxnKey, Unavailable,
+    CommitPlan, Credential, DateQuestion, MissingStore, ReadPlan, Request, Response, TxnKey,
+    Unavailable,
 };
 use tokio::time::Instant;
 
@@ -82,6 +83,10 @@ impl Caller {
         self.is_verified().map(|()| Request::Read(plan))
     }
 
+    pub fn timestamp_at(&self, date: Date) -> Result<Request, Denial> {
+        self.may(Need::Member).map(|()| Request::Date(DateQuestion::TimestampAt(date.unix_s())))
+    }
+
     /// Asking about an id needs no particular store, because the id is the application's own. Nor
     /// does it need the catalog: an outcome must be obtainable whenever its decision group is up.
     pub fn lookup(&self, id: TxnId) -> Result<Request, Denial> {
@@ -118,44 +123,27 @@ impl Caller {
     }
 
     fn may_read(&self, reads: &[Read]) -> Result<(), Rejection> {
-        reads.iter().enumerate().try_for_each(|(index, Read { store, .. })| {
-            let allowed = self.on_store(store, Permission::Read);
+        reads.iter().enumerate().try_for_each(|(index, Read { store, query })| {
+            let allowed = self.on(Right::Read, store, query.partition());
             allowed.map_err(|lack| Rejection::Forbidden(lack.within("reads", index)))
         })
     }
 
     fn may_apply(&self, Op { store, action }: &Op) -> Result<(), Invalid> {
-        let (writes, reads) = match action {
-            Action::Kv(kv::Op { change, condition, .. }) => match change {
-                kv::Change::Check => (false, true),
-                kv::Change::Add { min, max, .. } => {
-                    (true, condition.is_some() || min.or(*max).is_some())
-                }
-                kv::Change::Put(_) | kv::Change::Delete => (true, condition.is_some()),
-            },
-            Action::Doc(doc::Op { change: doc::Change::Check, .. }) => (false, true),
-            Action::Doc(doc::Op { condition, .. }) => (true, condition.is_some()),
-            Action::Ledger(_) => (true, false),
-        };
-        if writes {
-            self.on_store(store, Permission::Write)?;
-        }
-        if reads {
-            self.on_store(store, Permission::Read)?;
-        }
-        if matches!(action, Action::Ledger(ledger::Op::Open { overdraft: true, .. })) {
-            self.on_store(store, Permission::Overdraft)?;
-        }
-        Ok(())
+        action.needs(|right, name| self.on(right, store, name))
     }
 
-    fn on_store(&self, store: &str, kind: fn(String) -> Permission) -> Result<(), Invalid> {
-        // Compared by parts, so that nothing is allocated unless it is denied.
-        let wanted = std::mem::discriminant(&kind(String::new()));
-        if self.has(|it| std::mem::discriminant(it) == wanted && it.store() == Some(store)) {
+    /// `name` is a partition or an account. The empty one stands for the whole store.
+    fn on(&self, right: Right, store: &str, name: &str) -> Result<(), Invalid> {
+        if self.has(|it| it.allows(right, store, name)) {
             return Ok(());
         }
-        Err(Invalid::new("store", format!("needs the permission `{}`", kind(store.into()))))
+        let (widest, right) = (right.widest().as_str(), right.as_str());
+        let mut problem = format!("needs the permission `{widest}:{store}`");
+        if !name.is_empty() {
+            problem += &format!(", or `{right}:{store}:PREFIX` with a prefix of `{name:.64}`");
+        }
+        Err(Invalid::new("store", problem))
     }
 
     fn has(&self, wanted: impl Fn(&Permission) -> bool) -> bool {

@@ -34,9 +34,10 @@ impl Warrant {
         let (needs_verified_token, is_work) = match request {
             Request::Commit(_) | Request::Read(_) | Request::Register { .. } => (true, true),
             Request::Reshape(_) | Request::MissingStore(_) => (true, true),
-            Request::Lookup(_) | Request::Resolve(..) | Request::ResolveAsAdmin(..) => {
-                (false, true)
-            }
+            Request::Date(_)
+            | Request::Lookup(_)
+            | Request::Resolve(..)
+            | Request::ResolveAsAdmin(..) => (false, true),
             Request::Leaders | Request::Admin(_, Admin::Status | Admin::Locks { .. }) => {
                 (false, false)
             }

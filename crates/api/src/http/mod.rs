@@ -2,6 +2,7 @@
 
 mod batch;
 mod console;
+mod dates;
 mod decode;
 mod integer;
 mod layout;
@@ -69,6 +70,8 @@ pub fn routes(api: &Api) -> Vec<Route> {
                 .with_id(),
             Route::new(Data, "/v1/batch", post(batch::batch)).with_body(),
             Route::new(Data, "/v1/reads", post(read)).with_body(),
+            Route::new(Member, "/v1/timestamps", get(dates::timestamp_at))
+                .with_query(&["at", "timeout_ms"]),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),
             Route::new(Member, "/v1/layout", get(layout::layout)),

@@ -18,6 +18,7 @@ use super::{batch, metrics, operate, portable, problem, tokens};
         super::lookup,
         super::resolve,
         super::read,
+        super::dates::timestamp_at,
         operate::status,
         operate::locks,
         operate::node,

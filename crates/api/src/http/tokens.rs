@@ -42,7 +42,8 @@ struct NewToken {
 /// Create a token
 ///
 /// `app` names the application, whose tokens share its transaction ids. `permissions` are any of
-/// `read:STORE`, `write:STORE`, `overdraft:STORE`, `metrics`, `monitor` and `admin`.
+/// `read:STORE`, `write:STORE`, `open:STORE`, `debit:STORE`, `credit:STORE` and `overdraft:STORE`, each
+/// with an optional `:PREFIX` of partitions or accounts, and `metrics`, `monitor` and `admin`.
 #[utoipa::path(post, path = "/v1/tokens",
     request_body(content = NewToken, example = json!({"app": "shop", "permissions": ["read:seats"]})),
     responses((status = 200, description = "It works at every coordinator.", body = Created)),

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 40] = [
+const RULES: [(&str, &str); 41] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -44,6 +44,7 @@ const RULES: [(&str, &str); 40] = [
     ("POST /v1/reads", "rwR"),
     ("POST /v1/transactions/{id}/resolve", "rwaR"),
     ("GET /v1/transactions/{id}", "rwmaR"),
+    ("GET /v1/timestamps", "rwmaR"),
     ("POST /ledgerline.v1.Ledgerline/Commit", "rwR"),
     ("POST /ledgerline.v1.Ledgerline/Read", "rwR"),
     ("POST /ledgerline.v1.Ledgerline/Resolve", "rwaR"),

@@ -1,4 +1,4 @@
-//! One replica of the catalog, which issues timestamps and keeps the layout and a small registry.
+//! One replica of the catalog, which issues timestamps and keeps their dates, the layout and a small registry.
 //!
 //! Timestamps cost no log write: they begin with the leader's term, which Raft never gives out twice.
 //!
@@ -6,8 +6,10 @@
 //! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
 //! shard's followers.
 
+pub mod calendar;
 #[allow(dead_code, reason = "no rule of the planner reads the census yet")]
 pub mod census;
+mod dating;
 #[allow(dead_code, reason = "the same")]
 mod planner;
 mod reshaping;
@@ -27,10 +29,13 @@ use ledgerline_protocol::{
     ToCoordinator, Unavailable, codec, removals,
 };
 use ledgerline_replica::{Event, Replica, Round};
+use ledgerline_storage::Fault;
 use ledgerline_storage::table::{Retention, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::catalog::calendar::{Calendar, DateMark};
 use crate::catalog::census::Census;
+use crate::catalog::dating::Dating;
 use crate::catalog::planner::View;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
@@ -45,6 +50,7 @@ pub struct Catalog {
     state: State,
     /// The latest in the log. Its version is zero if there is none.
     layout: EncodedLayout,
+    calendar: Calendar,
     reign: Option<Reign>,
     timestamps: u64,
 }
@@ -67,6 +73,10 @@ struct Entry {
 #[derive(Serialize, Deserialize)]
 enum Tail {
     Layout(EncodedLayout),
+    /// After an entry.
+    Date(DateMark),
+    /// After a state.
+    Calendar(Calendar),
 }
 
 /// As in [`Request::Register`].
@@ -95,6 +105,7 @@ struct Reign {
     census: Census,
     /// The census or the log has moved on since the planner was last asked.
     is_plan_due: bool,
+    dating: Dating,
     /// The version that it last proposed, which a follower may apply sooner.
     layout: Timestamp,
     recalled: ByGroup<Term>,
@@ -121,9 +132,9 @@ impl State {
     }
 }
 
-fn with_tail(head: &impl Serialize, layout: Option<EncodedLayout>) -> Vec<u8> {
+fn with_tail(head: &impl Serialize, tail: impl IntoIterator<Item = Tail>) -> Vec<u8> {
     let mut bytes = codec::encode(head);
-    layout.into_iter().for_each(|it| codec::encode_into(&Tail::Layout(it), &mut bytes));
+    tail.into_iter().for_each(|it| codec::encode_into(&it, &mut bytes));
     bytes
 }
 
@@ -134,6 +145,7 @@ impl Catalog {
             replica,
             state: State { registry: Registry::new(), fences },
             layout: EncodedLayout::default(),
+            calendar: Calendar::default(),
             reign: None,
             timestamps: 0,
         }
@@ -141,6 +153,7 @@ impl Catalog {
 
     pub fn stamp(&mut self, from: NodeId, batch: u64, count: u32, shared: &mut Shared) {
         let Some(term) = self.replica.term() else { return };
+        self.mark_date(shared);
         let reign = self.reign.as_mut().filter(|it| it.term == term && self.replica.is_in_use());
         let stamps = reign.and_then(|reign| {
             if reign.issued + u64::from(count) >= Timestamp::PER_TERM {
@@ -248,24 +261,28 @@ impl Catalog {
             Request::Register { name, value, removals, by } => {
                 reign.changes.push((caller, Change { name, value, removals, by }));
             }
+            Request::Date(it) => reign.dating.ask(caller, it, self.replica.confirm(), shared),
             Request::Reshape(change) => reign.reshaping.push(caller, *change, shared),
             _ => reign.readers.push_back((self.replica.confirm(), caller)),
         }
     }
 
-    pub fn turn(&mut self, shared: &mut Shared) {
+    pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
         self.open_if_confirmed(shared);
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
             *is_plan_due |= census.turn(&shared.topology, shared.clock.now, &mut shared.out);
         }
+        self.mark_date(shared);
         let layout = self.next_layout(shared);
-        let Some(reign) = &mut self.reign else { return };
+        let Some(reign) = &mut self.reign else { return Ok(()) };
+        reign.dating.answer(&self.calendar, &mut self.replica, shared)?;
         let confirmed = self.replica.confirmed();
         while let Some((_, caller)) = reign.readers.pop_front_if(|next| next.0 <= confirmed) {
             shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
         let has_news = layout.is_some()
+            || reign.dating.has_news()
             || !reign.changes.is_empty()
             || !reign.new_fences.is_empty()
             || reign.recalled.values().len() > 0;
@@ -274,8 +291,21 @@ impl Catalog {
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
             let recalled = mem::take(&mut reign.recalled);
             reign.proposed = Some(callers);
-            self.replica.propose(with_tail(&Entry { changes, fences, recalled }, layout));
+            let dates = reign.dating.propose().into_iter().map(Tail::Date);
+            let tail = layout.map(Tail::Layout).into_iter().chain(dates);
+            self.replica.propose(with_tail(&Entry { changes, fences, recalled }, tail));
             self.follow_log(shared);
+        }
+        Ok(())
+    }
+
+    /// On full disks the date stands still, so that entries can still be read with theirs.
+    fn mark_date(&mut self, shared: &Shared) {
+        if let Some(Reign { term, issued, dating, .. }) = &mut self.reign
+            && self.replica.is_in_use()
+            && self.replica.refusal().is_none()
+        {
+            dating.mark(*term, issued, &self.calendar, shared);
         }
     }
 
@@ -321,8 +351,11 @@ impl Catalog {
     fn decode<T: DeserializeOwned>(&mut self, bytes: &[u8]) -> T {
         let (head, tail) = codec::decode_first(bytes).expect("checksummed");
         for part in codec::decode_each(tail) {
-            let Tail::Layout(layout) = part.expect("checksummed");
-            self.layout = layout;
+            match part.expect("checksummed") {
+                Tail::Layout(layout) => self.layout = layout,
+                Tail::Date(mark) => self.calendar.apply(mark, self.replica.table_mut()),
+                Tail::Calendar(calendar) => self.calendar = calendar,
+            }
         }
         head
     }
@@ -336,7 +369,7 @@ impl Catalog {
     }
 
     pub fn digest(&self) -> u64 {
-        partition_hash(&format!("{:?} {:?}", self.state, self.layout))
+        partition_hash(&format!("{:?} {:?} {:?}", self.state, self.layout, self.calendar))
     }
 
     fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
@@ -347,6 +380,7 @@ impl Catalog {
         }
         roll_call::raise(&mut self.state.fences, &recalled);
         self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
+        self.reign.iter_mut().for_each(|reign| reign.dating.note_applied());
         if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
             callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
             fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
@@ -364,7 +398,7 @@ impl Catalog {
         while let Some(event) = self.replica.poll() {
             match event {
                 Event::Restore(state) => {
-                    self.layout = EncodedLayout::default();
+                    (self.layout, self.calendar) = Default::default();
                     self.state = self.decode(&state);
                 }
                 Event::Apply(_, entry) => self.apply(&entry, shared),
@@ -380,11 +414,13 @@ impl Catalog {
                 }
                 Event::Yield => self.reign = None,
                 Event::CheckpointDue => {
-                    // The table stays empty: the state is small enough to save whole.
+                    // The table has only the calendar's older sheets. The rest is small enough to save whole.
                     let sieve = Arc::new(|_: &[u8], _: &[u8]| Verdict::Keep);
                     let retention = Retention { sieve, lowest_family: 0 };
                     let layout = Some(self.layout.clone()).filter(|it| !it.json.is_empty());
-                    self.replica.checkpoint(with_tail(&self.state, layout), retention);
+                    let calendar = Tail::Calendar(self.calendar.clone());
+                    let tail = layout.map(Tail::Layout).into_iter().chain([calendar]);
+                    self.replica.checkpoint(with_tail(&self.state, tail), retention);
                 }
             }
         }

@@ -102,7 +102,7 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         Request::Lookup(txn) | Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _) => {
             Some(topology.decision_group_of(txn.id))
         }
-        Request::Registry | Request::Register { .. } | Request::Reshape(_) => {
+        Request::Registry | Request::Register { .. } | Request::Reshape(_) | Request::Date(_) => {
             Some(Topology::CATALOG)
         }
         Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,

@@ -2,7 +2,8 @@
 //!
 //! Each tells the others what its clock says, several times a second. If a majority have reached
 //! some date, a right clock has, and likewise if a majority have not passed it. So whatever a
-//! minority say, the true date lies between those two. Only the age of ids depends on this.
+//! minority say, the true date lies between those two. The age of ids, timers and the
+//! dates of commits depend on this, and the order of commits does not.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
@@ -32,6 +33,8 @@ pub struct Dates {
     heard: BTreeMap<NodeId, (Offset, Moment)>,
     /// Those offsets, in order.
     sorted: Vec<Offset>,
+    /// The latest date that a majority have said, word for word.
+    reached_ms: Option<u64>,
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
@@ -58,6 +61,7 @@ impl Dates {
             last_jump,
             heard,
             sorted,
+            reached_ms: None,
             believed,
             logged,
             settled,
@@ -108,6 +112,18 @@ impl Dates {
         self.bounds_ms().map(|it| settled_ms.min(*it.start())..=*it.end())
     }
 
+    /// A date that has passed, whatever this node's own clocks do. The bounds would not do for a deadline,
+    /// since they run the readings on by a monotonic clock that may have leapt.
+    pub fn reached_ms(&self) -> Option<u64> {
+        self.reached_ms
+    }
+
+    /// The same, run on by no more than the time between two readings.
+    pub fn present_ms(&self) -> Option<u64> {
+        let most_ms = self.reached_ms()? + crate::REMINDER_PERIOD.as_millis() as u64;
+        Some(most_ms.min(*self.bounds_ms()?.start()))
+    }
+
     /// It is not good enough for refusing an id.
     pub fn believed_ms(&self) -> Option<u64> {
         self.believed.map(|it| self.date_of(it))
@@ -124,6 +140,10 @@ impl Dates {
         self.sorted.clear();
         self.sorted.extend(self.heard.values().map(|(offset, _)| offset));
         self.sorted.sort_unstable();
+        let said = |(offset, at): &(Offset, Moment)| (at.0 / 1_000).saturating_add_signed(*offset);
+        let mut readings = Vec::from_iter(self.heard.values().map(said));
+        readings.sort_unstable();
+        self.reached_ms = readings.into_iter().nth_back(self.majority - 1);
         if let Some((earliest, latest)) = self.bounds() {
             let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(self.own);
             self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_model::Text;
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{codec, probe};
 
@@ -27,6 +28,8 @@ pub struct Changes {
     ranges: BTreeMap<Key, bool>,
     /// Encoded effects.
     appends: Vec<u8>,
+    /// As in its [`Vote`](ledgerline_protocol::Vote).
+    pub currencies: Vec<(u16, Text)>,
 }
 
 #[derive(Default)]
@@ -79,8 +82,8 @@ impl Touch {
 
 impl Changes {
     pub fn new(owner: Owner) -> Self {
-        let (touched, ranges, appends) = Default::default();
-        Self { owner, touched, ranges, appends }
+        let (touched, ranges, appends, currencies) = Default::default();
+        Self { owner, touched, ranges, appends, currencies }
     }
 
     pub fn owner(&self) -> Owner {

@@ -3,7 +3,7 @@
 //! The list of effects is also the branch's undo, staged with it: to abort is to
 //! release each of them. There is no before-image, because nothing has been changed.
 
-use ledgerline_model::{Reason, Timestamp, TxnId};
+use ledgerline_model::{Reason, Text, Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Reply, Vote, WritesHash, codec};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ pub struct Grounds {
     pub has_reads: bool,
     /// As in its [`Vote`].
     pub has_rewritten_reads: bool,
+    pub currencies: Vec<(u16, Text)>,
     /// An operation has failed, so the intent has only checks, and will be aborted.
     pub failure: Option<(Reason, Option<u16>)>,
 }
@@ -112,7 +113,15 @@ impl Intent {
             return Reply::Failed { reason, op };
         }
         let (writes, arrival, observer) = (self.writes_hash(), self.owner.ticket, self.observer);
-        Reply::Voted(Vote { writes, above: issued, arrival, observer, has_rewritten_reads })
+        let currencies = self.grounds.currencies.clone();
+        Reply::Voted(Vote {
+            writes,
+            above: issued,
+            arrival,
+            observer,
+            has_rewritten_reads,
+            currencies,
+        })
     }
 
     /// Covers what must come out the same when a new leader runs the branch again.

@@ -215,7 +215,8 @@ impl Evaluation {
         let (txn, owner) = (self.txn, self.changes.owner());
         let observer = self.changes.latest_observer(&locks.observers);
         let (has_rewritten_reads, failure) = (self.has_rewritten_reads, None);
-        let grounds = Grounds { has_reads, has_rewritten_reads, failure };
+        let currencies = mem::take(&mut self.changes.currencies);
+        let grounds = Grounds { has_reads, has_rewritten_reads, currencies, failure };
         Verdict::Valid(Intent { txn, owner, observer, grounds, work, effects })
     }
 

@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::collections::hash_map::Entry;
 use std::ops::Deref;
 
-use ledgerline_model::partition_hash;
+use ledgerline_model::{layout::SLOTS, partition_hash};
 use ledgerline_protocol::HashMap;
 use ledgerline_storage::table::family_of;
 use smallvec::SmallVec;
@@ -63,6 +63,16 @@ impl Borrow<[u8]> for Key {
 /// A key's partition, and its name within it.
 pub fn split(key: &[u8]) -> (&[u8], &[u8]) {
     key[10..].split_at(usize::from(u16::from_be_bytes([key[8], key[9]])))
+}
+
+/// What the rows of a shard's schedule of timers begin with. They must lie together in order of deadline,
+/// so they share a family, and each ends with the hash of its timer's partition.
+const SCHEDULE: [u8; 11] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff];
+
+/// The slot with which a row goes from one shard to another.
+pub fn slot_of(key: &[u8]) -> u16 {
+    let hash = family_of(if key.starts_with(&SCHEDULE) { &key[key.len() - 8..] } else { key });
+    (hash % u64::from(SLOTS)) as u16
 }
 
 /// What all the keys of this key's partition begin with, and no others.

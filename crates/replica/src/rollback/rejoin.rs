@@ -318,6 +318,11 @@ impl Replica {
         }
     }
 
+    /// The others have proved its disk old though the witness vouched for it, and too few have answered since.
+    pub fn is_exposed(&self) -> bool {
+        self.is_exposed && self.standing.is_suspect()
+    }
+
     /// What it remembers may be out of date, so it must not act on it.
     pub(crate) fn is_aloof(&self) -> bool {
         self.standing.is_suspect() || self.ticks < self.stands_back_until

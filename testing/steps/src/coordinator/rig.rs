@@ -181,13 +181,15 @@ impl Rig {
             ToShard::Prepare(prepare) => {
                 let (writes, above) = (WritesHash([0; 8]), Timestamp::default());
                 let vote = Reply::Voted(protocol::Vote {
+                    currencies: Vec::new(),
                     writes,
                     above,
                     arrival: 1,
                     observer: 1,
                     has_rewritten_reads: false,
                 });
-                if let Some(reply) = if shard == HOT { self.hot_reply } else { Some(vote) } {
+                if let Some(reply) = if shard == HOT { self.hot_reply.clone() } else { Some(vote) }
+                {
                     self.tell(shard, from, ToCoordinator::Reply(prepare.attempt, reply));
                 }
                 self.last_prepare = Some(prepare);

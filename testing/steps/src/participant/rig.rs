@@ -137,7 +137,7 @@ impl Rig {
     }
 
     pub fn reply_to(&self, branch: Branch) -> Option<Reply> {
-        self.branches[branch].1
+        self.branches[branch].1.clone()
     }
 
     /// Commits a branch that has been voted for, and returns the finish without sending it.

@@ -154,7 +154,7 @@ impl Attempt {
         cx: &mut Context,
     ) -> Option<Reply> {
         self.progress[at] = match reply {
-            Reply::Voted(vote) => {
+            Reply::Voted(ref vote) => {
                 self.blame.note_vote(vote);
                 Progress::Voted(term, Some(vote.writes))
             }
@@ -264,7 +264,7 @@ impl DecisionLeader {
         if id.term != self.term {
             return;
         }
-        self.note_load(sequence, shard, reply, cx.now);
+        self.note_load(sequence, shard, &reply, cx.now);
         if reply == Reply::Probed {
             return;
         } else if reply == Reply::Freed {
@@ -276,7 +276,7 @@ impl DecisionLeader {
         let Some(at) = attempt.branch_of(shard) else { return };
         let Progress::Sent(term, heard) = attempt.progress[at] else { return };
         // A transaction counts once, however often it is blocked or queued before it is refused.
-        match (reply, attempt.has_met_conflict) {
+        match (&reply, attempt.has_met_conflict) {
             (_, true) => {}
             (Reply::Voted(_), _) => self.contention.note_vote(&attempt.plan.branches[at]),
             _ => {
@@ -290,7 +290,7 @@ impl DecisionLeader {
             probe!("a fenced leader replies");
             return self.restart_fenced(sequence, shard, cx);
         }
-        if let Reply::Voted(vote) = reply {
+        if let Reply::Voted(vote) = &reply {
             self.stamping.note_vote(
                 (shard, term),
                 heard,

@@ -8,7 +8,7 @@
 //! transaction has another attempt, in which a branch that fails holds its keys like one that votes.
 //! Once all have replied, everything that they said is true at once.
 
-use ledgerline_model::Reason;
+use ledgerline_model::{Reason, Text};
 use ledgerline_protocol::{CommitPlan, Vote};
 
 #[derive(Default)]
@@ -18,6 +18,8 @@ pub struct Blame {
     /// Some reads are not known to have been good at the time of that failure.
     is_doubtful: bool,
     holds_failures: bool,
+    /// Those of the votes so far.
+    currencies: Vec<(u16, Text)>,
 }
 
 /// By default a stale read goes before a failed operation. `conditions_first` reverses that.
@@ -38,7 +40,8 @@ impl Blame {
         Self { holds_failures: self.holds_failures, ..Self::default() }
     }
 
-    pub fn note_vote(&mut self, vote: Vote) {
+    pub fn note_vote(&mut self, vote: &Vote) {
+        self.currencies.extend_from_slice(&vote.currencies);
         self.is_doubtful |= vote.has_rewritten_reads;
     }
 
@@ -51,8 +54,11 @@ impl Blame {
         }
     }
 
-    pub fn failure(&self) -> Option<(Reason, Option<u16>)> {
-        self.failure
+    /// Once every shard has replied. If all have voted, a transfer's two legs must have one currency.
+    pub fn failure(&mut self) -> Option<(Reason, Option<u16>)> {
+        self.currencies.sort_unstable();
+        let mixed = self.currencies.chunk_by(PartialEq::eq).find(|legs| legs.len() != 2);
+        self.failure.or(mixed.map(|legs| (Reason::WrongCurrency, Some(legs[0].0))))
     }
 
     /// Whether the failure and all the reads were true together, unless a shard has been fenced.

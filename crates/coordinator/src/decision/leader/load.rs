@@ -73,14 +73,14 @@ impl DecisionLeader {
     }
 
     /// Takes any reply of this term, even to an attempt that has ended.
-    pub(super) fn note_load(&mut self, sequence: u64, shard: GroupId, reply: Reply, now: Moment) {
+    pub(super) fn note_load(&mut self, sequence: u64, shard: GroupId, reply: &Reply, now: Moment) {
         match reply {
             Reply::Probed => self.admission.probe_answered(shard, sequence, now),
             // A finish overtakes the branches that wait for the shard's thread.
             Reply::Freed => {}
             _ => self.admission.answered(shard, sequence, now),
         }
-        if reply == Reply::Queued
+        if *reply == Reply::Queued
             && let Some(attempt) = self.attempts.get(sequence)
         {
             let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");

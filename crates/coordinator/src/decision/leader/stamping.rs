@@ -61,7 +61,7 @@ impl Stamping {
         &mut self,
         (shard, term): ShardLeader,
         heard: u64,
-        vote: Vote,
+        vote: &Vote,
         bounds: &mut Bounds,
         timestamp_client: &mut TimestampClient,
     ) {

@@ -4,13 +4,13 @@
 //! second would be answered "committed" although it never ran, so the hash is cryptographic.
 //!
 //! The digest is of what the client asked for. It does not depend on the API that carried the request,
-//! on shards, or on [`codec`](crate::codec), so it still holds after an upgrade or a restore into
+//! on shards, or on the binary encoding, so it still holds after an upgrade or a restore into
 //! another shape. The bytes that are hashed are therefore written out here, and must never change:
 //!
 //! | what | bytes |
 //! |---|---|
 //! | a transaction | its id's 16 bytes, the list of operations, the optional snapshot, the list of reads |
-//! | an operation or a read | its store, its name in the HTTP API, and its fields in the order below |
+//! | an operation or a read | its store, its name in the HTTP API, and its fields in the order that its `describe` gives |
 //! | a string or a canonical document | its length in 4 bytes, and its UTF-8 |
 //! | a list | its length in 4 bytes, and its elements |
 //! | a number, a flag or a timestamp | 8 bytes |
@@ -20,11 +20,10 @@
 //! it is set, so that a new option changes no existing digest.
 //! `journal/content-digest.md` has the reasons and the costs.
 
-use ledgerline_model::{
-    Action, Condition, Json, Op, Query, Read, Text, Timestamp, TxnId, doc, kv, ledger,
-};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+
+use crate::{Condition, Json, Op, Operation, Question, Read, Text, Timestamp, TxnId};
 
 /// The first 128 bits of the SHA-256 of a transaction's content.
 ///
@@ -35,7 +34,7 @@ pub struct ContentDigest([u8; 16]);
 
 impl ContentDigest {
     /// Every JSON text must be canonical, and every length within its limit.
-    pub(crate) fn of(
+    pub fn of(
         id: TxnId,
         ops: &[Op],
         snapshot: Option<Timestamp>,
@@ -52,10 +51,10 @@ impl ContentDigest {
 }
 
 /// The bytes that are hashed, as far as they have been written.
-struct Content(Sha256);
+pub struct Content(Sha256);
 
 impl Content {
-    fn add(&mut self, field: &(impl Field + ?Sized)) -> &mut Self {
+    pub(crate) fn add(&mut self, field: &(impl Field + ?Sized)) -> &mut Self {
         field.add_to(self)
     }
 
@@ -72,72 +71,19 @@ impl Content {
 
 /// A part of a transaction. No value's bytes begin with those of another value of its type, so two
 /// contents that differ anywhere give different bytes.
-///
-/// The patterns below name every field, so the compiler objects if a new one is left out.
-trait Field {
+pub(crate) trait Field {
     fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content;
 }
 
 impl Field for Op {
     fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        let Self { store, action } = self;
-        content.add(store);
-        match action {
-            Action::Kv(kv::Op { partition, key, change, condition }) => {
-                match change {
-                    kv::Change::Put(value) => content.add("kv.put").add(value),
-                    kv::Change::Delete => content.add("kv.delete"),
-                    kv::Change::Check => content.add("kv.check"),
-                    kv::Change::Add { delta, min, max } => {
-                        content.add("kv.add").add(delta).add(min).add(max)
-                    }
-                };
-                content.add(partition).add(key).add(condition)
-            }
-            Action::Doc(doc::Op { partition, key, change, condition }) => {
-                match change {
-                    doc::Change::Put(body) => content.add("doc.put").add(body),
-                    doc::Change::Patch(body) => content.add("doc.patch").add(body),
-                    doc::Change::Delete => content.add("doc.delete"),
-                    doc::Change::Check => content.add("doc.check"),
-                };
-                content.add(partition).add(key).add(condition)
-            }
-            Action::Ledger(ledger::Op::Open { account, overdraft }) => {
-                content.add("ledger.open").add(account).add(&i64::from(*overdraft))
-            }
-            Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
-                content.add("ledger.transfer").add(from).add(to).add(amount).add(memo)
-            }
-        }
+        self.action.describe(content.add(&self.store))
     }
 }
 
 impl Field for Read {
     fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        let Self { store, query } = self;
-        content.add(store);
-        match query {
-            Query::Kv(kv::Query::Get { partition, key }) => {
-                content.add("kv.get").add(partition).add(key)
-            }
-            Query::Kv(kv::Query::Scan { partition, after, limit }) => {
-                content.add("kv.scan").add(partition).add(after).add(&i64::from(*limit))
-            }
-            Query::Doc(doc::Query::Get { partition, key }) => {
-                content.add("doc.get").add(partition).add(key)
-            }
-            Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
-                content.add("doc.scan").add(partition).add(after).add(&i64::from(*limit));
-                content.add(filter)
-            }
-            Query::Ledger(ledger::Query::Balance { account }) => {
-                content.add("ledger.balance").add(account)
-            }
-            Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
-                content.add("ledger.entries").add(account).add(after).add(&i64::from(*limit))
-            }
-        }
+        self.query.describe(content.add(&self.store))
     }
 }
 
@@ -148,15 +94,6 @@ impl<V: Field> Field for Condition<V> {
             Self::Present => content.add("present"),
             Self::Equals(value) => content.add("equals").add(value),
             Self::Version(version) => content.add("version").add(version),
-        }
-    }
-}
-
-impl Field for kv::Value {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        match self {
-            Self::Text(text) => content.add("text").add(text),
-            Self::Counter(count) => content.add("counter").add(count),
         }
     }
 }

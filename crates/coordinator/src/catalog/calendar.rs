@@ -1,0 +1,104 @@
+//! Which timestamps were issued in which second, as the catalog's log has it.
+//!
+//! The leader logs a [`DateMark`] as each second begins. Both of its fields ascend, so time never goes back in
+//! commit order. The latest marks are in memory and in each checkpoint. Older ones are in the table, a *sheet*
+//! to a row, once under its last second and once under its last timestamp. A second in which nothing was
+//! issued takes no room.
+
+use ledgerline_model::Timestamp;
+use ledgerline_protocol::codec;
+use ledgerline_storage::{Fault, Table};
+use serde::{Deserialize, Serialize};
+
+/// A sheet's last mark is also the first of the next, so any two neighbours are on one sheet.
+const SHEET_MARKS: usize = 32;
+/// The table's two families.
+const BY_SECOND: u64 = 1;
+const BY_TIMESTAMP: u64 = 2;
+
+/// The timestamps above `after` were issued in this second or later, and those below it earlier.
+/// The leader sets `after` aside for the mark, so no commit has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DateMark {
+    pub unix_s: u64,
+    pub after: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Calendar {
+    recent: Vec<DateMark>,
+}
+
+impl Calendar {
+    pub fn latest(&self) -> Option<DateMark> {
+        self.recent.last().copied()
+    }
+
+    pub fn apply(&mut self, mark: DateMark, table: &mut Table) {
+        self.recent.pop_if(|last| last.after == mark.after);
+        if self.recent.len() == SHEET_MARKS {
+            let (sheet, last) = (pack(&self.recent), self.recent[SHEET_MARKS - 1]);
+            for key in [key(BY_SECOND, last.unix_s), key(BY_TIMESTAMP, last.after.0)] {
+                table.push(&key, |row| row.extend(&sheet));
+            }
+            self.recent = vec![last];
+        }
+        self.recent.push(mark);
+    }
+
+    /// `None` until the log has reached that second.
+    pub fn timestamp_at(&self, unix_s: u64, table: &Table) -> Result<Option<Timestamp>, Fault> {
+        let sheet = self.sheet_reaching(BY_SECOND, unix_s, |it| it.unix_s, table)?;
+        Ok(sheet.iter().find(|it| it.unix_s >= unix_s).map(|it| it.after))
+    }
+
+    /// The dates of the first of these timestamps, which are in order, and of the others on its sheet.
+    pub fn dates_of(&self, stamps: &[Timestamp], table: &Table) -> Result<Vec<Option<u64>>, Fault> {
+        let sheet = self.sheet_reaching(BY_TIMESTAMP, stamps[0].0, |it| it.after.0, table)?;
+        let last = sheet.last().copied().filter(|it| Some(*it) != self.latest());
+        let covered = stamps.iter().take_while(|it| last.is_none_or(|last| **it <= last.after));
+        let date = |at: &Timestamp| sheet.iter().rfind(|it| it.after < *at).map(|it| it.unix_s);
+        Ok(covered.map(date).collect())
+    }
+
+    /// The first sheet whose last mark has at least that `field`, or else the recent marks.
+    fn sheet_reaching(
+        &self,
+        family: u64,
+        least: u64,
+        field: fn(&DateMark) -> u64,
+        table: &Table,
+    ) -> Result<Vec<DateMark>, Fault> {
+        if self.recent.first().is_some_and(|first| least <= field(first)) {
+            let rows = table.seek(&key(family, least))?;
+            if let Some((_, row)) = rows.row().filter(|it| it.0.starts_with(&family.to_be_bytes()))
+            {
+                return Ok(unpack(row));
+            }
+        }
+        Ok(self.recent.clone())
+    }
+}
+
+fn key(family: u64, last: u64) -> Vec<u8> {
+    [family.to_be_bytes(), last.to_be_bytes()].concat()
+}
+
+/// Each mark as its distance from the one before, which takes about four bytes.
+fn pack(marks: &[DateMark]) -> Vec<u8> {
+    let (mut row, mut last) = (Vec::new(), DateMark::default());
+    for &mark in marks {
+        codec::encode_into(&(mark.unix_s - last.unix_s, mark.after.0 - last.after.0), &mut row);
+        last = mark;
+    }
+    row
+}
+
+fn unpack(row: &[u8]) -> Vec<DateMark> {
+    let step = |last: &mut DateMark, distance: Result<(u64, u64), _>| {
+        let (seconds, stamps) = distance.expect("rows are checksummed");
+        *last = DateMark { unix_s: last.unix_s + seconds, after: Timestamp(last.after.0 + stamps) };
+        Some(*last)
+    };
+    codec::decode_each(row).scan(DateMark::default(), step).collect()
+}
